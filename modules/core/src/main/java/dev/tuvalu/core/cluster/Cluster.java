@@ -1,0 +1,49 @@
+package dev.tuvalu.core.cluster;
+
+import com.google.protobuf.MessageLite;
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.core.proto.Member;
+import dev.tuvalu.core.runtime.RpcMethod;
+import dev.tuvalu.core.runtime.Transport;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** One node's latest view of the placement, and calls to other nodes by name. Thread-safe. */
+public final class Cluster {
+    private final Transport transport;
+    private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+    private volatile ClusterView view = ClusterView.EMPTY;
+
+    public Cluster(Transport transport) {
+        this.transport = transport;
+    }
+
+    public ClusterView getView() {
+        return view;
+    }
+
+    /** Replaces the view and runs the listeners. Called on the control loop, with increasing placement versions. */
+    public void updateView(ClusterView newView) {
+        view = newView;
+        listeners.forEach(Runnable::run);
+    }
+
+    /** Adds a listener that runs on the control loop after each change of the view. */
+    public void addListener(Runnable listener) {
+        listeners.add(listener);
+    }
+
+    /** Calls the named node; fails with {@code UNAVAILABLE} when it is not a live member. */
+    public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
+            String node, RpcMethod<Q, R> method, Q request, Duration timeout) {
+        Member member = view.findMember(node);
+        if (member == null) {
+            return CompletableFuture.failedFuture(new TuvaluException(
+                    ErrorCode.UNAVAILABLE, "No live node for %s: node=\"%s\"".formatted(method.name(), node)));
+        }
+        return transport.call(member.getAddress(), method, request, timeout);
+    }
+}

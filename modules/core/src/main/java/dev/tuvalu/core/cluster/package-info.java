@@ -1,0 +1,2 @@
+/** Immutable views of the placement, and the calls that cross module boundaries. */
+package dev.tuvalu.core.cluster;

@@ -1,0 +1,51 @@
+package dev.tuvalu.core.data;
+
+import java.util.Arrays;
+
+/** A growable list of row keys. A key is a feature index and a 64-bit ID. */
+public final class KeyBatch {
+    private byte[] features = new byte[64];
+    private long[] ids = new long[64];
+    private int size;
+
+    /** Hashes a key. The upper 32 bits select the shard. Stored data depends on this function. */
+    public static long hashKey(int feature, long id) {
+        long hash = id + (feature + 1) * 0x9E3779B97F4A7C15L;
+        hash = (hash ^ (hash >>> 30)) * 0xBF58476D1CE4E5B9L;
+        hash = (hash ^ (hash >>> 27)) * 0x94D049BB133111EBL;
+        return hash ^ (hash >>> 31);
+    }
+
+    public static int selectShard(long keyHash, int shardCount) {
+        return (int) (((keyHash >>> 32) * shardCount) >>> 32);
+    }
+
+    public void add(int feature, long id) {
+        if (size == ids.length) {
+            features = Arrays.copyOf(features, size * 2);
+            ids = Arrays.copyOf(ids, size * 2);
+        }
+        features[size] = (byte) feature;
+        ids[size++] = id;
+    }
+
+    public void clear() {
+        size = 0;
+    }
+
+    public int getSize() {
+        return size;
+    }
+
+    public int getFeature(int index) {
+        return features[index];
+    }
+
+    public long getId(int index) {
+        return ids[index];
+    }
+
+    public int getShard(int index, int shardCount) {
+        return selectShard(hashKey(features[index], ids[index]), shardCount);
+    }
+}

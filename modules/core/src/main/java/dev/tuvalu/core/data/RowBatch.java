@@ -1,0 +1,48 @@
+package dev.tuvalu.core.data;
+
+/**
+ * Row values in the order of a {@link KeyBatch}. A row is its embedding followed by its bias, as 16-bit fixed-point
+ * numbers that are identical on trainers and replicas. An absent row is all zeros.
+ */
+public final class RowBatch {
+    /** The value of one fixed-point unit, which gives weights a range of [-8, 8). */
+    public static final float WEIGHT_UNIT = 1f / 4096;
+
+    private final int rowLength;
+    private short[] weights = new short[0];
+    private boolean[] presence = new boolean[0];
+    private long[] eventCounts = new long[0];
+
+    public RowBatch(int dimension) {
+        this.rowLength = dimension + 1;
+    }
+
+    /** Makes room for {@code rowCount} rows; the contents are undefined afterwards. */
+    public void reserveRows(int rowCount) {
+        if (rowCount > presence.length) {
+            int capacity = Math.max(rowCount, presence.length * 2);
+            weights = new short[capacity * rowLength];
+            presence = new boolean[capacity];
+            eventCounts = new long[capacity];
+        }
+    }
+
+    /** Returns the number of weights per row: the dimension plus one. */
+    public int getRowLength() {
+        return rowLength;
+    }
+
+    /** Returns the backing array, in which row {@code i} starts at {@code i * getRowLength()}. */
+    public short[] getWeights() {
+        return weights;
+    }
+
+    public boolean[] getPresence() {
+        return presence;
+    }
+
+    /** Returns the backing array of event counts, which only a read that requests them fills. */
+    public long[] getEventCounts() {
+        return eventCounts;
+    }
+}

@@ -1,0 +1,25 @@
+package dev.tuvalu.core.runtime;
+
+import com.typesafe.config.Config;
+import dev.tuvalu.core.data.Schema;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.List;
+
+/**
+ * The environment of one node, real or simulated.
+ *
+ * @param controlLoop runs short tasks only, such as heartbeats and placement changes
+ * @param dataLoops run partitions, workers and shards
+ */
+public record NodeContext(
+        String name,
+        Config config,
+        Schema schema,
+        EventLoop controlLoop,
+        List<EventLoop> dataLoops,
+        Transport transport,
+        MeterRegistry metrics) {
+    public long getNanos() {
+        return controlLoop.getNanos();
+    }
+}

@@ -1,0 +1,22 @@
+package dev.tuvalu.core.runtime;
+
+import com.google.protobuf.MessageLite;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Request and response between nodes, without ordering or retries. Thread-safe. */
+public interface Transport {
+    /**
+     * Sends a request to {@code address}, which may be this node's own. The future completes on any thread. It fails
+     * with a {@link dev.tuvalu.api.TuvaluException}: the handler's code and message, {@code OVERLOADED} when the send
+     * queue is full, or {@code UNAVAILABLE} after a timeout or a lost connection, in which case the handler may have run
+     * or may still run.
+     */
+    <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
+            String address, RpcMethod<Q, R> method, Q request, Duration timeout);
+
+    /** Registers the handler of a method. It runs on any thread and must not block. */
+    <Q extends MessageLite, R extends MessageLite> void register(
+            RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler);
+}

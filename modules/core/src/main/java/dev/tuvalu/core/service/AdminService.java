@@ -1,0 +1,21 @@
+package dev.tuvalu.core.service;
+
+import dev.tuvalu.api.v1.DigestRequest;
+import dev.tuvalu.api.v1.DigestResponse;
+import dev.tuvalu.api.v1.DrainResponse;
+import dev.tuvalu.api.v1.StatusResponse;
+import dev.tuvalu.api.v1.Topology;
+import java.util.concurrent.CompletableFuture;
+
+/** Reports on one node and controls it. */
+public interface AdminService {
+    boolean isReady();
+
+    StatusResponse getStatus();
+
+    Topology getTopology();
+
+    CompletableFuture<DigestResponse> getDigest(DigestRequest request);
+
+    DrainResponse drainNode();
+}

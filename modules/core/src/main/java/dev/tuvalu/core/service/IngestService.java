@@ -1,0 +1,12 @@
+package dev.tuvalu.core.service;
+
+import dev.tuvalu.api.v1.SendEventsRequest;
+import dev.tuvalu.api.v1.TokenResponse;
+import java.util.concurrent.CompletableFuture;
+
+/** Saves events. Requests have been validated against the schema. */
+public interface IngestService {
+    CompletableFuture<TokenResponse> sendEvents(SendEventsRequest request);
+
+    CompletableFuture<TokenResponse> createBarrier();
+}

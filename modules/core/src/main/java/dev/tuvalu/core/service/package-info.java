@@ -1,0 +1,2 @@
+/** The operations behind the public interface. Implementations are thread-safe and never block. */
+package dev.tuvalu.core.service;

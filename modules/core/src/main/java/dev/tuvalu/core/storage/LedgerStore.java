@@ -1,0 +1,55 @@
+package dev.tuvalu.core.storage;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Append-only sequences of entries, numbered from 0, each with one writer. Every future completes within a bounded
+ * time; corrupt data fails a read and is never returned.
+ */
+public interface LedgerStore {
+    int MAX_ENTRY_BYTES = 60 << 20;
+
+    /** Identifies the metadata path that may list a ledger, and that path's version before the ledger's creation. */
+    record LedgerLabel(String path, long pathVersion) {}
+
+    record LabeledLedger(long ledgerId, LedgerLabel label) {}
+
+    /** The single writer of an open ledger. */
+    interface LedgerWriter {
+        long getLedgerId();
+
+        /**
+         * Returns the entry's number once two storage nodes have fsynced it. Appends complete in order. A failed append
+         * may be committed, and every later append fails.
+         */
+        CompletableFuture<Long> append(ByteString entry);
+
+        /** Returns whether a storage node of this ledger has failed, so that new entries have only two copies. */
+        boolean isDegraded();
+
+        /** Closes the ledger after its last acknowledged entry. */
+        CompletableFuture<Void> close();
+    }
+
+    CompletableFuture<LedgerWriter> create(LedgerLabel label);
+
+    /** Fences and closes the ledger if it is open, and returns its final entry count. */
+    CompletableFuture<Long> recover(long ledgerId);
+
+    /** Returns, linearizably, whether the ledger exists and no recovery or close of it has begun. */
+    CompletableFuture<Boolean> isOpen(long ledgerId);
+
+    /**
+     * Reads at least one and at most {@code maxCount} entries from {@code firstEntry}, stopping at about {@code
+     * maxBytes}. It never fences. The caller must know that all {@code maxCount} entries are committed.
+     */
+    CompletableFuture<List<ByteString>> read(long ledgerId, long firstEntry, int maxCount, int maxBytes);
+
+    /** Deletes the ledger; succeeds when it does not exist. */
+    CompletableFuture<Void> delete(long ledgerId);
+
+    /** Lists this cluster's ledgers, for garbage collection. */
+    CompletableFuture<List<LabeledLedger>> listLedgers();
+}
