@@ -1,0 +1,55 @@
+package dev.tuvalu.api;
+
+import com.google.common.base.Enums;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Converts between error codes and gRPC statuses. Several codes share a status, so a trailer carries the code. */
+public final class GrpcErrors {
+    public static final Metadata.Key<String> ERROR_CODE_KEY =
+            Metadata.Key.of("tuvalu-error-code", Metadata.ASCII_STRING_MARSHALLER);
+
+    private GrpcErrors() {}
+
+    public static Status.Code toStatusCode(ErrorCode code) {
+        return switch (code) {
+            case INVALID_ARGUMENT, TOO_LARGE -> Status.Code.INVALID_ARGUMENT;
+            case UNAUTHENTICATED -> Status.Code.UNAUTHENTICATED;
+            case OVERLOADED -> Status.Code.RESOURCE_EXHAUSTED;
+            case STALE, UNAVAILABLE -> Status.Code.UNAVAILABLE;
+            case INTERNAL -> Status.Code.INTERNAL;
+        };
+    }
+
+    public static StatusRuntimeException toStatusException(TuvaluException error) {
+        var trailers = new Metadata();
+        trailers.put(ERROR_CODE_KEY, error.getCode().name());
+        return toStatusCode(error.getCode())
+                .toStatus()
+                .withDescription(error.getMessage())
+                .asRuntimeException(trailers);
+    }
+
+    /** Converts a failed call. A status without the trailer comes from the transport or from a proxy. */
+    public static TuvaluException toTuvaluException(Status status, @Nullable Metadata trailers) {
+        String codeName = trailers == null ? null : trailers.get(ERROR_CODE_KEY);
+        ErrorCode code = Enums.getIfPresent(ErrorCode.class, Objects.requireNonNullElse(codeName, ""))
+                .or(toErrorCode(status.getCode()));
+        String description = Objects.requireNonNullElse(status.getDescription(), "no description");
+        return new TuvaluException(
+                code, codeName == null ? status.getCode() + ": " + description : description, status.getCause());
+    }
+
+    private static ErrorCode toErrorCode(Status.Code code) {
+        return switch (code) {
+            case INVALID_ARGUMENT, UNIMPLEMENTED -> ErrorCode.INVALID_ARGUMENT;
+            case UNAUTHENTICATED, PERMISSION_DENIED -> ErrorCode.UNAUTHENTICATED;
+            case RESOURCE_EXHAUSTED -> ErrorCode.OVERLOADED;
+            case UNAVAILABLE, DEADLINE_EXCEEDED, CANCELLED -> ErrorCode.UNAVAILABLE;
+            default -> ErrorCode.INTERNAL;
+        };
+    }
+}

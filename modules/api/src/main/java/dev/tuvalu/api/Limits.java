@@ -1,0 +1,19 @@
+package dev.tuvalu.api;
+
+/** The size limits of the public interface. */
+public final class Limits {
+    public static final int MAX_EVENTS = 50_000;
+    public static final int MAX_CANDIDATES = 10_000;
+    public static final int MAX_ROW_IDS = 50_000;
+    public static final int MAX_BATCH_ID_LENGTH = 256;
+
+    /** One action is one byte of a batch. */
+    public static final int MAX_ACTION_NAMES = 256;
+
+    /** Applies to an HTTP body and to a gRPC message. */
+    public static final int MAX_REQUEST_BYTES = 32 << 20;
+
+    public static final int MAX_WAIT_MILLIS = 60_000;
+
+    private Limits() {}
+}

@@ -1,0 +1,2 @@
+/** The values that clients and servers must agree on. Every type is immutable and thread-safe. */
+package dev.tuvalu.api;
