@@ -1,0 +1,59 @@
+package dev.tuvalu.cli;
+
+import dev.tuvalu.cli.local.ClusterEndpoint;
+import dev.tuvalu.cli.local.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that select a running cluster: a local one by its directory, or any by the URL of one of its nodes. */
+public final class ClusterOptions {
+    @Option(names = "--dir", paramLabel = "D", description = "The directory of a cluster started by \"tuvalu up\".")
+    private @Nullable Path directory;
+
+    @Option(
+            names = "--url",
+            paramLabel = "URL",
+            split = ",",
+            description = "The URL of an ingest node, trainer or replica; repeatable. Replaces --dir.")
+    private List<String> urls = new ArrayList<>();
+
+    @Option(names = "--api-token-file", paramLabel = "FILE", description = "Holds the API token; required with --url.")
+    private @Nullable Path apiTokenFile;
+
+    @Option(
+            names = "--ca-certificate",
+            paramLabel = "FILE",
+            description = "PEM certificates to trust for https URLs, in place of the JDK's.")
+    private @Nullable Path caCertificateFile;
+
+    /** Returns whether {@code --dir} or {@code --url} was given. */
+    public boolean isSpecified() {
+        return directory != null || !urls.isEmpty();
+    }
+
+    /** Returns the cluster that {@code --dir} names, or nothing when {@code --url} selects the cluster. */
+    public Optional<LocalCluster> findLocalCluster() throws IOException {
+        if ((directory == null) == urls.isEmpty()) {
+            throw new IllegalArgumentException("Expected exactly one of --dir and --url");
+        }
+        return directory == null ? Optional.empty() : Optional.of(LocalCluster.open(directory));
+    }
+
+    public ClusterEndpoint resolveEndpoint() throws IOException {
+        Optional<LocalCluster> localCluster = findLocalCluster();
+        if (localCluster.isPresent()) {
+            return localCluster.get().getEndpoint();
+        }
+        if (apiTokenFile == null) {
+            throw new IllegalArgumentException("--url requires --api-token-file");
+        }
+        return new ClusterEndpoint(
+                List.copyOf(urls), Files.readString(apiTokenFile).strip(), caCertificateFile);
+    }
+}
