@@ -1,0 +1,123 @@
+package dev.tuvalu.workload;
+
+import static dev.tuvalu.workload.Population.AUTHOR;
+import static dev.tuvalu.workload.Population.CATEGORY;
+import static dev.tuvalu.workload.Population.CLIP;
+import static dev.tuvalu.workload.Population.USER;
+
+import dev.tuvalu.core.data.EventBatch;
+import dev.tuvalu.core.data.KeyBatch;
+import dev.tuvalu.workload.TrafficMix.Popularity;
+import java.util.SplittableRandom;
+
+/**
+ * Generates events and scoring requests without allocating. Columns are in the order of {@link Population#FEATURES}.
+ * The output depends only on the constructor's arguments and the sequence of calls. Not thread-safe.
+ */
+public final class TrafficGenerator {
+    private static final double CLIP_EXPONENT = 0.93;
+    private static final long SHIFT_PERIOD_SECONDS = 10;
+    /** Users and clips arrive in their resident proportion. */
+    private static final double NEW_USER_SHARE = 2.0 / 9;
+
+    private final Population population;
+    private final TrafficMix mix;
+    private final SplittableRandom random;
+    private final ZipfDistribution clipDistribution;
+    private final long clipCount;
+    private final long[] ids = new long[Population.FEATURES.size()];
+    private long topClipIndex;
+
+    public TrafficGenerator(Population population, TrafficMix mix, long seed) {
+        this.population = population;
+        this.mix = mix;
+        this.random = new SplittableRandom(seed);
+        this.clipCount = population.getCount(CLIP);
+        this.clipDistribution =
+                new ZipfDistribution(clipCount, mix.popularity() == Popularity.UNIFORM ? 0 : CLIP_EXPONENT);
+    }
+
+    /** Sets the time since the start of the run, which selects the popular clips under shifting popularity. */
+    public void setElapsedSeconds(long elapsedSeconds) {
+        if (mix.popularity() == Popularity.SHIFTING) {
+            long period = elapsedSeconds / SHIFT_PERIOD_SECONDS;
+            topClipIndex = period == 0 ? 0 : Long.remainderUnsigned(KeyBatch.hashKey(CLIP, period), clipCount);
+        }
+    }
+
+    /** Appends {@code count} events of the steady-state stream. */
+    public void addEvents(EventBatch batch, int count) {
+        for (int event = 0; event < count; event++) {
+            long userIndex = random.nextLong(population.getActiveUserCount());
+            long clipIndex = selectClipIndex();
+            double kind = random.nextDouble();
+            if (kind < mix.newIdShare() * NEW_USER_SHARE) {
+                userIndex = createNewIndex();
+            } else if (kind < mix.newIdShare()) {
+                clipIndex = createNewIndex();
+            } else if (kind < mix.newIdShare() + mix.viralShare()) {
+                clipIndex = getViralClipIndex();
+            }
+            addEvent(batch, userIndex, clipIndex);
+        }
+    }
+
+    /** Appends the preload's events from {@code fromIndex} up to, but not including, {@code toIndex}. */
+    public void addPreloadEvents(EventBatch batch, long fromIndex, long toIndex) {
+        for (long index = fromIndex; index < toIndex; index++) {
+            addEvent(batch, index % population.getCount(USER), index);
+        }
+    }
+
+    /** Appends one event of a user and a clip that no other event has. */
+    public void addUniqueEvent(EventBatch batch) {
+        addEvent(batch, createNewIndex(), createNewIndex());
+    }
+
+    /** Returns the ID of a random active user. */
+    public long selectUserId() {
+        return population.getId(USER, random.nextLong(population.getActiveUserCount()));
+    }
+
+    /** Fills three columns of equal length with resident candidates, which have the same skew as events. */
+    public void fillCandidates(long[] clipIds, long[] authorIds, long[] categoryIds) {
+        for (int index = 0; index < clipIds.length; index++) {
+            setClipIds(random.nextDouble() < mix.viralShare() ? getViralClipIndex() : selectClipIndex());
+            clipIds[index] = ids[CLIP];
+            authorIds[index] = ids[AUTHOR];
+            categoryIds[index] = ids[CATEGORY];
+        }
+    }
+
+    public long getViralClipId() {
+        return population.getId(CLIP, getViralClipIndex());
+    }
+
+    /** The viral clip is the one that would otherwise be the least popular. */
+    private long getViralClipIndex() {
+        return (topClipIndex == 0 ? clipCount : topClipIndex) - 1;
+    }
+
+    private long selectClipIndex() {
+        long index = topClipIndex + clipDistribution.selectRank(random.nextLong());
+        return index < clipCount ? index : index - clipCount;
+    }
+
+    private long createNewIndex() {
+        return random.nextLong() | Long.MIN_VALUE;
+    }
+
+    private void addEvent(EventBatch batch, long userIndex, long clipIndex) {
+        ids[USER] = population.getId(USER, userIndex);
+        setClipIds(clipIndex);
+        float probability = TasteModel.computeProbability(ids[USER], ids[CLIP], ids[AUTHOR], ids[CATEGORY]);
+        batch.add(ids, random.nextFloat() < probability);
+    }
+
+    private void setClipIds(long clipIndex) {
+        long clipId = population.getId(CLIP, clipIndex);
+        ids[CLIP] = clipId;
+        ids[AUTHOR] = population.getId(AUTHOR, population.getAuthorIndex(clipIndex, clipId));
+        ids[CATEGORY] = population.getId(CATEGORY, population.getCategoryIndex(clipIndex, clipId));
+    }
+}
