@@ -30,7 +30,7 @@ import java.util.Comparator;
 public record Fingerprint(long high, long low) {
     private static final HashFunction HASH_FUNCTION = Hashing.murmur3_128();
 
-    /** @throws TuvaluException with {@code INVALID_ARGUMENT} if an action is not an index into action_names */
+    /** Hashes a batch. Throws {@code INVALID_ARGUMENT} if an action is not an index into action_names. */
     public static Fingerprint compute(SendEventsRequest request) {
         Hasher hasher = HASH_FUNCTION.newHasher();
         hashString(hasher, request.getBatchId());
