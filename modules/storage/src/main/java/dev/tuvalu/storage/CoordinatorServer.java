@@ -1,0 +1,15 @@
+package dev.tuvalu.storage;
+
+import com.typesafe.config.Config;
+
+/** A server in this process. {@link #start} validates the configuration and returns without waiting for peers. */
+public final class CoordinatorServer implements AutoCloseable {
+    private CoordinatorServer() {}
+
+    public static CoordinatorServer start(Config config) {
+        throw new UnsupportedOperationException("CoordinatorServer is not implemented");
+    }
+
+    @Override
+    public void close() {}
+}

@@ -1,0 +1,15 @@
+package dev.tuvalu.storage;
+
+import com.typesafe.config.Config;
+
+/** A server in this process. {@link #start} validates the configuration and returns without waiting for peers. */
+public final class StorageServer implements AutoCloseable {
+    private StorageServer() {}
+
+    public static StorageServer start(Config config) {
+        throw new UnsupportedOperationException("StorageServer is not implemented");
+    }
+
+    @Override
+    public void close() {}
+}
