@@ -5,6 +5,7 @@ import dev.tuvalu.core.storage.Storage;
 import java.util.concurrent.CompletableFuture;
 
 /** A process's connection to the stores. {@link #connect} returns at once; calls fail until the services are up. */
+@SuppressWarnings("DoNotCallSuggester")
 public final class StorageClient implements AutoCloseable {
     private StorageClient() {}
 

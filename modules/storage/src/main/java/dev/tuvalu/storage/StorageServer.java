@@ -3,6 +3,7 @@ package dev.tuvalu.storage;
 import com.typesafe.config.Config;
 
 /** A server in this process. {@link #start} validates the configuration and returns without waiting for peers. */
+@SuppressWarnings("DoNotCallSuggester")
 public final class StorageServer implements AutoCloseable {
     private StorageServer() {}
 
