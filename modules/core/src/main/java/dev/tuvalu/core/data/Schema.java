@@ -39,7 +39,10 @@ public record Schema(
         }
         var actionLabels = ImmutableSortedMap.<String, Boolean>naturalOrder();
         for (String name : config.getObject("actions").keySet()) {
-            actionLabels.put(name, config.getBoolean(ConfigUtil.joinPath("actions", name)));
+            String path = ConfigUtil.joinPath("actions", name);
+            if (config.hasPath(path)) {
+                actionLabels.put(name, config.getBoolean(path));
+            }
         }
         return new Schema(
                 features.build(),
