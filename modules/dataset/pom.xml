@@ -9,13 +9,32 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>tuvalu-dataset</artifactId>
-  <description>Readers of event files.</description>
+  <description>Reading and replay of event files.</description>
 
   <dependencies>
     <dependency>
       <groupId>dev.tuvalu</groupId>
       <artifactId>tuvalu-core</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-core</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>de.siegmar</groupId>
+      <artifactId>fastcsv</artifactId>
+      <version>4.4.0</version>
+    </dependency>
+    <dependency>
+      <groupId>commons-io</groupId>
+      <artifactId>commons-io</artifactId>
+      <version>2.22.0</version>
+    </dependency>
+    <dependency>
+      <groupId>me.tongfei</groupId>
+      <artifactId>progressbar</artifactId>
+      <version>0.10.2</version>
     </dependency>
   </dependencies>
 </project>
