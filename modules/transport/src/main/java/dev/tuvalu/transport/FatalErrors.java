@@ -1,0 +1,23 @@
+package dev.tuvalu.transport;
+
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Terminates a process whose state can no longer be trusted. */
+public final class FatalErrors {
+    /** {@code EX_SOFTWARE} of sysexits.h. */
+    private static final int EXIT_STATUS = 70;
+
+    private static final Logger LOG = LoggerFactory.getLogger(FatalErrors.class);
+
+    private FatalErrors() {}
+
+    /** Logs the error and halts. Shutdown hooks do not run, because they would act on the corrupt state. */
+    public static void haltProcess(Throwable error) {
+        try {
+            LOG.error("Fatal error on thread {}", Thread.currentThread().getName(), error);
+        } finally {
+            Runtime.getRuntime().halt(EXIT_STATUS);
+        }
+    }
+}

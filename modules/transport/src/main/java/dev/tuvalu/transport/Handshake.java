@@ -1,0 +1,170 @@
+package dev.tuvalu.transport;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.hash.HashFunction;
+import dev.tuvalu.core.runtime.RpcMethod.TrafficClass;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.util.concurrent.Future;
+import java.net.ProtocolException;
+import java.net.SocketTimeoutException;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Proves to each end of a connection that the other knows the cluster secret, then replaces itself with the {@link
+ * Connection}. Its messages have fixed sizes, so an unauthenticated peer cannot make this node allocate a frame.
+ *
+ * <pre>
+ * client to server  greeting: "TUVA", int32 protocol version, uint8 index into TRAFFIC_CLASSES, 32 random bytes
+ * server to client  greeting, with the client's traffic class
+ * client to server  HMAC-SHA256(secret, "client" + client's greeting + server's greeting)
+ * server to client  HMAC-SHA256(secret, "server" + client's greeting + server's greeting), or zeros as a refusal
+ * </pre>
+ *
+ * The server proves itself last, so that a stranger who connects obtains nothing to test guesses of the secret against.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // The void promise reports a failed write to the pipeline.
+final class Handshake extends ByteToMessageDecoder {
+    static final int MAGIC = 0x54555641;
+    static final int PROTOCOL_VERSION = 1;
+    static final int NONCE_BYTES = 32;
+    static final int GREETING_BYTES = Integer.BYTES + Integer.BYTES + Byte.BYTES + NONCE_BYTES;
+    static final int PROOF_BYTES = 32;
+
+    /** Generous, because a JVM that has just started on a busy machine needs seconds for its first TLS handshake. */
+    private static final long TIMEOUT_SECONDS = 10;
+
+    private static final ImmutableList<TrafficClass> TRAFFIC_CLASSES =
+            ImmutableList.of(TrafficClass.CONTROL, TrafficClass.STREAM, TrafficClass.BULK);
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    private final HashFunction hmac;
+    private final boolean client;
+    private final Function<TrafficClass, ChannelHandler> connectionFactory;
+    private TrafficClass trafficClass;
+    private byte[] ownGreeting = new byte[0];
+    private byte[] peerGreeting = new byte[0];
+    private @Nullable Future<?> timer;
+
+    private Handshake(
+            HashFunction hmac,
+            boolean client,
+            TrafficClass trafficClass,
+            Function<TrafficClass, ChannelHandler> connectionFactory) {
+        this.hmac = hmac;
+        this.client = client;
+        this.trafficClass = trafficClass;
+        this.connectionFactory = connectionFactory;
+    }
+
+    static Handshake createForClient(HashFunction hmac, TrafficClass trafficClass, ClientConnection connection) {
+        return new Handshake(hmac, true, trafficClass, _ -> connection);
+    }
+
+    static Handshake createForServer(HashFunction hmac, Function<TrafficClass, ChannelHandler> connectionFactory) {
+        return new Handshake(hmac, false, TrafficClass.CONTROL, connectionFactory);
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+        timer = context.executor()
+                .schedule(
+                        () -> context.fireExceptionCaught(
+                                new SocketTimeoutException("no handshake within %d s".formatted(TIMEOUT_SECONDS))),
+                        TIMEOUT_SECONDS,
+                        TimeUnit.SECONDS);
+        if (client) {
+            sendGreeting(context);
+        }
+    }
+
+    @Override
+    protected void handlerRemoved0(ChannelHandlerContext context) {
+        if (timer != null) {
+            timer.cancel(false);
+        }
+    }
+
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) throws ProtocolException {
+        if (!context.channel().isActive()) {
+            input.skipBytes(input.readableBytes());
+        } else if (peerGreeting.length == 0) {
+            if (input.readableBytes() >= GREETING_BYTES) {
+                handleGreeting(context, input.readSlice(GREETING_BYTES));
+            }
+        } else if (input.readableBytes() >= PROOF_BYTES) {
+            handleProof(context, ByteBufUtil.getBytes(input.readSlice(PROOF_BYTES)));
+        }
+    }
+
+    private void handleGreeting(ChannelHandlerContext context, ByteBuf greeting) throws ProtocolException {
+        byte[] greetingBytes = ByteBufUtil.getBytes(greeting);
+        if (greeting.readInt() != MAGIC) {
+            throw new ProtocolException("the peer is not a Tuvalu node, or its security.tls.enabled differs");
+        }
+        int version = greeting.readInt();
+        int classIndex = greeting.readUnsignedByte();
+        if (!client) {
+            // The answer precedes the version check, so that the client can report both versions too.
+            trafficClass = TRAFFIC_CLASSES.get(classIndex % TRAFFIC_CLASSES.size());
+            sendGreeting(context);
+        }
+        if (version != PROTOCOL_VERSION) {
+            throw new ProtocolException(
+                    "the peer's protocol version is %d; expected %d".formatted(version, PROTOCOL_VERSION));
+        }
+        peerGreeting = greetingBytes;
+        if (client) {
+            sendBytes(context, computeProof(true));
+        }
+    }
+
+    private void handleProof(ChannelHandlerContext context, byte[] proof) throws ProtocolException {
+        boolean valid = MessageDigest.isEqual(proof, computeProof(!client));
+        if (!client) {
+            sendBytes(context, valid ? computeProof(false) : new byte[PROOF_BYTES]);
+        }
+        if (!valid) {
+            throw new ProtocolException("the peer has a different cluster secret (security.secret_file)");
+        }
+        context.pipeline().replace(this, null, connectionFactory.apply(trafficClass));
+    }
+
+    private void sendGreeting(ChannelHandlerContext context) {
+        byte[] nonce = new byte[NONCE_BYTES];
+        RANDOM.nextBytes(nonce);
+        ownGreeting = ByteBuffer.allocate(GREETING_BYTES)
+                .putInt(MAGIC)
+                .putInt(PROTOCOL_VERSION)
+                .put((byte) TRAFFIC_CLASSES.indexOf(trafficClass))
+                .put(nonce)
+                .array();
+        sendBytes(context, ownGreeting);
+    }
+
+    private byte[] computeProof(boolean ofClient) {
+        return hmac.newHasher()
+                .putString(ofClient ? "client" : "server", US_ASCII)
+                .putBytes(client ? ownGreeting : peerGreeting)
+                .putBytes(client ? peerGreeting : ownGreeting)
+                .hash()
+                .asBytes();
+    }
+
+    private static void sendBytes(ChannelHandlerContext context, byte[] bytes) {
+        context.writeAndFlush(Unpooled.wrappedBuffer(bytes), context.voidPromise());
+    }
+}

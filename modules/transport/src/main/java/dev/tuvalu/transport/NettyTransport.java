@@ -1,0 +1,177 @@
+package dev.tuvalu.transport;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.Maps;
+import com.google.common.hash.HashFunction;
+import com.google.common.hash.Hashing;
+import com.google.common.net.HostAndPort;
+import com.google.protobuf.MessageLite;
+import dev.tuvalu.core.runtime.RpcMethod;
+import dev.tuvalu.core.runtime.RpcMethod.TrafficClass;
+import dev.tuvalu.core.runtime.Transport;
+import dev.tuvalu.core.security.SecuritySettings;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.binder.MeterBinder;
+import io.netty.channel.Channel;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * Calls between nodes over authenticated TCP connections, one per peer and traffic class, each opened by the first call
+ * that needs it. Handlers run, and futures complete, on the I/O threads.
+ *
+ * <p>A message is serialized after {@link #call} returns, and a call to this node's own address passes the message
+ * itself. An array that a message wraps must therefore never be modified.
+ */
+public final class NettyTransport implements Transport, MeterBinder, AutoCloseable {
+    private static final String CLOSED_REASON = "the transport is closed";
+
+    private record Route(String address, TrafficClass trafficClass) {}
+
+    private final Sockets sockets;
+    private final HashFunction hmac;
+    private final String ownAddress;
+    private final MethodRegistry methods = new MethodRegistry();
+    private final Map<Route, ClientConnection> connections = new ConcurrentHashMap<>();
+    private final Map<TrafficClass, TrafficCounters> counters =
+            Maps.toMap(EnumSet.allOf(TrafficClass.class), _ -> new TrafficCounters());
+    private volatile boolean closed;
+
+    private NettyTransport(String host, int port, SecuritySettings security, int ioThreadCount) throws IOException {
+        hmac = Hashing.hmacSha256(security.readClusterSecret().getBytes(UTF_8));
+        sockets = new Sockets(security.tls(), ioThreadCount);
+        try {
+            int boundPort = sockets.bindListener(host, port, this::acceptChannel);
+            ownAddress = HostAndPort.fromParts(host, boundPort).toString();
+        } catch (IOException e) {
+            sockets.close();
+            throw e;
+        }
+    }
+
+    /** Listens on {@code host} and {@code port}; port 0 selects a free port. */
+    public static NettyTransport start(String host, int port, SecuritySettings security, int ioThreadCount) {
+        try {
+            return new NettyTransport(host, port, security, ioThreadCount);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e.getMessage(), e);
+        }
+    }
+
+    /** Returns the {@code host:port} under which other nodes call this one. */
+    public String getAddress() {
+        return ownAddress;
+    }
+
+    @Override
+    public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
+            String address, RpcMethod<Q, R> method, Q request, Duration timeout) {
+        var call = new PendingCall<>(address, method, timeout);
+        if (address.equals(ownAddress)) {
+            callLocally(call, methods.invokeLocal(method, request));
+        } else {
+            callRemotely(call, request);
+        }
+        return call.getFuture();
+    }
+
+    @Override
+    public <Q extends MessageLite, R extends MessageLite> void register(
+            RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
+        methods.registerHandler(method, handler);
+    }
+
+    /** Registers the counters {@code tuvalu.transport.sent}, {@code received} and {@code rejected}. */
+    @Override
+    public void bindTo(MeterRegistry registry) {
+        counters.forEach((trafficClass, classCounters) -> classCounters.registerMeters(registry, trafficClass));
+    }
+
+    /** Closes every connection, which fails the pending calls to other nodes. */
+    @Override
+    public void close() {
+        closed = true;
+        sockets.close();
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The dependent stage only completes the call.
+    private <R extends MessageLite> void callLocally(PendingCall<R> call, CompletableFuture<R> outcome) {
+        if (!outcome.isDone()) {
+            try {
+                call.startTimer(sockets.selectLoop(), () -> {});
+            } catch (RejectedExecutionException _) {
+                call.failAsUnavailable(CLOSED_REASON);
+            }
+        }
+        outcome.whenComplete((response, error) -> {
+            if (error == null) {
+                call.completeCall(response);
+            } else {
+                call.failCall(MethodRegistry.toFailure(call.getMethod().name(), error));
+            }
+        });
+    }
+
+    private void callRemotely(PendingCall<?> call, MessageLite request) {
+        if (closed) {
+            call.failAsUnavailable(CLOSED_REASON);
+            return;
+        }
+        var route = new Route(call.getAddress(), call.getMethod().trafficClass());
+        try {
+            ClientConnection connection = connections.computeIfAbsent(route, this::openConnection);
+            connection.loop.execute(() -> {
+                if (connection.isClosed()) {
+                    callRemotely(call, request);
+                } else {
+                    connection.startCall(call, request);
+                }
+            });
+        } catch (RejectedExecutionException _) {
+            call.failAsUnavailable(CLOSED_REASON);
+        } catch (IllegalArgumentException _) {
+            call.failAsUnavailable("expected an address of the form host:port");
+        }
+    }
+
+    private ClientConnection openConnection(Route route) {
+        HostAndPort peer = HostAndPort.fromString(route.address());
+        if (!peer.hasPort()) {
+            throw new IllegalArgumentException(route.address());
+        }
+        var connection = new ClientConnection(sockets.selectLoop(), getCounters(route.trafficClass()));
+        Consumer<String> closeListener = reason -> {
+            connections.remove(route, connection);
+            connection.markClosed(reason);
+        };
+        sockets.connectChannel(
+                connection.loop,
+                peer,
+                channel -> channel.pipeline()
+                        .addLast(Handshake.createForClient(hmac, route.trafficClass(), connection))
+                        .addLast(new CloseHandler(closeListener)),
+                error -> closeListener.accept(CloseHandler.describeError(error)));
+        return connection;
+    }
+
+    private void acceptChannel(Channel channel) {
+        channel.pipeline()
+                .addLast(Handshake.createForServer(
+                        hmac, trafficClass -> new ServerConnection(channel, getCounters(trafficClass), methods)))
+                .addLast(new CloseHandler(_ -> {}));
+    }
+
+    private TrafficCounters getCounters(TrafficClass trafficClass) {
+        return Objects.requireNonNull(counters.get(trafficClass));
+    }
+}

@@ -1,0 +1,92 @@
+package dev.tuvalu.transport;
+
+import dev.tuvalu.core.runtime.EventLoop;
+import io.netty.channel.DefaultEventLoop;
+import io.netty.util.concurrent.Future;
+import java.time.Duration;
+import java.util.SplittableRandom;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * An event loop on one daemon thread. Timers are not rounded to milliseconds, and a cancelled timer leaves the queue at
+ * once. After {@link #close}, tasks and timers are discarded, since callbacks of other components may still arrive.
+ */
+public final class ThreadEventLoop implements EventLoop, AutoCloseable {
+    private static final long CLOSE_TIMEOUT_SECONDS = 5;
+
+    private final DefaultEventLoop executor;
+    private final Consumer<Throwable> fatalErrorHandler;
+    private final RandomGenerator random = new SplittableRandom();
+    private volatile boolean closed;
+
+    public ThreadEventLoop(String threadName) {
+        this(threadName, FatalErrors::haltProcess);
+    }
+
+    ThreadEventLoop(String threadName, Consumer<Throwable> fatalErrorHandler) {
+        this.executor = new DefaultEventLoop(
+                Thread.ofPlatform().name(threadName).daemon().factory());
+        this.fatalErrorHandler = fatalErrorHandler;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        try {
+            executor.execute(() -> runTask(task));
+        } catch (RejectedExecutionException _) {
+            // The loop is closed.
+        }
+    }
+
+    @Override
+    public Timer schedule(Duration delay, Runnable task) {
+        try {
+            Future<?> timer =
+                    executor.schedule(() -> runTask(task), TimeUnit.NANOSECONDS.convert(delay), TimeUnit.NANOSECONDS);
+            return () -> cancelTimer(timer);
+        } catch (RejectedExecutionException _) {
+            return () -> {};
+        }
+    }
+
+    @Override
+    public long getNanos() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public RandomGenerator getRandom() {
+        return random;
+    }
+
+    /** Discards the queued tasks and, when called from another thread, waits for the running one. */
+    @Override
+    public void close() {
+        closed = true;
+        Future<?> termination = executor.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+        if (!executor.inEventLoop()) {
+            termination.awaitUninterruptibly(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        }
+    }
+
+    private void cancelTimer(Future<?> timer) {
+        if (!closed) {
+            timer.cancel(false);
+        }
+    }
+
+    private void runTask(Runnable task) {
+        if (closed) {
+            return;
+        }
+        try {
+            task.run();
+        } catch (Throwable error) {
+            closed = true;
+            fatalErrorHandler.accept(error);
+        }
+    }
+}

@@ -1,0 +1,111 @@
+package dev.tuvalu.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.BytesValue;
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.core.security.SecretFiles;
+import dev.tuvalu.core.security.TlsSettings;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class AuthenticationTest extends TransportFixture {
+    @Test
+    void refusesAClientWithAnotherSecret() {
+        NettyTransport stranger = startTransport(0, "other-secret", Optional.empty());
+
+        assertFailure(
+                callEcho(stranger, startTransport().getAddress()), ErrorCode.UNAVAILABLE, "different cluster secret");
+    }
+
+    @Test
+    void closesAConnectionThatSkipsTheHandshake() throws Exception {
+        try (var socket = new Socket(InetAddress.getLoopbackAddress(), getPort(startTransport()))) {
+            socket.getOutputStream()
+                    .write(ByteBuffer.allocate(Handshake.GREETING_BYTES)
+                            .putInt(Frame.MAX_LENGTH)
+                            .array());
+
+            assertThat(socket.getInputStream().readAllBytes()).isEmpty();
+        }
+    }
+
+    @Test
+    void sendsNoRequestToAServerThatReflectsTheClientsProof() throws Exception {
+        try (var listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            CompletableFuture<BytesValue> call = callEcho(startTransport(), "127.0.0.1:" + listener.getLocalPort());
+            try (Socket socket = listener.accept()) {
+                socket.getOutputStream().write(socket.getInputStream().readNBytes(Handshake.GREETING_BYTES));
+                socket.getOutputStream().write(socket.getInputStream().readNBytes(Handshake.PROOF_BYTES));
+
+                assertThat(socket.getInputStream().readAllBytes()).isEmpty();
+            }
+            assertFailure(call, ErrorCode.UNAVAILABLE, "different cluster secret");
+        }
+    }
+
+    @Test
+    void reportsAnotherProtocolVersion() throws Exception {
+        try (var listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            CompletableFuture<BytesValue> call = callEcho(startTransport(), "127.0.0.1:" + listener.getLocalPort());
+            try (Socket socket = listener.accept()) {
+                socket.getOutputStream()
+                        .write(ByteBuffer.allocate(Handshake.GREETING_BYTES)
+                                .putInt(Handshake.MAGIC)
+                                .putInt(99)
+                                .array());
+
+                assertFailure(call, ErrorCode.UNAVAILABLE, "protocol version is 99; expected 1");
+            }
+        }
+    }
+
+    @Test
+    void acceptsOnlyTrustedCertificatesWithTls() throws Exception {
+        TlsSettings trusted = createTlsSettings("trusted.p12");
+        var untrusted = new TlsSettings(
+                createTlsSettings("untrusted.p12").keyStore(), trusted.trustStore(), trusted.passwordFile());
+        String address = startTransport(0, "secret", Optional.of(trusted)).getAddress();
+        BytesValue message = createMessage(3 << 20);
+
+        CompletableFuture<BytesValue> call =
+                startTransport(0, "secret", Optional.of(trusted)).call(address, ECHO, message, LONG_TIMEOUT);
+
+        assertThat(call.get().equals(message)).isTrue();
+        assertFailure(
+                callEcho(startTransport(0, "secret", Optional.of(untrusted)), address), ErrorCode.UNAVAILABLE, address);
+        assertFailure(callEcho(startTransport(), address), ErrorCode.UNAVAILABLE, address);
+    }
+
+    private TlsSettings createTlsSettings(String fileName) throws Exception {
+        Path passwordFile = directory.resolve("password");
+        SecretFiles.createSecretIfAbsent(passwordFile);
+        Path keyStore = directory.resolve(fileName);
+        Process keytool = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "keytool")
+                                .toString(),
+                        "-genkeypair",
+                        "-keyalg",
+                        "EC",
+                        "-dname",
+                        "CN=" + fileName,
+                        "-ext",
+                        "SAN=ip:127.0.0.1",
+                        "-keystore",
+                        keyStore.toString(),
+                        "-storepass:file",
+                        passwordFile.toString())
+                .start();
+        assertThat(keytool.waitFor()).isZero();
+        Files.setPosixFilePermissions(keyStore, PosixFilePermissions.fromString("rw-------"));
+        return new TlsSettings(keyStore, keyStore, passwordFile);
+    }
+}
