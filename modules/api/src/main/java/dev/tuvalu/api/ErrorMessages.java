@@ -14,6 +14,11 @@ public final class ErrorMessages {
         return new TuvaluException(ErrorCode.TOO_LARGE, fieldName + ": " + problem);
     }
 
+    public static TuvaluException createRequestTooLarge(long sizeBytes) {
+        return createTooLarge(
+                "request", "%d bytes exceed the limit of %d".formatted(sizeBytes, Limits.MAX_REQUEST_BYTES));
+    }
+
     public static TuvaluException createActionIndexError(int eventIndex, int nameIndex, int nameCount) {
         return createInvalidArgument(
                 "events[" + eventIndex + "].action",

@@ -1,2 +1,2 @@
-/** The values that clients and servers must agree on. Every type is immutable and thread-safe. */
+/** The values that clients and servers must agree on. Every type is thread-safe. */
 package dev.tuvalu.api;

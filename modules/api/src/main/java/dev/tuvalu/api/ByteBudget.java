@@ -1,0 +1,38 @@
+package dev.tuvalu.api;
+
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Bounds the total size of the requests in flight, in a client or a server. Never blocks. */
+public final class ByteBudget {
+    private final String name;
+    private final long limitBytes;
+    private final AtomicLong usedBytes = new AtomicLong();
+
+    /** Creates a budget whose errors call its limit {@code name}. */
+    public ByteBudget(String name, long limitBytes) {
+        this.name = name;
+        this.limitBytes = limitBytes;
+    }
+
+    /** Throws {@code OVERLOADED} unless the bytes fit. An unused budget admits any size, so a retry can succeed. */
+    public void acquireBytes(long byteCount) {
+        long previousBytes;
+        do {
+            previousBytes = usedBytes.get();
+            if (previousBytes > 0 && previousBytes + byteCount > limitBytes) {
+                throw new TuvaluException(
+                        ErrorCode.OVERLOADED,
+                        "%d bytes are in flight, and %d more would exceed %s (%d); retry after a delay"
+                                .formatted(previousBytes, byteCount, name, limitBytes));
+            }
+        } while (!usedBytes.compareAndSet(previousBytes, previousBytes + byteCount));
+    }
+
+    public void releaseBytes(long byteCount) {
+        usedBytes.addAndGet(-byteCount);
+    }
+
+    public long getUsedBytes() {
+        return usedBytes.get();
+    }
+}

@@ -1,0 +1,59 @@
+package dev.tuvalu.client;
+
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Nodes that can serve the same call.
+ *
+ * @param readyEndpoints the members that the topology lists as ready and not draining
+ */
+record EndpointGroup(List<Endpoint> readyEndpoints, List<Endpoint> allEndpoints) {
+    /**
+     * Selects the target of a call's next attempt, or null when there is none. The topology and the suspicions may be
+     * outdated, so they only order the members and never exclude one.
+     *
+     * @param previous the target of the call's previous attempt, which is the last choice
+     * @param excluded the members that must not be selected
+     */
+    @Nullable
+    Endpoint selectEndpoint(@Nullable Endpoint previous, List<Endpoint> excluded) {
+        Predicate<Endpoint> isAllowed = endpoint -> !excluded.contains(endpoint);
+        Predicate<Endpoint> isAlternative = isAllowed.and(endpoint -> !endpoint.equals(previous));
+        Predicate<Endpoint> isHealthy = isAlternative.and(endpoint -> !endpoint.isSuspected());
+        Endpoint selected = selectLessLoaded(readyEndpoints, isHealthy);
+        if (selected == null) {
+            selected = selectLessLoaded(allEndpoints, isHealthy);
+        }
+        if (selected == null && previous != null && !previous.isSuspected() && isAllowed.test(previous)) {
+            selected = previous;
+        }
+        return selected != null ? selected : selectLessLoaded(allEndpoints, isAllowed);
+    }
+
+    /** Compares two random members, which balances nearly as well as a full scan and does not herd clients. */
+    private static @Nullable Endpoint selectLessLoaded(List<Endpoint> endpoints, Predicate<Endpoint> filter) {
+        Endpoint first = selectRandom(endpoints, filter);
+        Endpoint second = selectRandom(endpoints, filter);
+        if (first == null || second == null) {
+            return first;
+        }
+        return first.getInFlightCount() <= second.getInFlightCount() ? first : second;
+    }
+
+    private static @Nullable Endpoint selectRandom(List<Endpoint> endpoints, Predicate<Endpoint> filter) {
+        if (endpoints.isEmpty()) {
+            return null;
+        }
+        Endpoint sample = endpoints.get(ThreadLocalRandom.current().nextInt(endpoints.size()));
+        if (filter.test(sample)) {
+            return sample;
+        }
+        List<Endpoint> matches = endpoints.stream().filter(filter).toList();
+        return matches.isEmpty()
+                ? null
+                : matches.get(ThreadLocalRandom.current().nextInt(matches.size()));
+    }
+}

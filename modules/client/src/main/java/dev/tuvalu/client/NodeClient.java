@@ -1,0 +1,98 @@
+package dev.tuvalu.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.tuvalu.api.v1.AdminGrpc;
+import dev.tuvalu.api.v1.BarrierRequest;
+import dev.tuvalu.api.v1.DigestRequest;
+import dev.tuvalu.api.v1.DigestResponse;
+import dev.tuvalu.api.v1.DrainRequest;
+import dev.tuvalu.api.v1.DrainResponse;
+import dev.tuvalu.api.v1.IngestGrpc;
+import dev.tuvalu.api.v1.RowsGrpc;
+import dev.tuvalu.api.v1.RowsRequest;
+import dev.tuvalu.api.v1.RowsResponse;
+import dev.tuvalu.api.v1.ScoreRequest;
+import dev.tuvalu.api.v1.ScoreResponse;
+import dev.tuvalu.api.v1.ScoringGrpc;
+import dev.tuvalu.api.v1.SendEventsRequest;
+import dev.tuvalu.api.v1.StatusRequest;
+import dev.tuvalu.api.v1.StatusResponse;
+import dev.tuvalu.api.v1.TokenResponse;
+import dev.tuvalu.api.v1.Topology;
+import dev.tuvalu.api.v1.TopologyRequest;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/** Calls exactly one node, without retries and without a bound on the calls in flight. */
+public final class NodeClient implements AutoCloseable {
+    /** A digest spans many steps of a shard, so it can take far longer than a read. */
+    private static final Duration DIGEST_TIMEOUT = Duration.ofMinutes(10);
+
+    private final String url;
+    private final NodeConnections connections;
+    private final long ingestTimeoutNanos;
+    private final long readTimeoutNanos;
+
+    private NodeClient(String url, ClientSettings settings) {
+        this.url = url;
+        connections = new NodeConnections(url, settings);
+        ingestTimeoutNanos = settings.ingestTimeout().toNanos();
+        readTimeoutNanos = settings.readTimeout().toNanos();
+    }
+
+    /** Returns a client of the node at {@code url}, such as http://127.0.0.1:7421. It connects on the first call. */
+    public static NodeClient connect(String url, ClientSettings settings) {
+        return new NodeClient(url, settings);
+    }
+
+    public String getUrl() {
+        return url;
+    }
+
+    public CompletableFuture<TokenResponse> sendEvents(SendEventsRequest request) {
+        return connections.startCall(IngestGrpc.getSendEventsMethod(), request, ingestTimeoutNanos);
+    }
+
+    public CompletableFuture<TokenResponse> createBarrier() {
+        return connections.startCall(
+                IngestGrpc.getCreateBarrierMethod(), BarrierRequest.getDefaultInstance(), ingestTimeoutNanos);
+    }
+
+    public CompletableFuture<ScoreResponse> scoreCandidates(ScoreRequest request) {
+        return connections.startCall(
+                ScoringGrpc.getScoreMethod(), request, getReadTimeoutNanos(request.getMaxWaitMs()));
+    }
+
+    public CompletableFuture<RowsResponse> getRows(RowsRequest request) {
+        return connections.startCall(RowsGrpc.getGetRowsMethod(), request, getReadTimeoutNanos(request.getMaxWaitMs()));
+    }
+
+    public CompletableFuture<StatusResponse> getStatus() {
+        return connections.startCall(
+                AdminGrpc.getGetStatusMethod(), StatusRequest.getDefaultInstance(), readTimeoutNanos);
+    }
+
+    public CompletableFuture<Topology> getTopology() {
+        return connections.startCall(
+                AdminGrpc.getGetTopologyMethod(), TopologyRequest.getDefaultInstance(), readTimeoutNanos);
+    }
+
+    public CompletableFuture<DigestResponse> getDigest(DigestRequest request) {
+        return connections.startCall(AdminGrpc.getGetDigestMethod(), request, DIGEST_TIMEOUT.toNanos());
+    }
+
+    public CompletableFuture<DrainResponse> drainNode() {
+        return connections.startCall(AdminGrpc.getDrainMethod(), DrainRequest.getDefaultInstance(), readTimeoutNanos);
+    }
+
+    /** Fails the calls in flight. */
+    @Override
+    public void close() {
+        connections.close();
+    }
+
+    private long getReadTimeoutNanos(int maxWaitMillis) {
+        return readTimeoutNanos + MILLISECONDS.toNanos(Integer.toUnsignedLong(maxWaitMillis));
+    }
+}

@@ -1,0 +1,130 @@
+package dev.tuvalu.client;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.tuvalu.api.GrpcErrors;
+import dev.tuvalu.api.TuvaluException;
+import io.grpc.CallOptions;
+import io.grpc.ChannelCredentials;
+import io.grpc.ClientCall;
+import io.grpc.InsecureChannelCredentials;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import io.grpc.TlsChannelCredentials;
+import io.grpc.netty.NettyChannelBuilder;
+import java.net.URI;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import javax.net.ssl.TrustManagerFactory;
+import org.jspecify.annotations.Nullable;
+
+/** The gRPC connections to one node, and unary calls over them. */
+final class NodeConnections implements AutoCloseable {
+    private static final Metadata.Key<String> AUTHORIZATION_KEY =
+            Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
+    private static final long RECONNECT_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+    private static final int KEEPALIVE_SECONDS = 10;
+    private static final int MAX_RESPONSE_BYTES = 256 << 20;
+
+    private final String url;
+    private final String authorization;
+    private final ManagedChannel[] channels;
+    private volatile long lastReconnectNanos = System.nanoTime();
+
+    NodeConnections(String url, ClientSettings settings) {
+        this.url = url;
+        authorization = "Bearer " + settings.apiToken();
+        URI uri = URI.create(url);
+        boolean usesTls = "https".equals(uri.getScheme());
+        checkArgument(
+                (usesTls || "http".equals(uri.getScheme())) && uri.getHost() != null && uri.getPort() > 0,
+                "url is \"%s\"; expected http://HOST:PORT or https://HOST:PORT",
+                url);
+        ChannelCredentials credentials =
+                usesTls ? createTlsCredentials(settings.trustManagers()) : InsecureChannelCredentials.create();
+        channels = new ManagedChannel[settings.connectionsPerNode()];
+        Arrays.setAll(channels, _ -> createChannel(uri, credentials));
+    }
+
+    <Q, R> CompletableFuture<R> startCall(MethodDescriptor<Q, R> method, Q request, long timeoutNanos) {
+        ManagedChannel channel = channels[ThreadLocalRandom.current().nextInt(channels.length)];
+        ClientCall<Q, R> call =
+                channel.newCall(method, CallOptions.DEFAULT.withDeadlineAfter(timeoutNanos, NANOSECONDS));
+        var headers = new Metadata();
+        headers.put(AUTHORIZATION_KEY, authorization);
+        var listener = new ResponseListener<R>();
+        call.start(listener, headers);
+        call.request(1);
+        call.sendMessage(request);
+        call.halfClose();
+        return listener.result;
+    }
+
+    /** Fails the calls in flight. */
+    @Override
+    public void close() {
+        for (ManagedChannel channel : channels) {
+            channel.shutdownNow();
+        }
+    }
+
+    /** The reconnect backoff of gRPC grows to two minutes, which would keep a restarted node unused for as long. */
+    private void resetReconnectBackoff() {
+        long nowNanos = System.nanoTime();
+        if (nowNanos - lastReconnectNanos >= RECONNECT_INTERVAL_NANOS) {
+            lastReconnectNanos = nowNanos;
+            for (ManagedChannel channel : channels) {
+                channel.resetConnectBackoff();
+            }
+        }
+    }
+
+    private static ManagedChannel createChannel(URI uri, ChannelCredentials credentials) {
+        return NettyChannelBuilder.forAddress(uri.getHost(), uri.getPort(), credentials)
+                .directExecutor()
+                .disableRetry()
+                .disableServiceConfigLookUp()
+                .keepAliveTime(KEEPALIVE_SECONDS, SECONDS)
+                .keepAliveTimeout(KEEPALIVE_SECONDS, SECONDS)
+                .maxInboundMessageSize(MAX_RESPONSE_BYTES)
+                .build();
+    }
+
+    private static ChannelCredentials createTlsCredentials(@Nullable TrustManagerFactory trustManagers) {
+        return trustManagers == null
+                ? TlsChannelCredentials.create()
+                : TlsChannelCredentials.newBuilder()
+                        .trustManager(trustManagers.getTrustManagers())
+                        .build();
+    }
+
+    private final class ResponseListener<R> extends ClientCall.Listener<R> {
+        private final CompletableFuture<R> result = new CompletableFuture<>();
+        private @Nullable R response;
+
+        @Override
+        public void onMessage(R message) {
+            response = message;
+        }
+
+        @Override
+        public void onClose(Status status, Metadata trailers) {
+            if (status.isOk() && response != null) {
+                result.complete(response);
+                return;
+            }
+            TuvaluException error = GrpcErrors.toTuvaluException(status, trailers);
+            if (!trailers.containsKey(GrpcErrors.ERROR_CODE_KEY)) {
+                resetReconnectBackoff();
+                error = new TuvaluException(error.getCode(), url + ": " + error.getMessage(), error.getCause());
+            }
+            result.completeExceptionally(error);
+        }
+    }
+}

@@ -1,0 +1,167 @@
+package dev.tuvalu.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.TuvaluException;
+import io.netty.util.Timeout;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One idempotent call, attempted on several nodes until the first response, a permanent error or the timeout.
+ *
+ * <p>An unfinished call has exactly one timer, which starts the next attempt: after the hedge delay while the latest
+ * attempt is unanswered, and after a backoff once it has failed. Attempts are never cancelled, because a late response
+ * shows that its node has recovered. The result is completed outside the lock.
+ */
+final class RetryingCall<R> {
+    private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(4);
+    private static final long MAX_BACKOFF_NANOS = MILLISECONDS.toNanos(200);
+
+    /** Chooses the node of each attempt. */
+    interface EndpointSelector {
+        /** Returns null when no node is known or suitable; {@code unanswered} holds the attempts in flight. */
+        @Nullable
+        Endpoint selectEndpoint(@Nullable Endpoint previous, List<Endpoint> unanswered);
+    }
+
+    /**
+     * The routing and timing of a call.
+     *
+     * @param targetName describes the nodes that can serve the call, for the error when there is none
+     */
+    record Policy(
+            String targetName,
+            EndpointSelector selector,
+            HedgeBudget hedgeBudget,
+            long hedgeDelayNanos,
+            long timeoutNanos) {}
+
+    private final Scheduler scheduler;
+    private final Policy policy;
+    private final Function<NodeClient, CompletableFuture<R>> operation;
+    private final long startNanos = System.nanoTime();
+    private final CompletableFuture<R> result = new CompletableFuture<>();
+    private final List<Endpoint> unanswered = new ArrayList<>(2);
+    private @Nullable Endpoint previous;
+    private @Nullable TuvaluException lastError;
+    private @Nullable Timeout timer;
+    private int failureCount;
+    private boolean outcomeUnknown;
+
+    private RetryingCall(Scheduler scheduler, Policy policy, Function<NodeClient, CompletableFuture<R>> operation) {
+        this.scheduler = scheduler;
+        this.policy = policy;
+        this.operation = operation;
+    }
+
+    static <R> CompletableFuture<R> startCall(
+            Scheduler scheduler, Policy policy, Function<NodeClient, CompletableFuture<R>> operation) {
+        policy.hedgeBudget().recordCall();
+        var call = new RetryingCall<>(scheduler, policy, operation);
+        call.startAttempt();
+        return call.result;
+    }
+
+    private void startAttempt() {
+        try {
+            Endpoint endpoint = prepareAttempt();
+            if (endpoint != null) {
+                var _ = endpoint.startCall(operation).whenComplete((response, error) -> {
+                    if (error == null) {
+                        handleResponse(response);
+                    } else {
+                        handleError(endpoint, (TuvaluException) error);
+                    }
+                });
+            }
+        } catch (RuntimeException error) {
+            result.completeExceptionally(error);
+        }
+    }
+
+    /** Sets the next timer and returns the node to call now, if any. */
+    private synchronized @Nullable Endpoint prepareAttempt() {
+        if (result.isDone()) {
+            return null;
+        }
+        long elapsedNanos = System.nanoTime() - startNanos;
+        if (elapsedNanos >= policy.timeoutNanos()) {
+            throw createTimeoutError();
+        }
+        boolean isHedge = previous != null && unanswered.contains(previous);
+        if (previous != null && isHedge) {
+            previous.markSuspected();
+        }
+        Endpoint endpoint = policy.selector().selectEndpoint(previous, unanswered);
+        // The delay grows with the age of the call, so that a long outage causes few attempts.
+        long delayNanos = Math.max(policy.hedgeDelayNanos(), elapsedNanos / 4);
+        setTimer(endpoint == null ? Math.min(delayNanos, MAX_BACKOFF_NANOS) : delayNanos);
+        if (endpoint == null || (isHedge && !policy.hedgeBudget().tryAcquireHedge())) {
+            return null;
+        }
+        previous = endpoint;
+        unanswered.add(endpoint);
+        return endpoint;
+    }
+
+    private void handleResponse(R response) {
+        result.complete(response);
+        cancelTimer();
+    }
+
+    private void handleError(Endpoint endpoint, TuvaluException error) {
+        try {
+            switch (error.getCode()) {
+                case UNAVAILABLE, STALE -> endpoint.markSuspected();
+                case OVERLOADED -> {}
+                case INVALID_ARGUMENT, UNAUTHENTICATED, TOO_LARGE, INTERNAL -> throw error;
+            }
+            scheduleRetry(endpoint, error);
+        } catch (TuvaluException permanentError) {
+            result.completeExceptionally(permanentError);
+            cancelTimer();
+        }
+    }
+
+    private synchronized void scheduleRetry(Endpoint endpoint, TuvaluException error) {
+        unanswered.remove(endpoint);
+        lastError = error;
+        outcomeUnknown |= error.getCode() == ErrorCode.UNAVAILABLE;
+        if (!result.isDone() && endpoint.equals(previous)) {
+            long backoffNanos = Math.min(MAX_BACKOFF_NANOS, MIN_BACKOFF_NANOS << Math.min(failureCount++, 16));
+            setTimer(ThreadLocalRandom.current().nextLong(backoffNanos / 2, backoffNanos));
+        }
+    }
+
+    private synchronized void setTimer(long delayNanos) {
+        long remainingNanos = policy.timeoutNanos() - (System.nanoTime() - startNanos);
+        cancelTimer();
+        timer = scheduler.scheduleTask(Math.min(delayNanos, remainingNanos), this::startAttempt);
+    }
+
+    private synchronized void cancelTimer() {
+        if (timer != null) {
+            timer.cancel();
+        }
+    }
+
+    private TuvaluException createTimeoutError() {
+        String prefix = "No %s answered within %d ms"
+                .formatted(policy.targetName(), NANOSECONDS.toMillis(policy.timeoutNanos()));
+        if (lastError == null) {
+            return new TuvaluException(
+                    ErrorCode.UNAVAILABLE, previous == null ? prefix + "; the topology lists none" : prefix);
+        }
+        // OVERLOADED implies that nothing was saved, so it is reported only if every attempt was refused.
+        boolean isAmbiguous = lastError.getCode() == ErrorCode.OVERLOADED && (outcomeUnknown || !unanswered.isEmpty());
+        ErrorCode code = isAmbiguous ? ErrorCode.UNAVAILABLE : lastError.getCode();
+        return new TuvaluException(code, prefix + "; last error: " + lastError.getMessage(), lastError);
+    }
+}

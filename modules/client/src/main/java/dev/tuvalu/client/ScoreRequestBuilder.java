@@ -1,0 +1,49 @@
+package dev.tuvalu.client;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.tuvalu.api.v1.Column;
+import dev.tuvalu.api.v1.ScoreRequest;
+import java.time.Duration;
+import java.util.List;
+
+/** Builds one columnar {@link ScoreRequest} from single candidates. */
+public final class ScoreRequestBuilder {
+    private final ScoreRequest.Builder request = ScoreRequest.newBuilder();
+    private final ColumnsBuilder candidates;
+
+    /** Creates a request whose candidates list their IDs in the order of {@code candidateFeatures}. */
+    public ScoreRequestBuilder(List<String> candidateFeatures) {
+        candidates = new ColumnsBuilder(candidateFeatures);
+    }
+
+    /** Adds the ID of a request-side feature, such as the user. */
+    @CanIgnoreReturnValue
+    public ScoreRequestBuilder addRequestId(String feature, long id) {
+        request.addColumns(Column.newBuilder().setFeature(feature).addIds(id));
+        return this;
+    }
+
+    @CanIgnoreReturnValue
+    public ScoreRequestBuilder addCandidate(long... ids) {
+        candidates.addRow(ids);
+        return this;
+    }
+
+    /** Makes the replica wait, for at most {@code maxWait}, until the events of {@code minToken} are reflected. */
+    @CanIgnoreReturnValue
+    public ScoreRequestBuilder setMinToken(String minToken, Duration maxWait) {
+        request.setMinToken(minToken).setMaxWaitMs(Math.toIntExact(maxWait.toMillis()));
+        return this;
+    }
+
+    /** Accepts a response marked stale in place of the error {@code STALE}. */
+    @CanIgnoreReturnValue
+    public ScoreRequestBuilder setAllowStale(boolean allowStale) {
+        request.setAllowStale(allowStale);
+        return this;
+    }
+
+    public ScoreRequest build() {
+        return request.clone().addAllColumns(candidates.build()).build();
+    }
+}

@@ -1,0 +1,106 @@
+package dev.tuvalu.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.api.v1.Topology;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** Owns a client's endpoints: polls the topology, probes suspected nodes and disconnects from departed ones. */
+final class TopologyTracker implements AutoCloseable {
+    private static final long PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
+    private static final long REFRESH_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
+
+    private final List<String> seedUrls;
+    private final ClientSettings settings;
+    private final Scheduler scheduler;
+    private final RetryingCall.Policy refreshPolicy;
+    private final Map<String, Endpoint> endpointsByUrl = new HashMap<>();
+    private volatile Routes routes;
+    private boolean closed;
+
+    TopologyTracker(List<String> seedUrls, ClientSettings settings, Scheduler scheduler) {
+        this.seedUrls = List.copyOf(seedUrls);
+        this.settings = settings;
+        this.scheduler = scheduler;
+        routes = Routes.resolveTopology(Topology.getDefaultInstance(), this.seedUrls, this::getOrCreateEndpoint);
+        refreshPolicy = new RetryingCall.Policy(
+                "node",
+                (previous, unanswered) -> routes.topologySources().selectEndpoint(previous, unanswered),
+                new HedgeBudget(),
+                REFRESH_INTERVAL_NANOS,
+                settings.readTimeout().toNanos());
+    }
+
+    /** Starts the periodic work. The result completes when the first topology is known. */
+    CompletableFuture<Void> startTracking() {
+        probeEndpoints();
+        return refreshTopology();
+    }
+
+    Routes getRoutes() {
+        return routes;
+    }
+
+    @Override
+    public synchronized void close() {
+        closed = true;
+        endpointsByUrl.values().forEach(Endpoint::close);
+    }
+
+    private CompletableFuture<Void> refreshTopology() {
+        return RetryingCall.startCall(scheduler, refreshPolicy, TopologyTracker::fetchTopology)
+                .thenAccept(this::updateRoutes)
+                .whenComplete((_, _) -> scheduleUnlessClosed(REFRESH_INTERVAL_NANOS, () -> {
+                    var _ = refreshTopology();
+                }));
+    }
+
+    private void probeEndpoints() {
+        routes.topologySources().allEndpoints().forEach(Endpoint::probeIfSuspected);
+        scheduleUnlessClosed(PROBE_INTERVAL_NANOS, this::probeEndpoints);
+    }
+
+    private synchronized void scheduleUnlessClosed(long delayNanos, Runnable task) {
+        if (!closed) {
+            scheduler.scheduleTask(delayNanos, task);
+        }
+    }
+
+    private synchronized void updateRoutes(Topology topology) {
+        if (closed || topology.equals(routes.topology())) {
+            return;
+        }
+        routes = Routes.resolveTopology(topology, seedUrls, this::getOrCreateEndpoint);
+        Set<Endpoint> members = Set.copyOf(routes.topologySources().allEndpoints());
+        endpointsByUrl.values().stream()
+                .filter(endpoint -> !members.contains(endpoint))
+                .forEach(Endpoint::close);
+        endpointsByUrl.values().retainAll(members);
+    }
+
+    private Endpoint getOrCreateEndpoint(String url) {
+        return endpointsByUrl.computeIfAbsent(url, _ -> new Endpoint(NodeClient.connect(url, settings)));
+    }
+
+    /** A node that has not yet joined reports no nodes, and that must not replace a known topology. */
+    private static CompletableFuture<Topology> fetchTopology(NodeClient client) {
+        var result = new CompletableFuture<Topology>();
+        var _ = client.getTopology().whenComplete((topology, error) -> {
+            if (error != null) {
+                result.completeExceptionally(error);
+            } else if (topology.getNodesCount() == 0) {
+                result.completeExceptionally(
+                        new TuvaluException(ErrorCode.UNAVAILABLE, client.getUrl() + " has not joined the cluster"));
+            } else {
+                result.complete(topology);
+            }
+        });
+        return result;
+    }
+}

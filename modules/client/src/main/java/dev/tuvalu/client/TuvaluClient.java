@@ -1,0 +1,189 @@
+package dev.tuvalu.client;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.common.base.Throwables;
+import com.google.protobuf.MessageLite;
+import dev.tuvalu.api.ByteBudget;
+import dev.tuvalu.api.ErrorMessages;
+import dev.tuvalu.api.Fingerprint;
+import dev.tuvalu.api.Limits;
+import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.api.v1.BarrierRequest;
+import dev.tuvalu.api.v1.RowsRequest;
+import dev.tuvalu.api.v1.RowsResponse;
+import dev.tuvalu.api.v1.ScoreRequest;
+import dev.tuvalu.api.v1.ScoreResponse;
+import dev.tuvalu.api.v1.SendEventsRequest;
+import dev.tuvalu.api.v1.TokenResponse;
+import dev.tuvalu.api.v1.Topology;
+import dev.tuvalu.client.RetryingCall.EndpointSelector;
+import dev.tuvalu.client.RetryingCall.Policy;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Calls a cluster: routes each call, retries it and hedges it. No call blocks; one that would exceed {@link
+ * ClientSettings#maxInFlightBytes} fails at once with {@code OVERLOADED}.
+ */
+public final class TuvaluClient implements AutoCloseable {
+    /** Far above a normal acknowledgement, and well below the time that the cluster needs to replace a leader. */
+    private static final long INGEST_HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(300);
+
+    /** A token is normally reflected within this time, so a longer silence indicates a fault and not a wait. */
+    private static final long MAX_EXPECTED_WAIT_MILLIS = 200;
+
+    /** The approximate memory of a call apart from its request. */
+    private static final int CALL_OVERHEAD_BYTES = 2048;
+
+    private static final int MAX_UNANSWERED_READS = 3;
+
+    private final ClientSettings settings;
+    private final Scheduler scheduler = new Scheduler();
+    private final TopologyTracker tracker;
+    private final ByteBudget ingestBytes;
+    private final ByteBudget readBytes;
+    private final HedgeBudget ingestHedges = new HedgeBudget();
+    private final HedgeBudget readHedges = new HedgeBudget();
+
+    private TuvaluClient(List<String> seedUrls, ClientSettings settings) {
+        this.settings = settings;
+        tracker = new TopologyTracker(seedUrls, settings, scheduler);
+        ingestBytes = new ByteBudget("maxInFlightBytes", settings.maxInFlightBytes());
+        readBytes = new ByteBudget("maxInFlightBytes", settings.maxInFlightBytes());
+    }
+
+    /**
+     * Blocks until one of {@code seedUrls} has returned the topology, from which the other nodes are discovered.
+     *
+     * @throws TuvaluException if the API token is refused, or no seed answers within the read timeout
+     */
+    public static TuvaluClient connect(List<String> seedUrls, ClientSettings settings) {
+        checkArgument(!seedUrls.isEmpty(), "seedUrls is empty; expected the URL of at least one node");
+        var client = new TuvaluClient(seedUrls, settings);
+        try {
+            client.tracker.startTracking().join();
+            return client;
+        } catch (CompletionException error) {
+            client.close();
+            Throwables.throwIfUnchecked(Objects.requireNonNull(error.getCause()));
+            throw error;
+        }
+    }
+
+    /** Returns the latest known topology, without a call. */
+    public Topology getTopology() {
+        return tracker.getRoutes().topology();
+    }
+
+    /** Saves a batch. After any failure, sending the same request again is safe within the retry horizon. */
+    public CompletableFuture<TokenResponse> sendEvents(SendEventsRequest request) {
+        Fingerprint fingerprint;
+        try {
+            fingerprint = Fingerprint.compute(request);
+        } catch (TuvaluException error) {
+            return CompletableFuture.failedFuture(error);
+        }
+        Policy policy = createIngestPolicy((previous, _) -> selectLeader(fingerprint, previous));
+        return startCall(ingestBytes, policy, request, node -> node.sendEvents(request));
+    }
+
+    /** Returns a token that covers every event acknowledged before this call. */
+    public CompletableFuture<TokenResponse> createBarrier() {
+        Policy policy = createIngestPolicy((previous, _) -> selectIngestNode(previous));
+        return startCall(ingestBytes, policy, BarrierRequest.getDefaultInstance(), NodeClient::createBarrier);
+    }
+
+    public CompletableFuture<ScoreResponse> scoreCandidates(ScoreRequest request) {
+        Policy policy = createReadPolicy(request.getMinToken(), request.getMaxWaitMs());
+        return startCall(readBytes, policy, request, node -> node.scoreCandidates(request));
+    }
+
+    /** Reads rows from a replica. Event counts are on trainers only: use a {@link NodeClient} for them. */
+    public CompletableFuture<RowsResponse> getRows(RowsRequest request) {
+        Policy policy = createReadPolicy(request.getMinToken(), request.getMaxWaitMs());
+        return startCall(readBytes, policy, request, node -> node.getRows(request));
+    }
+
+    /** Fails the calls in flight with {@code UNAVAILABLE}. */
+    @Override
+    public void close() {
+        tracker.close();
+        scheduler.close();
+    }
+
+    Scheduler getScheduler() {
+        return scheduler;
+    }
+
+    private <R> CompletableFuture<R> startCall(
+            ByteBudget budget,
+            Policy policy,
+            MessageLite request,
+            Function<NodeClient, CompletableFuture<R>> operation) {
+        int sizeBytes = request.getSerializedSize();
+        try {
+            // The server's transport refuses an oversized message with the status of a retryable overload.
+            if (sizeBytes > Limits.MAX_REQUEST_BYTES) {
+                throw ErrorMessages.createRequestTooLarge(sizeBytes);
+            }
+            budget.acquireBytes((long) sizeBytes + CALL_OVERHEAD_BYTES);
+        } catch (TuvaluException error) {
+            return CompletableFuture.failedFuture(error);
+        }
+        // A separate future releases the bytes before the caller's callbacks run, and leaves errors unwrapped.
+        var result = new CompletableFuture<R>();
+        var _ = RetryingCall.startCall(scheduler, policy, operation).whenComplete((response, error) -> {
+            budget.releaseBytes((long) sizeBytes + CALL_OVERHEAD_BYTES);
+            if (error == null) {
+                result.complete(response);
+            } else {
+                result.completeExceptionally(error);
+            }
+        });
+        return result;
+    }
+
+    private Policy createIngestPolicy(EndpointSelector selector) {
+        return new Policy(
+                "ingest node",
+                selector,
+                ingestHedges,
+                INGEST_HEDGE_DELAY_NANOS,
+                settings.ingestTimeout().toNanos());
+    }
+
+    private Policy createReadPolicy(String minToken, int maxWaitMillis) {
+        long waitMillis = minToken.isEmpty() ? 0 : Integer.toUnsignedLong(maxWaitMillis);
+        return new Policy(
+                "replica",
+                this::selectReplica,
+                readHedges,
+                settings.hedgeDelay().toNanos() + MILLISECONDS.toNanos(Math.min(waitMillis, MAX_EXPECTED_WAIT_MILLIS)),
+                settings.readTimeout().toNanos() + MILLISECONDS.toNanos(waitMillis));
+    }
+
+    /** Any ingest node forwards a batch to its leader, so another node is a valid target while the leader is suspected. */
+    private @Nullable Endpoint selectLeader(Fingerprint fingerprint, @Nullable Endpoint previous) {
+        Routes routes = tracker.getRoutes();
+        int partitionCount = routes.topology().getPartitionLeadersCount();
+        Endpoint leader = partitionCount == 0 ? null : routes.findLeader(fingerprint.selectPartition(partitionCount));
+        return leader != null && !leader.isSuspected() ? leader : selectIngestNode(previous);
+    }
+
+    /** A node with an unanswered attempt stays eligible: that attempt may be waiting for a leader since replaced. */
+    private @Nullable Endpoint selectIngestNode(@Nullable Endpoint previous) {
+        return tracker.getRoutes().ingestNodes().selectEndpoint(previous, List.of());
+    }
+
+    private @Nullable Endpoint selectReplica(@Nullable Endpoint previous, List<Endpoint> unanswered) {
+        return unanswered.size() >= MAX_UNANSWERED_READS
+                ? null
+                : tracker.getRoutes().replicas().selectEndpoint(previous, unanswered);
+    }
+}
