@@ -1,0 +1,74 @@
+package dev.tuvalu.learning;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.tuvalu.core.data.KeyBatch;
+import dev.tuvalu.model.RowGradients;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
+/**
+ * The row gradients that a worker pushes to one shard. No rows are encoded as zero bytes.
+ *
+ * <p>Format, little-endian: a uint8 version (1), then for each row its uint8 feature, uint24 event count, int64 ID and
+ * the values that {@link RowGradients} encodes.
+ */
+final class GradientCodec {
+    static final int MAX_EVENT_COUNT = (1 << 24) - 1;
+
+    private static final byte FORMAT_VERSION = 1;
+    private static final int HEADER_BYTES = 1;
+    private static final int ID_OFFSET = 4;
+    private static final int VALUES_OFFSET = 12;
+    private static final VarHandle INT32_LE =
+            MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final VarHandle INT64_LE =
+            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+    private byte[] buffer = new byte[0];
+
+    static ByteString encodeRows(KeyBatch keys, RowGradients gradients, int fromRow, int toRow) {
+        if (fromRow == toRow) {
+            return ByteString.EMPTY;
+        }
+        int rowBytes = VALUES_OFFSET + gradients.getEncodedBytes();
+        var bytes = new byte[HEADER_BYTES + (toRow - fromRow) * rowBytes];
+        bytes[0] = FORMAT_VERSION;
+        for (int row = fromRow, offset = HEADER_BYTES; row < toRow; row++, offset += rowBytes) {
+            INT32_LE.set(bytes, offset, gradients.getEventCount(row) << Byte.SIZE | keys.getFeature(row));
+            INT64_LE.set(bytes, offset + ID_OFFSET, keys.getId(row));
+            gradients.encodeValues(row, bytes, offset + VALUES_OFFSET);
+        }
+        return UnsafeByteOperations.unsafeWrap(bytes);
+    }
+
+    /** Adds encoded rows to their keys' sums. A wrong version or size throws before anything changes. */
+    void addRows(ByteString encoded, KeyIndex index, RowGradients sums) {
+        int size = encoded.size();
+        if (size == 0) {
+            return;
+        }
+        if (encoded.byteAt(0) != FORMAT_VERSION) {
+            throw new IllegalArgumentException("The row gradients have format version %d; expected %d"
+                    .formatted(encoded.byteAt(0), FORMAT_VERSION));
+        }
+        int rowBytes = VALUES_OFFSET + sums.getEncodedBytes();
+        if ((size - HEADER_BYTES) % rowBytes != 0) {
+            throw new IllegalArgumentException(
+                    "The row gradients have %d bytes after the header; expected a multiple of %d"
+                            .formatted(size - HEADER_BYTES, rowBytes));
+        }
+        if (size > buffer.length) {
+            buffer = new byte[Math.max(size, buffer.length * 2)];
+        }
+        encoded.copyTo(buffer, 0);
+        index.reserveKeys(size / rowBytes);
+        for (int offset = HEADER_BYTES; offset < size; offset += rowBytes) {
+            int countAndFeature = (int) INT32_LE.get(buffer, offset);
+            int row = index.addKey(countAndFeature & 0xFF, (long) INT64_LE.get(buffer, offset + ID_OFFSET));
+            sums.growTo(row + 1);
+            sums.addEncodedValues(row, countAndFeature >>> Byte.SIZE, buffer, offset + VALUES_OFFSET);
+        }
+    }
+}

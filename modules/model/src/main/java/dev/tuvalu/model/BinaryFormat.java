@@ -1,0 +1,41 @@
+package dev.tuvalu.model;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+
+/** The framing that the dense formats share: an int32 format version, then a little-endian body of known size. */
+final class BinaryFormat {
+    private static final int FORMAT_VERSION = 1;
+
+    private BinaryFormat() {}
+
+    static ByteBuffer startMessage(int bodyBytes) {
+        return ByteBuffer.allocate(Integer.BYTES + bodyBytes)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .putInt(FORMAT_VERSION);
+    }
+
+    /** Appends {@code values} as the last field and returns the message. */
+    static ByteString finishMessage(ByteBuffer message, float[] values) {
+        message.asFloatBuffer().put(values);
+        return UnsafeByteOperations.unsafeWrap(message.rewind());
+    }
+
+    /** Returns the body of a message, or throws IllegalArgumentException when its version or size is wrong. */
+    static ByteBuffer openMessage(String name, ByteString encoded, int bodyBytes) {
+        ByteBuffer message = encoded.asReadOnlyByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
+        int version = message.remaining() >= Integer.BYTES ? message.getInt() : FORMAT_VERSION;
+        if (version != FORMAT_VERSION) {
+            throw new IllegalArgumentException(
+                    "%s has format version %d; expected %d".formatted(name, version, FORMAT_VERSION));
+        }
+        if (encoded.size() != Integer.BYTES + bodyBytes) {
+            throw new IllegalArgumentException(
+                    "%s has %d bytes; expected %d for the configured model.features, model.dimension and model.hidden_units"
+                            .formatted(name, encoded.size(), Integer.BYTES + bodyBytes));
+        }
+        return message;
+    }
+}

@@ -1,0 +1,185 @@
+package dev.tuvalu.model;
+
+import static dev.tuvalu.model.VectorMath.FLOATS;
+import static dev.tuvalu.model.VectorMath.LANES;
+import static dev.tuvalu.model.VectorMath.MAX_LANES;
+
+import jdk.incubator.vector.FloatVector;
+import jdk.incubator.vector.VectorOperators;
+
+/**
+ * Matrix kernels. Column counts are multiples of {@link VectorMath#MAX_LANES}.
+ *
+ * <p>Each output element has its own sequence of operations in a fixed order, and lanes are never combined by the
+ * hardware. A result therefore depends neither on the vector width nor on its row's index.
+ */
+final class MatrixMath {
+    /** A product is computed in tiles of this many rows, so its operands need rows up to the next multiple. */
+    static final int TILE_ROWS = 4;
+    /** The column count of a product is a multiple of this. */
+    static final int TILE_COLUMNS = 2 * MAX_LANES;
+
+    private MatrixMath() {}
+
+    /** Computes {@code target += left * right}, over {@code depth} rows of {@code right} from {@code rightRow}. */
+    static void addProduct(
+            Matrix left, Matrix right, int rightRow, Matrix target, int rowCount, int depth, int columnCount) {
+        for (int row = 0; row < rowCount; row += TILE_ROWS) {
+            for (int column = 0; column < columnCount; column += 2 * LANES) {
+                addTile(
+                        left.values(),
+                        left.getRowOffset(row),
+                        left.stride(),
+                        1,
+                        right,
+                        rightRow,
+                        target,
+                        row,
+                        column,
+                        depth);
+            }
+        }
+    }
+
+    /** Computes {@code target += transpose(left) * right}. */
+    static void addTransposedProduct(
+            Matrix left, Matrix right, Matrix target, int rowCount, int depth, int columnCount) {
+        for (int row = 0; row < rowCount; row += TILE_ROWS) {
+            for (int column = 0; column < columnCount; column += 2 * LANES) {
+                addTile(left.values(), left.offset() + row, 1, left.stride(), right, 0, target, row, column, depth);
+            }
+        }
+    }
+
+    /** Eight accumulators hide the latency of two FMA units and fit in the 16 registers of AVX2. */
+    private static void addTile(
+            float[] left,
+            int leftOffset,
+            int leftRowStride,
+            int leftDepthStride,
+            Matrix right,
+            int rightRow,
+            Matrix target,
+            int row,
+            int column,
+            int depth) {
+        float[] sums = target.values();
+        int offset0 = target.getRowOffset(row) + column;
+        int offset1 = offset0 + target.stride();
+        int offset2 = offset1 + target.stride();
+        int offset3 = offset2 + target.stride();
+        FloatVector low0 = FloatVector.fromArray(FLOATS, sums, offset0);
+        FloatVector high0 = FloatVector.fromArray(FLOATS, sums, offset0 + LANES);
+        FloatVector low1 = FloatVector.fromArray(FLOATS, sums, offset1);
+        FloatVector high1 = FloatVector.fromArray(FLOATS, sums, offset1 + LANES);
+        FloatVector low2 = FloatVector.fromArray(FLOATS, sums, offset2);
+        FloatVector high2 = FloatVector.fromArray(FLOATS, sums, offset2 + LANES);
+        FloatVector low3 = FloatVector.fromArray(FLOATS, sums, offset3);
+        FloatVector high3 = FloatVector.fromArray(FLOATS, sums, offset3 + LANES);
+        float[] rightValues = right.values();
+        int rightOffset = right.getRowOffset(rightRow) + column;
+        int rightStride = right.stride();
+        for (int step = 0; step < depth; step++) {
+            FloatVector low = FloatVector.fromArray(FLOATS, rightValues, rightOffset + step * rightStride);
+            FloatVector high = FloatVector.fromArray(FLOATS, rightValues, rightOffset + step * rightStride + LANES);
+            int leftIndex = leftOffset + step * leftDepthStride;
+            FloatVector factor = FloatVector.broadcast(FLOATS, left[leftIndex]);
+            low0 = low.fma(factor, low0);
+            high0 = high.fma(factor, high0);
+            factor = FloatVector.broadcast(FLOATS, left[leftIndex + leftRowStride]);
+            low1 = low.fma(factor, low1);
+            high1 = high.fma(factor, high1);
+            factor = FloatVector.broadcast(FLOATS, left[leftIndex + 2 * leftRowStride]);
+            low2 = low.fma(factor, low2);
+            high2 = high.fma(factor, high2);
+            factor = FloatVector.broadcast(FLOATS, left[leftIndex + 3 * leftRowStride]);
+            low3 = low.fma(factor, low3);
+            high3 = high.fma(factor, high3);
+        }
+        low0.intoArray(sums, offset0);
+        high0.intoArray(sums, offset0 + LANES);
+        low1.intoArray(sums, offset1);
+        high1.intoArray(sums, offset1 + LANES);
+        low2.intoArray(sums, offset2);
+        high2.intoArray(sums, offset2 + LANES);
+        low3.intoArray(sums, offset3);
+        high3.intoArray(sums, offset3 + LANES);
+    }
+
+    static void copyRows(Matrix source, Matrix target, int rowCount, int columnCount) {
+        for (int column = 0; column < columnCount; column += LANES) {
+            for (int row = 0; row < rowCount; row++) {
+                storeVector(loadVector(source, row, column), target, row, column);
+            }
+        }
+    }
+
+    /** Computes {@code target += source}; a target that repeats one row receives the column sums. */
+    static void addRows(Matrix source, Matrix target, int rowCount, int columnCount) {
+        for (int column = 0; column < columnCount; column += LANES) {
+            for (int row = 0; row < rowCount; row++) {
+                storeVector(loadVector(target, row, column).add(loadVector(source, row, column)), target, row, column);
+            }
+        }
+    }
+
+    /** Multiplies each row by its factor. */
+    static void scaleRows(float[] factors, Matrix target, int rowCount, int columnCount) {
+        for (int column = 0; column < columnCount; column += LANES) {
+            for (int row = 0; row < rowCount; row++) {
+                storeVector(loadVector(target, row, column).mul(factors[row]), target, row, column);
+            }
+        }
+    }
+
+    /** Copies the elements of {@code source} where {@code condition} is positive, and writes 0 elsewhere. */
+    static void selectWherePositive(Matrix condition, Matrix source, Matrix target, int rowCount, int columnCount) {
+        for (int column = 0; column < columnCount; column += LANES) {
+            for (int row = 0; row < rowCount; row++) {
+                var inactive = loadVector(condition, row, column).compare(VectorOperators.LE, 0f);
+                storeVector(loadVector(source, row, column).blend(0f, inactive), target, row, column);
+            }
+        }
+    }
+
+    /**
+     * Adds the dot product of each pair of rows to {@code sums}.
+     *
+     * @param partialSums scratch space of {@link VectorMath#MAX_LANES} floats per row
+     */
+    static void addDotProducts(
+            Matrix left, Matrix right, float[] sums, float[] partialSums, int rowCount, int columnCount) {
+        if (columnCount == 0) {
+            return;
+        }
+        for (int column = 0; column < columnCount; column += LANES) {
+            for (int row = 0; row < rowCount; row++) {
+                int index = row * MAX_LANES + column % MAX_LANES;
+                FloatVector product = loadVector(left, row, column).mul(loadVector(right, row, column));
+                if (column < MAX_LANES) {
+                    product.intoArray(partialSums, index);
+                } else {
+                    product.add(FloatVector.fromArray(FLOATS, partialSums, index))
+                            .intoArray(partialSums, index);
+                }
+            }
+        }
+        for (int row = 0; row < rowCount; row++) {
+            int index = row * MAX_LANES;
+            sums[row] += (sumFour(partialSums, index) + sumFour(partialSums, index + 4))
+                    + (sumFour(partialSums, index + 8) + sumFour(partialSums, index + 12));
+        }
+    }
+
+    private static float sumFour(float[] values, int index) {
+        return (values[index] + values[index + 1]) + (values[index + 2] + values[index + 3]);
+    }
+
+    private static FloatVector loadVector(Matrix matrix, int row, int column) {
+        return FloatVector.fromArray(FLOATS, matrix.values(), matrix.getRowOffset(row) + column);
+    }
+
+    private static void storeVector(FloatVector vector, Matrix matrix, int row, int column) {
+        vector.intoArray(matrix.values(), matrix.getRowOffset(row) + column);
+    }
+}

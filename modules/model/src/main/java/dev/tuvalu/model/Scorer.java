@@ -1,0 +1,50 @@
+package dev.tuvalu.model;
+
+import dev.tuvalu.core.data.RowBatch;
+import dev.tuvalu.core.data.Schema;
+
+/** Scores the candidates of one request without allocating. Each thread needs its own instance. */
+public final class Scorer {
+    private final ForwardPass forward;
+    private final boolean[] requestSides;
+
+    public Scorer(Schema schema, ModelSettings settings) {
+        forward = new ForwardPass(schema, settings);
+        requestSides = new boolean[schema.getFeatureCount()];
+        for (int feature = 0; feature < requestSides.length; feature++) {
+            requestSides[feature] = schema.features().get(feature).side() == Schema.Side.REQUEST;
+        }
+    }
+
+    /**
+     * Writes each candidate's probability of a positive action to {@code scores}.
+     *
+     * @param rows in schema feature order: one row for a request-side feature, and {@code candidateCount} consecutive
+     *     rows for a candidate-side feature
+     */
+    public void scoreCandidates(DenseNetwork network, RowBatch rows, int candidateCount, float[] scores) {
+        for (int first = 0; first < candidateCount; first += ForwardPass.BLOCK_SIZE) {
+            int count = Math.min(ForwardPass.BLOCK_SIZE, candidateCount - first);
+            int featureRow = 0;
+            for (int feature = 0; feature < requestSides.length; feature++) {
+                if (requestSides[feature]) {
+                    setRows(feature, rows, featureRow, 1);
+                    featureRow++;
+                } else {
+                    setRows(feature, rows, featureRow + first, count);
+                    featureRow += candidateCount;
+                }
+            }
+            forward.predictCandidates(network, count);
+            for (int candidate = 0; candidate < count; candidate++) {
+                scores[first + candidate] = forward.getProbability(candidate);
+            }
+        }
+    }
+
+    private void setRows(int feature, RowBatch rows, int firstRow, int count) {
+        for (int index = 0; index < count; index++) {
+            forward.setRow(index, feature, rows.getWeights(), (firstRow + index) * rows.getRowLength());
+        }
+    }
+}

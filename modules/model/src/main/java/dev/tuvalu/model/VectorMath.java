@@ -1,0 +1,93 @@
+package dev.tuvalu.model;
+
+import dev.tuvalu.core.data.RowBatch;
+import jdk.incubator.vector.FloatVector;
+import jdk.incubator.vector.ShortVector;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorShape;
+import jdk.incubator.vector.VectorSpecies;
+
+/** Element-wise operations on array ranges of any length. Results do not depend on the vector width. */
+final class VectorMath {
+    /** The widest supported vector, in floats. Padded lengths are multiples of it. */
+    static final int MAX_LANES = 16;
+
+    static final VectorSpecies<Float> FLOATS = FloatVector.SPECIES_PREFERRED.length() > MAX_LANES
+            ? FloatVector.SPECIES_512
+            : FloatVector.SPECIES_PREFERRED;
+    static final int LANES = FLOATS.length();
+
+    private static final VectorSpecies<Short> SHORTS =
+            VectorSpecies.of(short.class, VectorShape.forBitSize(Math.max(64, LANES * Short.SIZE)));
+
+    private VectorMath() {}
+
+    static int roundUp(int value, int multiple) {
+        return Math.ceilDiv(value, multiple) * multiple;
+    }
+
+    /** Converts fixed-point weights to real units, which is exact. */
+    static void convertWeights(short[] source, int sourceOffset, float[] target, int targetOffset, int length) {
+        int index = 0;
+        for (; index <= length - SHORTS.length(); index += LANES) {
+            ((FloatVector) ShortVector.fromArray(SHORTS, source, sourceOffset + index)
+                            .convertShape(VectorOperators.S2F, FLOATS, 0))
+                    .mul(RowBatch.WEIGHT_UNIT)
+                    .intoArray(target, targetOffset + index);
+        }
+        for (; index < length; index++) {
+            target[targetOffset + index] = source[sourceOffset + index] * RowBatch.WEIGHT_UNIT;
+        }
+    }
+
+    /** Computes {@code target += factor * source}. */
+    static void addScaled(
+            float factor, float[] source, int sourceOffset, float[] target, int targetOffset, int length) {
+        FloatVector factors = FloatVector.broadcast(FLOATS, factor);
+        int index = 0;
+        for (; index <= length - LANES; index += LANES) {
+            FloatVector.fromArray(FLOATS, source, sourceOffset + index)
+                    .fma(factors, FloatVector.fromArray(FLOATS, target, targetOffset + index))
+                    .intoArray(target, targetOffset + index);
+        }
+        for (; index < length; index++) {
+            target[targetOffset + index] = Math.fma(source[sourceOffset + index], factor, target[targetOffset + index]);
+        }
+    }
+
+    /** Computes {@code target = factor * source}, limited to {@code [-limit, limit]}, with 0 in place of NaN. */
+    static void scaleAndClip(
+            float factor, float limit, float[] source, int sourceOffset, float[] target, int targetOffset, int length) {
+        int index = 0;
+        for (; index <= length - LANES; index += LANES) {
+            FloatVector scaled =
+                    FloatVector.fromArray(FLOATS, source, sourceOffset + index).mul(factor);
+            scaled.blend(0, scaled.compare(VectorOperators.NE, scaled))
+                    .min(limit)
+                    .max(-limit)
+                    .intoArray(target, targetOffset + index);
+        }
+        for (; index < length; index++) {
+            target[targetOffset + index] = clipValue(source[sourceOffset + index] * factor, limit);
+        }
+    }
+
+    static float clipValue(float value, float limit) {
+        return Float.isNaN(value) ? 0 : Math.max(Math.min(value, limit), -limit);
+    }
+
+    /** Computes the logistic function to a relative error of 1e-6. Math.exp differs between processors. */
+    static float computeSigmoid(float logit) {
+        float exponent = clipValue(-logit, 30) * 1.442695f;
+        float whole = (float) Math.rint(exponent);
+        float remainder = (exponent - whole) * 0.6931472f;
+        float series = Math.fma(remainder, 1f / 720, 1f / 120);
+        series = Math.fma(remainder, series, 1f / 24);
+        series = Math.fma(remainder, series, 1f / 6);
+        series = Math.fma(remainder, series, 1f / 2);
+        series = Math.fma(remainder, series, 1f);
+        series = Math.fma(remainder, series, 1f);
+        float powerOfTwo = Float.intBitsToFloat(((int) whole + Float.MAX_EXPONENT) << (Float.PRECISION - 1));
+        return 1 / Math.fma(series, powerOfTwo, 1f);
+    }
+}
