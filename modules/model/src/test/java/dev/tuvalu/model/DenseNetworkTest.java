@@ -1,0 +1,65 @@
+package dev.tuvalu.model;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import com.google.protobuf.ByteString;
+import java.util.Arrays;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class DenseNetworkTest {
+    private static final TestModel MODEL = TestModel.DEFAULT;
+
+    private final DenseNetwork network = MODEL.createRandomNetwork(new Random(3));
+
+    @Test
+    void decodesItsOwnEncoding() {
+        assertThat(decodeNetwork(MODEL, network.encode()).getParameters()).isEqualTo(network.getParameters());
+    }
+
+    @Test
+    void refusesNewerFormatVersion() {
+        byte[] bytes = network.encode().toByteArray();
+        bytes[0] = 2;
+
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> decodeNetwork(MODEL, ByteString.copyFrom(bytes)))
+                .withMessageContaining("format version 2");
+    }
+
+    @Test
+    void refusesTruncatedEncoding() {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> decodeNetwork(MODEL, network.encode().substring(0, 2)))
+                .withMessageContaining("has 2 bytes");
+    }
+
+    @Test
+    void refusesOtherShapeOfEqualSize() {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> decodeNetwork(TestModel.parseConfig("model.dimension = 15"), network.encode()))
+                .withMessageContaining("dimension=16");
+    }
+
+    @Test
+    void refusesNonFiniteWeight() {
+        byte[] bytes = network.encode().toByteArray();
+        Arrays.fill(bytes, bytes.length - Float.BYTES, bytes.length, (byte) 0xFF);
+
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> decodeNetwork(MODEL, ByteString.copyFrom(bytes)))
+                .withMessageContaining("NaN");
+    }
+
+    @Test
+    void refusesUnsupportedHiddenUnitCountByName() {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> TestModel.parseConfig("model.hidden_units = 48"))
+                .withMessageContaining("model.hidden_units is 48");
+    }
+
+    private static DenseNetwork decodeNetwork(TestModel model, ByteString encoded) {
+        return DenseNetwork.decode(model.schema(), model.settings(), encoded);
+    }
+}

@@ -1,0 +1,100 @@
+package dev.tuvalu.model;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class OptimizerTest {
+    private static final TestModel MODEL = TestModel.DEFAULT;
+    private static final float[] EXTREME_VALUES = {
+        Float.NaN, Float.POSITIVE_INFINITY, Float.NEGATIVE_INFINITY, Float.MAX_VALUE, -Float.MAX_VALUE, 0, 1, -1
+    };
+
+    private final Random random = new Random(4);
+    private final DenseOptimizer denseOptimizer = new DenseOptimizer(MODEL.schema(), MODEL.settings());
+    private final RowOptimizer rowOptimizer = new RowOptimizer(MODEL.schema(), MODEL.settings());
+    private final DenseNetwork initial = DenseNetwork.createInitial(MODEL.schema(), MODEL.settings());
+
+    @Test
+    void denseStepWithoutEventsChangesNothing() {
+        var result = denseOptimizer.applyGradients(initial, ByteString.EMPTY, List.of(ByteString.EMPTY));
+
+        assertThat(result).isEqualTo(new DenseOptimizer.Result(initial, ByteString.EMPTY, 0));
+    }
+
+    @Test
+    void denseStepSumsItsGradientsAndLeavesItsInputUnchanged() {
+        ByteString before = initial.encode();
+
+        var split = denseOptimizer.applyGradients(
+                initial, ByteString.EMPTY, List.of(encodeUniformGradient(1, 3), encodeUniformGradient(2, 4)));
+        var whole = denseOptimizer.applyGradients(initial, ByteString.EMPTY, List.of(encodeUniformGradient(3, 7)));
+
+        assertThat(split.eventCount()).isEqualTo(7);
+        assertThat(split.network().encode()).isEqualTo(whole.network().encode());
+        assertThat(split.state()).isEqualTo(whole.state());
+        assertThat(split.network().getGlobalBias()).isNegative();
+        assertThat(initial.encode()).isEqualTo(before);
+    }
+
+    @Test
+    void denseNetworkStaysFiniteAndKeepsLearningAfterExtremeGradients() {
+        var result = new DenseOptimizer.Result(initial, ByteString.EMPTY, 0);
+        for (int step = 0; step < 200; step++) {
+            var gradient = new DenseGradient(MODEL.schema(), MODEL.settings());
+            gradient.addEvents(1, 0, 0, 0);
+            fillWithExtremeValues(gradient.getValues());
+            result = denseOptimizer.applyGradients(result.network(), result.state(), List.of(gradient.encode()));
+            DenseNetwork.decode(
+                    MODEL.schema(), MODEL.settings(), result.network().encode());
+        }
+
+        var next = denseOptimizer.applyGradients(initial, result.state(), List.of(encodeUniformGradient(1, 1)));
+        assertThat(next.network().getGlobalBias()).isNegative();
+    }
+
+    @Test
+    void rowUpdateIsBoundedForExtremeGradients() {
+        var gradients = new RowGradients(MODEL.schema().dimension());
+        gradients.growTo(1);
+        var update = new float[MODEL.schema().dimension() + 1];
+        int state = 0;
+        for (int step = 0; step < 1000; step++) {
+            fillWithExtremeValues(gradients.getValues());
+            state = rowOptimizer.computeUpdate(step % 4, gradients, 0, state, update);
+            for (float value : update) {
+                assertThat(value).isBetween(-LearningRate.MAX_UPDATE, LearningRate.MAX_UPDATE);
+            }
+        }
+    }
+
+    @Test
+    void initialRowDependsOnlyOnKey() {
+        assertThat(createInitialRow(3, 7)).isEqualTo(createInitialRow(3, 7));
+        assertThat(createInitialRow(3, 7)).isNotEqualTo(createInitialRow(3, 8));
+        assertThat(createInitialRow(3, 7)).endsWith(0);
+    }
+
+    private short[] createInitialRow(int feature, long id) {
+        var weights = new short[MODEL.schema().dimension() + 1];
+        rowOptimizer.initializeRow(feature, id, weights, 0);
+        return weights;
+    }
+
+    private void fillWithExtremeValues(float[] values) {
+        for (int index = 0; index < values.length; index++) {
+            values[index] = EXTREME_VALUES[random.nextInt(EXTREME_VALUES.length)];
+        }
+    }
+
+    private static ByteString encodeUniformGradient(float value, int eventCount) {
+        var gradient = new DenseGradient(MODEL.schema(), MODEL.settings());
+        gradient.addEvents(eventCount, 0, 0, 0);
+        Arrays.fill(gradient.getValues(), value);
+        return gradient.encode();
+    }
+}
