@@ -1,0 +1,123 @@
+package dev.tuvalu.ingest;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
+/**
+ * An exact set of 128-bit fingerprints in primitive arrays, each with the positive second at which it was added.
+ *
+ * <p>The set is split into segments with linear probing. Expiry only moves a threshold: an expired fingerprint occupies
+ * its slot until the segment is full and is rebuilt. So no operation touches more than one segment.
+ */
+final class FingerprintSet {
+    static final int SEGMENT_COUNT = 256;
+    static final int RECORD_BYTES = 2 * Long.BYTES + Integer.BYTES;
+
+    private static final int EMPTY_SLOT = 0;
+    private static final int MIN_SLOT_COUNT = 8;
+    private static final double MAX_LOAD = 0.85;
+    private static final double REBUILT_LOAD = 0.6;
+
+    private static final class Segment {
+        /** The high and the low half of each slot's fingerprint. */
+        final long[] halves;
+
+        final int[] seconds;
+        int occupiedCount;
+
+        Segment(int fingerprintCount) {
+            seconds = new int[MIN_SLOT_COUNT + (int) (fingerprintCount / REBUILT_LOAD)];
+            halves = new long[2 * seconds.length];
+        }
+
+        /** Returns the slot of the fingerprint, or the empty slot at which it would be inserted. */
+        int findSlot(long high, long low) {
+            int slot = (int) (((low >>> 32) * seconds.length) >>> 32);
+            while (seconds[slot] != EMPTY_SLOT && (halves[2 * slot] != high || halves[2 * slot + 1] != low)) {
+                slot = slot + 1 == seconds.length ? 0 : slot + 1;
+            }
+            return slot;
+        }
+
+        void put(long high, long low, int second) {
+            int slot = findSlot(high, low);
+            if (seconds[slot] == EMPTY_SLOT) {
+                occupiedCount++;
+            }
+            halves[2 * slot] = high;
+            halves[2 * slot + 1] = low;
+            seconds[slot] = second;
+        }
+    }
+
+    private final Segment[] segments = new Segment[SEGMENT_COUNT];
+    private int oldestSecond = EMPTY_SLOT + 1;
+
+    FingerprintSet() {
+        Arrays.setAll(segments, _ -> new Segment(0));
+    }
+
+    boolean contains(long high, long low) {
+        Segment segment = segments[selectSegment(low)];
+        return segment.seconds[segment.findSlot(high, low)] >= oldestSecond;
+    }
+
+    /** Adds a fingerprint, or replaces its second. */
+    void add(long high, long low, int second) {
+        int index = selectSegment(low);
+        if (segments[index].occupiedCount >= segments[index].seconds.length * MAX_LOAD) {
+            segments[index] = rebuildSegment(segments[index]);
+        }
+        segments[index].put(high, low, second);
+    }
+
+    void expireBefore(int second) {
+        oldestSecond = Math.max(oldestSecond, second);
+    }
+
+    /** Returns the unexpired records of one segment, as {@code FingerprintChunk} specifies them. */
+    ByteString encodeSegment(int index) {
+        Segment segment = segments[index];
+        var records = ByteBuffer.allocate(segment.occupiedCount * RECORD_BYTES).order(ByteOrder.LITTLE_ENDIAN);
+        for (int slot = 0; slot < segment.seconds.length; slot++) {
+            if (segment.seconds[slot] >= oldestSecond) {
+                records.putLong(segment.halves[2 * slot])
+                        .putLong(segment.halves[2 * slot + 1])
+                        .putInt(segment.seconds[slot]);
+            }
+        }
+        return UnsafeByteOperations.unsafeWrap(records.array(), 0, records.position());
+    }
+
+    /** Replaces one segment. The records are in slot order, which would form one long probe chain in a growing table. */
+    void loadSegment(int index, ByteString encoded) {
+        var segment = new Segment(encoded.size() / RECORD_BYTES);
+        ByteBuffer records = encoded.asReadOnlyByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
+        while (records.hasRemaining()) {
+            segment.put(records.getLong(), records.getLong(), records.getInt());
+        }
+        segments[index] = segment;
+    }
+
+    /** Uses the low half, because the high half selects the partition and is not uniform within one. */
+    private static int selectSegment(long low) {
+        return (int) low & (SEGMENT_COUNT - 1);
+    }
+
+    private Segment rebuildSegment(Segment segment) {
+        int liveCount = 0;
+        for (int second : segment.seconds) {
+            liveCount += second >= oldestSecond ? 1 : 0;
+        }
+        var rebuilt = new Segment(liveCount);
+        for (int slot = 0; slot < segment.seconds.length; slot++) {
+            if (segment.seconds[slot] >= oldestSecond) {
+                rebuilt.put(segment.halves[2 * slot], segment.halves[2 * slot + 1], segment.seconds[slot]);
+            }
+        }
+        return rebuilt;
+    }
+}

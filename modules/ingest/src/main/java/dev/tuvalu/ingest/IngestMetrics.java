@@ -1,0 +1,83 @@
+package dev.tuvalu.ingest;
+
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.TuvaluException;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
+
+/** The meters of one ingest node. Thread-safe. */
+final class IngestMetrics {
+    /** The budget that made a node refuse a batch. */
+    enum Refusal {
+        PENDING("the node's unacknowledged bytes reached ingest.max_pending"),
+        BACKLOG("the partition's untrained bytes reached its share of ingest.max_backlog"),
+        FINGERPRINTS("the partition's batches within the retry horizon reached its share of ingest.max_fingerprints");
+
+        private final String description;
+
+        Refusal(String description) {
+            this.description = description;
+        }
+    }
+
+    private final MeterRegistry registry;
+    private final Counter events;
+    private final Counter duplicates;
+    private final Map<Refusal, Counter> refusals = new EnumMap<>(Refusal.class);
+    private final Timer logStage;
+
+    IngestMetrics(MeterRegistry registry) {
+        this.registry = registry;
+        events = registry.counter("tuvalu.ingest.events");
+        duplicates = registry.counter("tuvalu.ingest.duplicates");
+        for (Refusal refusal : Refusal.values()) {
+            refusals.put(
+                    refusal,
+                    registry.counter(
+                            "tuvalu.ingest.refusals", "reason", refusal.name().toLowerCase(Locale.ROOT)));
+        }
+        logStage = registry.timer("tuvalu.freshness.stage", "stage", "log");
+    }
+
+    void registerGauges(List<Partition> partitions) {
+        Gauge.builder("tuvalu.ingest.backlog", () -> sumProgress(partitions, Partition.Progress::backlogBytes))
+                .baseUnit("bytes")
+                .register(registry);
+        Gauge.builder("tuvalu.ingest.fingerprints", () -> sumProgress(partitions, Partition.Progress::fingerprintCount))
+                .register(registry);
+    }
+
+    /** Records one batch and the time from its arrival at the leader to its commit. */
+    void recordCommit(int eventCount, long latencyNanos) {
+        events.increment(eventCount);
+        logStage.record(latencyNanos, TimeUnit.NANOSECONDS);
+    }
+
+    void recordDuplicate() {
+        duplicates.increment();
+    }
+
+    /** Counts a refusal and returns the error for the caller. */
+    TuvaluException recordRefusal(Refusal refusal, int partition, long limit) {
+        Objects.requireNonNull(refusals.get(refusal)).increment();
+        return new TuvaluException(
+                ErrorCode.OVERLOADED,
+                "Batch refused because " + refusal.description + ": partition=" + partition + ", limit=" + limit);
+    }
+
+    private static long sumProgress(List<Partition> partitions, ToLongFunction<Partition.Progress> getValue) {
+        return partitions.stream()
+                .map(Partition::getProgress)
+                .mapToLong(getValue)
+                .sum();
+    }
+}

@@ -1,0 +1,228 @@
+package dev.tuvalu.ingest;
+
+import static dev.tuvalu.ingest.Futures.callOnLoop;
+
+import com.google.common.primitives.Longs;
+import dev.tuvalu.api.Token;
+import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.api.v1.PartitionStatus;
+import dev.tuvalu.api.v1.SendEventsRequest;
+import dev.tuvalu.api.v1.TokenResponse;
+import dev.tuvalu.core.cluster.Cluster;
+import dev.tuvalu.core.cluster.ClusterView;
+import dev.tuvalu.core.cluster.IngestMethods;
+import dev.tuvalu.core.proto.FetchEventsRequest;
+import dev.tuvalu.core.proto.FetchEventsResponse;
+import dev.tuvalu.core.proto.NodeReport;
+import dev.tuvalu.core.proto.PartitionAssignment;
+import dev.tuvalu.core.proto.StoredBatch;
+import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.core.runtime.NodeContext;
+import dev.tuvalu.core.runtime.Transport;
+import dev.tuvalu.core.service.IngestService;
+import dev.tuvalu.core.storage.Storage;
+import dev.tuvalu.ingest.IngestMetrics.Refusal;
+import dev.tuvalu.ingest.Partition.Progress;
+import dev.tuvalu.ingest.Partition.State;
+import dev.tuvalu.ingest.proto.AppendBatchResponse;
+import dev.tuvalu.ingest.proto.GetHeadsResponse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.stream.IntStream;
+
+/**
+ * The ingest role. It accepts any batch, leads the partitions that the placement assigns to it, and forwards the other
+ * batches to their leaders. Thread-safe.
+ */
+public final class IngestNode implements IngestService {
+    private static final Duration FORWARD_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration STORAGE_TIMEOUT = Duration.ofSeconds(1);
+
+    private final NodeContext context;
+    private final Cluster cluster;
+    private final IngestSettings settings;
+    private final IngestMetrics metrics;
+    private final PendingBytes pendingBytes;
+    private final List<Partition> partitions = new ArrayList<>();
+    private final List<LeaderRouter> batchRouters = new ArrayList<>();
+    private final LeaderRouter barrierRouter;
+    private final BarrierRounds barriers;
+
+    public IngestNode(NodeContext context, Cluster cluster, Storage storage) {
+        this.context = context;
+        this.cluster = cluster;
+        this.settings = IngestSettings.fromConfig(context.config());
+        this.metrics = new IngestMetrics(context.metrics());
+        this.pendingBytes = new PendingBytes(settings.maxPendingBytes());
+        for (int index = 0; index < context.schema().partitionCount(); index++) {
+            var partition = new Partition(PartitionContext.create(index, context, storage, settings, metrics));
+            partitions.add(partition);
+            batchRouters.add(new LeaderRouter(partition.getLoop(), cluster, settings.requestTimeout()));
+        }
+        this.barrierRouter = new LeaderRouter(context.controlLoop(), cluster, settings.requestTimeout());
+        this.barriers = new BarrierRounds(context.controlLoop(), cluster, barrierRouter, partitions.size());
+    }
+
+    /** Registers the handlers and starts following the placement. */
+    public void start() {
+        EventLoop controlLoop = context.controlLoop();
+        Transport transport = context.transport();
+        transport.register(LeaderMethods.APPEND_BATCH, this::appendForwardedBatch);
+        transport.register(LeaderMethods.GET_HEADS, _ -> readLocalHeads());
+        transport.register(IngestMethods.FETCH_EVENTS, this::fetchEvents);
+        transport.register(
+                IngestMethods.GET_BARRIER, _ -> callOnLoop(controlLoop, barriers::requestBarrier, Function.identity()));
+        metrics.registerGauges(partitions);
+        cluster.addListener(this::applyPlacement);
+        controlLoop.execute(this::applyPlacement);
+    }
+
+    /** Returns whether every partition has a live leader, and this node has recovered those that it leads. */
+    public boolean isReady() {
+        ClusterView view = cluster.getView();
+        return IntStream.range(0, partitions.size()).allMatch(index -> {
+            String leader = view.getPartition(index).getLeader();
+            return leader.equals(context.name())
+                    ? partitions.get(index).getProgress().state() == State.LEADING
+                    : view.findMember(leader) != null;
+        });
+    }
+
+    public NodeReport createReport() {
+        long nowNanos = context.getNanos();
+        boolean storageUnreachable = partitions.stream()
+                .map(Partition::getProgress)
+                .anyMatch(progress -> progress.state() != State.UNASSIGNED
+                        && nowNanos - progress.advancedAtNanos() > STORAGE_TIMEOUT.toNanos());
+        return NodeReport.newBuilder()
+                .setReady(isReady())
+                .setStorageUnreachable(storageUnreachable)
+                .build();
+    }
+
+    /** Lists the partitions that are assigned to this node, as {@code recovering} or {@code leading}. */
+    public List<PartitionStatus> listPartitions() {
+        var statuses = new ArrayList<PartitionStatus>();
+        for (int index = 0; index < partitions.size(); index++) {
+            Progress progress = partitions.get(index).getProgress();
+            if (progress.state() != State.UNASSIGNED) {
+                statuses.add(PartitionStatus.newBuilder()
+                        .setPartition(index)
+                        .setState(progress.state().name().toLowerCase(Locale.ROOT))
+                        .setOffset(progress.offset())
+                        .setBacklogBytes(progress.backlogBytes())
+                        .build());
+            }
+        }
+        return statuses;
+    }
+
+    /** Nothing here waits for the offsets of {@code previous_token}, so they need not exist in the logs. */
+    @Override
+    public CompletableFuture<TokenResponse> sendEvents(SendEventsRequest request) {
+        Token previousToken;
+        try {
+            previousToken = Token.parse(request.getPreviousToken(), "previous_token");
+            previousToken.validatePartitions(partitions.size(), "previous_token");
+        } catch (TuvaluException error) {
+            return CompletableFuture.failedFuture(error);
+        }
+        StoredBatch batch = BatchEncoder.encodeBatch(context.schema(), request);
+        int index = selectPartition(batch);
+        return admitBatch(
+                batch,
+                _ -> batchRouters.get(index).callLeader(index, leader -> sendBatch(leader, index, batch)),
+                offset -> createResponse(Token.of(index, offset).merge(previousToken)));
+    }
+
+    @Override
+    public CompletableFuture<TokenResponse> createBarrier() {
+        return callOnLoop(
+                context.controlLoop(),
+                barriers::requestBarrier,
+                barrier -> createResponse(Token.ofOffsets(Longs.toArray(barrier.getOffsetsList()))));
+    }
+
+    private void applyPlacement() {
+        for (int index = 0; index < partitions.size(); index++) {
+            PartitionAssignment assignment = cluster.getView().getPartition(index);
+            Partition partition = partitions.get(index);
+            LeaderRouter router = batchRouters.get(index);
+            partition.getLoop().execute(() -> {
+                if (assignment.getLeader().equals(context.name())) {
+                    partition.assignLeadership(assignment.getEpoch());
+                } else {
+                    partition.revokeLeadership();
+                }
+                router.handlePlacementChange();
+            });
+        }
+        barrierRouter.handlePlacementChange();
+    }
+
+    private CompletableFuture<Long> sendBatch(String leader, int index, StoredBatch batch) {
+        return leader.equals(context.name())
+                ? partitions.get(index).appendBatch(batch)
+                : cluster.call(leader, LeaderMethods.APPEND_BATCH, batch, FORWARD_TIMEOUT)
+                        .thenApply(AppendBatchResponse::getOffset);
+    }
+
+    private CompletableFuture<AppendBatchResponse> appendForwardedBatch(StoredBatch batch) {
+        return admitBatch(
+                batch,
+                partition -> partition.appendBatch(batch),
+                offset -> AppendBatchResponse.newBuilder().setOffset(offset).build());
+    }
+
+    /** Reserves the batch's memory before it enters a loop's queue, and runs {@code append} on its partition's loop. */
+    private <R> CompletableFuture<R> admitBatch(
+            StoredBatch batch, Function<Partition, CompletableFuture<Long>> append, LongFunction<R> createResponse) {
+        int index = selectPartition(batch);
+        if (!pendingBytes.tryReserve(batch)) {
+            return CompletableFuture.failedFuture(
+                    metrics.recordRefusal(Refusal.PENDING, index, settings.maxPendingBytes()));
+        }
+        Partition partition = partitions.get(index);
+        return callOnLoop(
+                partition.getLoop(),
+                () -> append.apply(partition).whenComplete((_, _) -> pendingBytes.release(batch)),
+                createResponse::apply);
+    }
+
+    private CompletableFuture<GetHeadsResponse> readLocalHeads() {
+        List<PartitionStatus> assigned = listPartitions();
+        List<CompletableFuture<Long>> heads = assigned.stream()
+                .map(status -> partitions.get(status.getPartition()))
+                .map(partition -> callOnLoop(partition.getLoop(), partition::readHead, Function.identity()))
+                .toList();
+        return callOnLoop(context.controlLoop(), () -> Futures.collectValues(heads), offsets -> {
+            var response = GetHeadsResponse.newBuilder();
+            for (int index = 0; index < offsets.size(); index++) {
+                response.putOffsets(assigned.get(index).getPartition(), offsets.get(index));
+            }
+            return response.build();
+        });
+    }
+
+    private CompletableFuture<FetchEventsResponse> fetchEvents(FetchEventsRequest request) {
+        Partition partition = partitions.get(request.getPartition());
+        return callOnLoop(
+                partition.getLoop(),
+                () -> partition.fetchEntries(request),
+                entries ->
+                        FetchEventsResponse.newBuilder().addAllEntries(entries).build());
+    }
+
+    private int selectPartition(StoredBatch batch) {
+        return BatchEncoder.getFingerprint(batch).selectPartition(partitions.size());
+    }
+
+    private static TokenResponse createResponse(Token token) {
+        return TokenResponse.newBuilder().setToken(token.encode()).build();
+    }
+}

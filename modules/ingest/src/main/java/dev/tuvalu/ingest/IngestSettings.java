@@ -1,0 +1,38 @@
+package dev.tuvalu.ingest;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.typesafe.config.Config;
+import java.time.Duration;
+
+/** The {@code ingest} section of the configuration, with the cluster-wide budgets divided among the partitions. */
+record IngestSettings(
+        Duration retryHorizon,
+        long maxPartitionFingerprints,
+        Duration checkpointInterval,
+        long maxPartitionBacklogBytes,
+        long maxPendingBytes,
+        Duration requestTimeout) {
+    static IngestSettings fromConfig(Config config) {
+        int partitionCount = config.getInt("cluster.partitions");
+        return new IngestSettings(
+                readDuration(config, "ingest.retry_horizon"),
+                Math.ceilDiv(readSize(config, "ingest.max_fingerprints"), partitionCount),
+                readDuration(config, "ingest.checkpoint_interval"),
+                Math.ceilDiv(readSize(config, "ingest.max_backlog"), partitionCount),
+                readSize(config, "ingest.max_pending"),
+                readDuration(config, "ingest.request_timeout"));
+    }
+
+    private static Duration readDuration(Config config, String key) {
+        Duration duration = config.getDuration(key);
+        checkArgument(duration.toMillis() > 0, "%s is %s; expected at least 1ms", key, config.getString(key));
+        return duration;
+    }
+
+    private static long readSize(Config config, String key) {
+        long size = config.getBytes(key);
+        checkArgument(size > 0, "%s is %s; expected at least 1", key, size);
+        return size;
+    }
+}

@@ -1,0 +1,19 @@
+package dev.tuvalu.ingest;
+
+import dev.tuvalu.core.proto.StoredBatch;
+import dev.tuvalu.core.runtime.RpcMethod;
+import dev.tuvalu.core.runtime.RpcMethod.TrafficClass;
+import dev.tuvalu.ingest.proto.AppendBatchResponse;
+import dev.tuvalu.ingest.proto.GetHeadsRequest;
+import dev.tuvalu.ingest.proto.GetHeadsResponse;
+
+/** The calls that partition leaders serve to other ingest nodes. */
+final class LeaderMethods {
+    static final RpcMethod<StoredBatch, AppendBatchResponse> APPEND_BATCH =
+            new RpcMethod<>("AppendBatch", StoredBatch.parser(), AppendBatchResponse.parser(), TrafficClass.STREAM);
+
+    static final RpcMethod<GetHeadsRequest, GetHeadsResponse> GET_HEADS = new RpcMethod<>(
+            "GetPartitionHeads", GetHeadsRequest.parser(), GetHeadsResponse.parser(), TrafficClass.CONTROL);
+
+    private LeaderMethods() {}
+}

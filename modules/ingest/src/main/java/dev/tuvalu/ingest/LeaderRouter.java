@@ -1,0 +1,106 @@
+package dev.tuvalu.ingest;
+
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.core.cluster.Cluster;
+import dev.tuvalu.core.proto.PartitionAssignment;
+import dev.tuvalu.core.runtime.EventLoop;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * Sends idempotent operations to a partition's leader, and repeats each until it succeeds or its deadline has passed.
+ * When the leader changes, the next attempt starts at once, without waiting for the previous one to time out. Confined
+ * to one loop.
+ */
+final class LeaderRouter {
+    private static final Duration RETRY_DELAY = Duration.ofMillis(25);
+
+    private static final class Call {
+        final int partition;
+        final Function<String, CompletableFuture<Long>> operation;
+        final long deadlineNanos;
+        final CompletableFuture<Long> result = new CompletableFuture<>();
+        long attemptedEpoch;
+        int attemptCount;
+
+        Call(int partition, Function<String, CompletableFuture<Long>> operation, long deadlineNanos) {
+            this.partition = partition;
+            this.operation = operation;
+            this.deadlineNanos = deadlineNanos;
+        }
+    }
+
+    private final EventLoop loop;
+    private final Cluster cluster;
+    private final Duration timeout;
+    private final Set<Call> calls = new LinkedHashSet<>();
+
+    LeaderRouter(EventLoop loop, Cluster cluster, Duration timeout) {
+        this.loop = loop;
+        this.cluster = cluster;
+        this.timeout = timeout;
+    }
+
+    /** Applies {@code operation} to the leader's name. Each future that it returns must complete in a bounded time. */
+    CompletableFuture<Long> callLeader(int partition, Function<String, CompletableFuture<Long>> operation) {
+        var call = new Call(partition, operation, loop.getNanos() + timeout.toNanos());
+        calls.add(call);
+        startAttempt(call);
+        return call.result;
+    }
+
+    void handlePlacementChange() {
+        for (Call call : calls) {
+            if (cluster.getView().getPartition(call.partition).getEpoch() != call.attemptedEpoch) {
+                startAttempt(call);
+            }
+        }
+    }
+
+    private void startAttempt(Call call) {
+        PartitionAssignment assignment = cluster.getView().getPartition(call.partition);
+        call.attemptedEpoch = assignment.getEpoch();
+        int attempt = ++call.attemptCount;
+        loop.onComplete(
+                call.operation.apply(assignment.getLeader()),
+                offset -> {
+                    calls.remove(call);
+                    call.result.complete(offset);
+                },
+                error -> {
+                    if (isLatestAttempt(call, attempt)) {
+                        handleFailure(call, attempt, error);
+                    }
+                });
+    }
+
+    private void handleFailure(Call call, int attempt, Throwable error) {
+        // A refusal says that nothing was saved, which is unknown once an earlier attempt has failed.
+        if (attempt == 1 && error instanceof TuvaluException failure && failure.getCode() == ErrorCode.OVERLOADED) {
+            failCall(call, failure);
+        } else if (loop.getNanos() - call.deadlineNanos >= 0) {
+            String message = "No answer from the leader of partition=%d within timeoutMillis=%d: %s"
+                    .formatted(call.partition, timeout.toMillis(), error.getMessage());
+            failCall(call, new TuvaluException(ErrorCode.UNAVAILABLE, message, error));
+        } else {
+            loop.schedule(RETRY_DELAY, () -> {
+                if (isLatestAttempt(call, attempt)) {
+                    startAttempt(call);
+                }
+            });
+        }
+    }
+
+    private void failCall(Call call, TuvaluException error) {
+        calls.remove(call);
+        call.result.completeExceptionally(error);
+    }
+
+    private static boolean isLatestAttempt(Call call, int attempt) {
+        return attempt == call.attemptCount && !call.result.isDone();
+    }
+}

@@ -1,0 +1,191 @@
+package dev.tuvalu.ingest;
+
+import com.google.protobuf.ByteString;
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.core.proto.FetchEventsRequest;
+import dev.tuvalu.core.proto.StoredBatch;
+import dev.tuvalu.core.runtime.EventLoop;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One node's role in one partition. Only {@link #getProgress} and {@link #getLoop} may be called from other threads.
+ *
+ * <ul>
+ *   <li>UNASSIGNED to RECOVERING: the placement names this node. A new epoch restarts the recovery.
+ *   <li>RECOVERING to LEADING: the recovery succeeds and the first entry commits.
+ *   <li>RECOVERING or LEADING to RECOVERING: the recovery or an append fails; the next attempt follows a backoff.
+ *   <li>Any state to UNASSIGNED: the placement names another node.
+ * </ul>
+ */
+final class Partition {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Partition.class);
+    private static final long MIN_BACKOFF_MILLIS = 20;
+    private static final long MAX_BACKOFF_MILLIS = 640;
+
+    enum State {
+        UNASSIGNED,
+        RECOVERING,
+        LEADING
+    }
+
+    /** A snapshot for other threads; {@code advancedAtNanos} is the time of the last progress with the storage. */
+    record Progress(State state, long offset, long backlogBytes, long fingerprintCount, long advancedAtNanos) {}
+
+    private final PartitionContext context;
+    private final EventLoop loop;
+    private final EventFetcher fetcher;
+    private long epoch;
+    private @Nullable CompletableFuture<PartitionRecovery.Result> recovery;
+    private @Nullable PartitionLeader leader;
+    private EventLoop.Timer retryTimer = () -> {};
+    private long backoffMillis = MIN_BACKOFF_MILLIS;
+    private volatile Progress progress = new Progress(State.UNASSIGNED, 0, 0, 0, 0);
+
+    Partition(PartitionContext context) {
+        this.context = context;
+        this.loop = context.loop();
+        this.fetcher = new EventFetcher(context);
+    }
+
+    EventLoop getLoop() {
+        return loop;
+    }
+
+    Progress getProgress() {
+        return progress;
+    }
+
+    void assignLeadership(long assignedEpoch) {
+        if (progress.state() == State.UNASSIGNED || assignedEpoch != epoch) {
+            stopAttempt();
+            epoch = assignedEpoch;
+            backoffMillis = MIN_BACKOFF_MILLIS;
+            publishState(State.RECOVERING, loop.getNanos());
+            startRecovery();
+        }
+    }
+
+    void revokeLeadership() {
+        if (progress.state() != State.UNASSIGNED) {
+            stopAttempt();
+            publishState(State.UNASSIGNED, loop.getNanos());
+        }
+    }
+
+    CompletableFuture<Long> appendBatch(StoredBatch batch) {
+        return callLeader(currentLeader -> currentLeader.appendBatch(batch));
+    }
+
+    CompletableFuture<Long> readHead() {
+        return callLeader(PartitionLeader::readHead);
+    }
+
+    /** A recovering node answers too, possibly with no entries, so that workers do not report it as unreachable. */
+    CompletableFuture<List<ByteString>> fetchEntries(FetchEventsRequest request) {
+        if (progress.state() == State.UNASSIGNED) {
+            return CompletableFuture.failedFuture(createNotLeaderError());
+        }
+        if (leader != null) {
+            leader.getState().backlog().recordTrainedOffset(request.getTrainedOffset());
+        }
+        return fetcher.fetchEntries(request);
+    }
+
+    /** Runs the operation now, or when the current recovery ends. */
+    private CompletableFuture<Long> callLeader(Function<PartitionLeader, CompletableFuture<Long>> operation) {
+        if (leader != null) {
+            return operation.apply(leader);
+        }
+        if (recovery == null) {
+            return CompletableFuture.failedFuture(createNotLeaderError());
+        }
+        var result = new CompletableFuture<Long>();
+        loop.onComplete(
+                recovery,
+                _ -> loop.onComplete(callLeader(operation), result::complete, result::completeExceptionally),
+                _ -> result.completeExceptionally(createNotLeaderError()));
+        return result;
+    }
+
+    @SuppressWarnings("ReferenceEquality") // A recovery that has been replaced must have no effect.
+    private void startRecovery() {
+        // Repeated attempts that each read a little and then fail must not look like progress.
+        boolean reportsProgress = backoffMillis <= 2 * MIN_BACKOFF_MILLIS;
+        var attempt = PartitionRecovery.recoverPartition(context, epoch, fetcher.getWindow(), () -> {
+            if (reportsProgress) {
+                publishState(State.RECOVERING, loop.getNanos());
+            }
+        });
+        recovery = attempt;
+        loop.onComplete(
+                attempt,
+                recovered -> {
+                    if (recovery == attempt) {
+                        startLeading(recovered);
+                    }
+                },
+                error -> {
+                    if (recovery == attempt) {
+                        scheduleRetry(error);
+                    }
+                });
+    }
+
+    private void startLeading(PartitionRecovery.Result recovered) {
+        LOGGER.info(
+                "Leading partition={}: epoch={}, offset={}, fingerprintCount={}",
+                context.partition(),
+                epoch,
+                recovered.state().getEndOffset(),
+                recovered.state().fingerprints().getSize());
+        recovery = null;
+        leader = new PartitionLeader(context, recovered, () -> recordCommit(recovered.state()), this::scheduleRetry);
+    }
+
+    private void recordCommit(CommittedState state) {
+        backoffMillis = MIN_BACKOFF_MILLIS;
+        progress = new Progress(
+                State.LEADING,
+                state.getEndOffset(),
+                state.backlog().getSizeBytes(),
+                state.fingerprints().getSize(),
+                loop.getNanos());
+    }
+
+    private void scheduleRetry(Throwable error) {
+        LOGGER.warn("Taking over partition={} again at epoch={}: {}", context.partition(), epoch, error.getMessage());
+        stopAttempt();
+        publishState(State.RECOVERING, progress.advancedAtNanos());
+        retryTimer = loop.schedule(
+                Duration.ofMillis(loop.getRandom().nextLong(backoffMillis / 2, backoffMillis)), this::startRecovery);
+        backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
+    }
+
+    private void stopAttempt() {
+        retryTimer.cancel();
+        if (recovery != null) {
+            recovery.completeExceptionally(createNotLeaderError());
+            recovery = null;
+        }
+        if (leader != null) {
+            leader.stop(createNotLeaderError());
+            leader = null;
+        }
+        fetcher.getWindow().reset(0);
+    }
+
+    private void publishState(State state, long advancedAtNanos) {
+        progress = new Progress(state, 0, 0, 0, advancedAtNanos);
+    }
+
+    private TuvaluException createNotLeaderError() {
+        return new TuvaluException(ErrorCode.UNAVAILABLE, "The node does not lead partition=" + context.partition());
+    }
+}

@@ -1,0 +1,29 @@
+package dev.tuvalu.ingest;
+
+import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.core.runtime.NodeContext;
+import dev.tuvalu.core.storage.Storage;
+import dev.tuvalu.log.CheckpointStore;
+import dev.tuvalu.log.Log;
+import dev.tuvalu.log.LogSettings;
+
+/** The loop, storage and settings of one partition, which outlive its leaderships. */
+record PartitionContext(
+        int partition,
+        EventLoop loop,
+        Log eventLog,
+        CheckpointStore checkpoints,
+        IngestSettings settings,
+        IngestMetrics metrics) {
+    static PartitionContext create(
+            int partition, NodeContext node, Storage storage, IngestSettings settings, IngestMetrics metrics) {
+        EventLoop loop = node.dataLoops().get(partition % node.dataLoops().size());
+        return new PartitionContext(
+                partition,
+                loop,
+                new Log("events-" + partition, storage, loop, LogSettings.fromConfig(node.config())),
+                new CheckpointStore("fingerprints-" + partition, storage, loop),
+                settings,
+                metrics);
+    }
+}

@@ -1,0 +1,225 @@
+package dev.tuvalu.ingest;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.protobuf.ByteString;
+import dev.tuvalu.api.Fingerprint;
+import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.core.proto.StoredBatch;
+import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.ingest.IngestMetrics.Refusal;
+import dev.tuvalu.log.LogWriter;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One leadership of a partition, from a completed recovery until the first failed append or {@link #stop}.
+ *
+ * <p>Invariants:
+ *
+ * <ul>
+ *   <li>A batch is appended only if it is neither committed within the retry horizon nor waiting for its commit.
+ *   <li>A batch and its duplicates are acknowledged only after its commit.
+ *   <li>A head is returned only after the commit of an append that began after the request.
+ *   <li>Events are truncated only below both the trained offset and the checkpoint's offset.
+ * </ul>
+ */
+final class PartitionLeader {
+    private static final int MAX_APPENDS_IN_FLIGHT = 4;
+    private static final int MAX_ENTRY_EVENTS = 8000;
+    private static final long HEARTBEAT_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
+
+    private record UncommittedBatch(CompletableFuture<Long> endOffset, long acceptedAtNanos) {}
+
+    private final PartitionContext context;
+    private final EventLoop loop;
+    private final LogWriter writer;
+    private final CommittedState state;
+    private final FingerprintCheckpointer checkpointer;
+    private final Runnable onCommit;
+    private final Consumer<Throwable> onFailure;
+    private final Map<Fingerprint, UncommittedBatch> uncommittedBatches = new LinkedHashMap<>();
+    private final ArrayDeque<StoredBatch> queuedBatches = new ArrayDeque<>();
+    /** The result of the head requests that wait for the next append to begin. */
+    private @Nullable CompletableFuture<Long> requestedHead;
+
+    private long uncommittedBytes;
+    private int appendsInFlight;
+    private long lastAppendNanos;
+    private boolean flushScheduled;
+    private boolean stopped;
+
+    PartitionLeader(
+            PartitionContext context,
+            PartitionRecovery.Result recovered,
+            Runnable onCommit,
+            Consumer<Throwable> onFailure) {
+        this.context = context;
+        this.loop = context.loop();
+        this.writer = recovered.writer();
+        this.state = recovered.state();
+        this.checkpointer = new FingerprintCheckpointer(context, state, recovered.checkpointOffset());
+        this.onCommit = onCommit;
+        this.onFailure = onFailure;
+        this.lastAppendNanos = loop.getNanos() - HEARTBEAT_INTERVAL_NANOS;
+        loop.execute(this::sendHeartbeats);
+    }
+
+    CommittedState getState() {
+        return state;
+    }
+
+    /** Returns an exclusive offset that covers the batch, or its original, once that is committed. */
+    CompletableFuture<Long> appendBatch(StoredBatch batch) {
+        Fingerprint fingerprint = BatchEncoder.getFingerprint(batch);
+        UncommittedBatch original = uncommittedBatches.get(fingerprint);
+        if (original != null || state.fingerprints().contains(batch)) {
+            context.metrics().recordDuplicate();
+            return original != null ? original.endOffset() : CompletableFuture.completedFuture(state.getEndOffset());
+        }
+        TuvaluException refusal = checkBudgets();
+        if (refusal != null) {
+            return CompletableFuture.failedFuture(refusal);
+        }
+        var endOffset = new CompletableFuture<Long>();
+        uncommittedBatches.put(fingerprint, new UncommittedBatch(endOffset, loop.getNanos()));
+        uncommittedBytes += batch.getSerializedSize();
+        queuedBatches.add(batch);
+        scheduleFlush();
+        return endOffset;
+    }
+
+    /** Returns an offset above every entry that any leader acknowledged before this call. */
+    CompletableFuture<Long> readHead() {
+        if (requestedHead == null) {
+            requestedHead = new CompletableFuture<>();
+        }
+        scheduleFlush();
+        return requestedHead;
+    }
+
+    /** Fails every unanswered request with {@code cause}. The outcome of each unanswered batch is unknown. */
+    void stop(TuvaluException cause) {
+        stopped = true;
+        writer.close();
+        checkpointer.stop();
+        uncommittedBatches.values().forEach(batch -> batch.endOffset().completeExceptionally(cause));
+        if (requestedHead != null) {
+            requestedHead.completeExceptionally(cause);
+        }
+    }
+
+    private @Nullable TuvaluException checkBudgets() {
+        IngestSettings settings = context.settings();
+        long fingerprintCount = state.fingerprints().getSize() + uncommittedBatches.size();
+        if (fingerprintCount >= settings.maxPartitionFingerprints()) {
+            return context.metrics()
+                    .recordRefusal(Refusal.FINGERPRINTS, context.partition(), settings.maxPartitionFingerprints());
+        }
+        if (state.backlog().getSizeBytes() + uncommittedBytes >= settings.maxPartitionBacklogBytes()) {
+            return context.metrics()
+                    .recordRefusal(Refusal.BACKLOG, context.partition(), settings.maxPartitionBacklogBytes());
+        }
+        return null;
+    }
+
+    private void sendHeartbeats() {
+        if (stopped) {
+            return;
+        }
+        long delayNanos = lastAppendNanos + HEARTBEAT_INTERVAL_NANOS - loop.getNanos();
+        if (delayNanos <= 0) {
+            delayNanos = HEARTBEAT_INTERVAL_NANOS;
+            if (appendsInFlight < MAX_APPENDS_IN_FLIGHT) {
+                appendEntry();
+            }
+        }
+        loop.schedule(Duration.ofNanos(delayNanos), this::sendHeartbeats);
+    }
+
+    /** Defers the append behind the loop's queued tasks, so that the batches among them share its entry. */
+    private void scheduleFlush() {
+        if (!flushScheduled && appendsInFlight < MAX_APPENDS_IN_FLIGHT) {
+            flushScheduled = true;
+            loop.execute(() -> {
+                flushScheduled = false;
+                flushQueue();
+            });
+        }
+    }
+
+    private void flushQueue() {
+        while (!stopped
+                && appendsInFlight < MAX_APPENDS_IN_FLIGHT
+                && (!queuedBatches.isEmpty() || requestedHead != null)) {
+            appendEntry();
+        }
+    }
+
+    private void appendEntry() {
+        List<StoredBatch> batches = takeBatches();
+        ByteString entry = StoredFormats.encodeEntry(batches);
+        appendsInFlight++;
+        lastAppendNanos = loop.getNanos();
+        CompletableFuture<Long> append = writer.append(entry);
+        loop.onComplete(append, offset -> commitEntry(offset, entry, batches), error -> {
+            if (!stopped) {
+                onFailure.accept(error);
+            }
+        });
+        CompletableFuture<Long> head = requestedHead;
+        if (head != null) {
+            requestedHead = null;
+            // The append proves that no other leader existed when it began, so the end at that time is the head.
+            long endOffset = state.getEndOffset();
+            loop.onComplete(append, _ -> head.complete(endOffset), head::completeExceptionally);
+        }
+    }
+
+    private List<StoredBatch> takeBatches() {
+        var batches = new ArrayList<StoredBatch>();
+        int eventCount = 0;
+        while (!queuedBatches.isEmpty()) {
+            eventCount += queuedBatches.element().getLabels().size();
+            if (eventCount > MAX_ENTRY_EVENTS && !batches.isEmpty()) {
+                break;
+            }
+            batches.add(queuedBatches.remove());
+        }
+        return batches;
+    }
+
+    private void commitEntry(long offset, ByteString entry, List<StoredBatch> batches) {
+        if (stopped) {
+            return;
+        }
+        checkState(
+                offset == state.getEndOffset(),
+                "Out-of-order commit: partition=%s, offset=%s, expectedOffset=%s",
+                context.partition(),
+                offset,
+                state.getEndOffset());
+        appendsInFlight--;
+        flushQueue();
+        state.applyEntry(entry, batches);
+        long nowNanos = loop.getNanos();
+        for (StoredBatch batch : batches) {
+            UncommittedBatch committed =
+                    Objects.requireNonNull(uncommittedBatches.remove(BatchEncoder.getFingerprint(batch)));
+            uncommittedBytes -= batch.getSerializedSize();
+            committed.endOffset().complete(offset + 1);
+            context.metrics().recordCommit(batch.getLabels().size(), nowNanos - committed.acceptedAtNanos());
+        }
+        checkpointer.startCheckpointIfDue();
+        writer.truncate(Math.min(state.backlog().getTrainedOffset(), checkpointer.getCheckpointOffset()));
+        onCommit.run();
+    }
+}

@@ -1,0 +1,120 @@
+package dev.tuvalu.ingest;
+
+import com.google.protobuf.ByteString;
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.ingest.proto.PartitionHeader;
+import dev.tuvalu.log.CheckpointReader;
+import dev.tuvalu.log.EntryWindow;
+import dev.tuvalu.log.LogWriter;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * One attempt to become a partition's leader. It loads the fingerprint checkpoint while it takes over the event log, and
+ * then replays the events from exactly the checkpoint's offset. If the log does not contain that offset, another leader
+ * has acted in between, and the attempt fails: skipping an entry would forget its batches.
+ */
+final class PartitionRecovery {
+    private static final int READ_BYTES = 4 << 20;
+
+    record Result(LogWriter writer, CommittedState state, long checkpointOffset) {}
+
+    private final PartitionContext context;
+    private final EntryWindow<ByteString> window;
+    private final Runnable onProgress;
+    private final CompletableFuture<Result> result = new CompletableFuture<>();
+    private final CompletableFuture<LogWriter> takeover;
+
+    private PartitionRecovery(
+            PartitionContext context, long epoch, EntryWindow<ByteString> window, Runnable onProgress) {
+        this.context = context;
+        this.window = window;
+        this.onProgress = onProgress;
+        this.takeover = context.eventLog().takeOver(epoch);
+    }
+
+    /**
+     * Starts an attempt, which the caller can end by completing the returned future on the partition's loop.
+     *
+     * @param onProgress runs after each successful storage operation
+     */
+    static CompletableFuture<Result> recoverPartition(
+            PartitionContext context, long epoch, EntryWindow<ByteString> window, Runnable onProgress) {
+        var recovery = new PartitionRecovery(context, epoch, window, onProgress);
+        recovery.continueAfter(
+                context.checkpoints().readLatest(),
+                checkpoint -> checkpoint.ifPresentOrElse(
+                        recovery::loadHeader,
+                        () -> recovery.awaitTakeover(
+                                CommittedState.restoreHeader(context, PartitionHeader.getDefaultInstance(), window))));
+        return recovery.result;
+    }
+
+    private void loadHeader(CheckpointReader reader) {
+        continueAfter(
+                reader.readNextChunk(),
+                chunk -> loadSegments(
+                        reader, CommittedState.restoreHeader(context, StoredFormats.decodeHeader(chunk), window), 0));
+    }
+
+    private void loadSegments(CheckpointReader reader, CommittedState state, int firstSegment) {
+        if (firstSegment == FingerprintSet.SEGMENT_COUNT) {
+            awaitTakeover(state);
+            return;
+        }
+        continueAfter(reader.readNextChunk(), chunk -> {
+            int segment = firstSegment;
+            for (ByteString records : StoredFormats.decodeSegments(chunk)) {
+                state.fingerprints().getSet().loadSegment(segment++, records);
+            }
+            loadSegments(reader, state, segment);
+        });
+    }
+
+    private void awaitTakeover(CommittedState state) {
+        continueAfter(takeover, writer -> {
+            long checkpointOffset = state.getEndOffset();
+            if (checkpointOffset < writer.getStartOffset() || checkpointOffset > writer.getNextOffset()) {
+                throw new TuvaluException(
+                        ErrorCode.UNAVAILABLE,
+                        "The event log does not contain checkpointOffset=%d: startOffset=%d, endOffset=%d"
+                                .formatted(checkpointOffset, writer.getStartOffset(), writer.getNextOffset()));
+            }
+            replayEvents(new Result(writer, state, checkpointOffset), List.of());
+        });
+    }
+
+    /** Applies {@code entries} while the following ones are being read. */
+    private void replayEvents(Result recovered, List<ByteString> entries) {
+        long nextOffset = recovered.state().getEndOffset() + entries.size();
+        long endOffset = recovered.writer().getNextOffset();
+        if (nextOffset < endOffset) {
+            continueAfter(
+                    context.eventLog().readEntries(nextOffset, endOffset, READ_BYTES),
+                    nextEntries -> replayEvents(recovered, nextEntries));
+        }
+        for (ByteString entry : entries) {
+            recovered.state().applyEntry(entry, StoredFormats.decodeEntry(entry));
+        }
+        if (nextOffset == endOffset) {
+            result.complete(recovered);
+        }
+    }
+
+    private <T> void continueAfter(CompletableFuture<T> operation, Consumer<T> nextStep) {
+        Consumer<T> onSuccess = value -> {
+            if (result.isDone()) {
+                return;
+            }
+            onProgress.run();
+            try {
+                nextStep.accept(value);
+            } catch (TuvaluException error) {
+                result.completeExceptionally(error);
+            }
+        };
+        context.loop().onComplete(operation, onSuccess, result::completeExceptionally);
+    }
+}

@@ -1,0 +1,31 @@
+package dev.tuvalu.ingest;
+
+import dev.tuvalu.core.proto.StoredBatch;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Bounds the memory of the batches that a node has accepted and not yet answered. Thread-safe. */
+final class PendingBytes {
+    /** Accounts for the futures, timers and request objects of a batch, so that tiny batches are bounded too. */
+    private static final int OVERHEAD_BYTES = 1024;
+
+    private final long limitBytes;
+    private final AtomicLong reservedBytes = new AtomicLong();
+
+    PendingBytes(long limitBytes) {
+        this.limitBytes = limitBytes;
+    }
+
+    /** Admits the batch unless the limit has been reached, so a batch larger than the limit is not refused forever. */
+    boolean tryReserve(StoredBatch batch) {
+        long sizeBytes = computeSizeBytes(batch);
+        return reservedBytes.getAndUpdate(bytes -> bytes < limitBytes ? bytes + sizeBytes : bytes) < limitBytes;
+    }
+
+    void release(StoredBatch batch) {
+        reservedBytes.addAndGet(-computeSizeBytes(batch));
+    }
+
+    private static long computeSizeBytes(StoredBatch batch) {
+        return (long) batch.getSerializedSize() + OVERHEAD_BYTES;
+    }
+}
