@@ -1,0 +1,36 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<!-- Logs go to standard error, or to at most four files of 16 MB when TUVALU_LOG_FILE is set. -->
+<Configuration status="error" shutdownHook="disable">
+  <Properties>
+    <Property name="pattern">%d{ISO8601_OFFSET_DATE_TIME_HHCMM} %-5level [%thread] %logger{1} %message%n</Property>
+  </Properties>
+  <Appenders>
+    <Select>
+      <EnvironmentArbiter propertyName="TUVALU_LOG_FILE">
+        <RollingFile name="output" fileName="${env:TUVALU_LOG_FILE}" filePattern="${env:TUVALU_LOG_FILE}.%i">
+          <PatternLayout pattern="${pattern}"/>
+          <SizeBasedTriggeringPolicy size="16 MB"/>
+          <DefaultRolloverStrategy max="3" fileIndex="min"/>
+        </RollingFile>
+      </EnvironmentArbiter>
+      <DefaultArbiter>
+        <Console name="output" target="SYSTEM_ERR">
+          <PatternLayout pattern="${pattern}"/>
+        </Console>
+      </DefaultArbiter>
+    </Select>
+  </Appenders>
+  <Loggers>
+    <Logger name="dev.tuvalu" level="${env:TUVALU_LOG_LEVEL:-warn}" additivity="false">
+      <AppenderRef ref="output"/>
+    </Logger>
+    <!-- ZooKeeper warns, with a stack trace, about every attempt to reach a stopped peer. -->
+    <Logger name="org.apache.zookeeper" level="${env:TUVALU_LIBRARY_LOG_LEVEL:-error}"/>
+    <Root level="${env:TUVALU_LIBRARY_LOG_LEVEL:-warn}">
+      <!-- BookKeeper logs an error for every entry that it cannot send to a stopped storage node. -->
+      <AppenderRef ref="output">
+        <BurstFilter level="error" rate="10" maxBurst="200"/>
+      </AppenderRef>
+    </Root>
+  </Loggers>
+</Configuration>
