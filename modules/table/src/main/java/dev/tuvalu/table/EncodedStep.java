@@ -1,0 +1,12 @@
+package dev.tuvalu.table;
+
+import com.google.protobuf.ByteString;
+
+/** The two columns of one step, both empty when it changes no row, and the number of rows by kind of change. */
+public record EncodedStep(
+        ByteString rows,
+        ByteString optimizer,
+        int insertedCount,
+        int updatedCount,
+        int expiredCount,
+        int evictedCount) {}

@@ -1,0 +1,79 @@
+package dev.tuvalu.table;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import com.google.errorprone.annotations.FormatMethod;
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.TuvaluException;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+
+/** The frame around each format: an int8 format version, the payload, and the int32 CRC32C of both. */
+enum Envelope {
+    ROW_COLUMN("step row column", 1),
+    OPTIMIZER_COLUMN("step optimizer column", 1),
+    SEGMENT("table segment", 1);
+
+    static final int OVERHEAD_BYTES = Byte.BYTES + Integer.BYTES;
+
+    private final String description;
+    private final int formatVersion;
+
+    Envelope(String description, int formatVersion) {
+        this.description = description;
+        this.formatVersion = formatVersion;
+    }
+
+    /** Returns a buffer with room for a payload of {@code maxPayloadBytes}, positioned at its start. */
+    ByteBuffer startFrame(int maxPayloadBytes) {
+        return ByteBuffer.allocate(maxPayloadBytes + OVERHEAD_BYTES)
+                .order(LITTLE_ENDIAN)
+                .put((byte) formatVersion);
+    }
+
+    /** Appends the checksum of the bytes before the buffer's position, flips the buffer and returns the checksum. */
+    static int finishFrame(ByteBuffer frame) {
+        int checksum = computeChecksum(frame, frame.position());
+        frame.putInt(checksum).flip();
+        return checksum;
+    }
+
+    /** Verifies the frame from index 0 to the limit, narrows the buffer to its payload and returns the checksum. */
+    int openFrame(ByteBuffer frame) {
+        if (frame.limit() < OVERHEAD_BYTES) {
+            throw createFailure("it has %d bytes; expected at least %d", frame.limit(), OVERHEAD_BYTES);
+        }
+        int checksumOffset = frame.limit() - Integer.BYTES;
+        int storedChecksum = frame.order(LITTLE_ENDIAN).getInt(checksumOffset);
+        int checksum = computeChecksum(frame, checksumOffset);
+        if (checksum != storedChecksum) {
+            throw createFailure("its checksum is %08x; expected %08x", checksum, storedChecksum);
+        }
+        checkField("format version", frame.get(0), formatVersion);
+        frame.limit(checksumOffset).position(Byte.BYTES);
+        return checksum;
+    }
+
+    void checkField(String name, long value, long expected) {
+        if (value != expected) {
+            throw createFailure("its %s is %d; expected %d", name, value, expected);
+        }
+    }
+
+    void checkRange(String name, long value, long maxValue) {
+        if (value < 0 || value > maxValue) {
+            throw createFailure("its %s is %d; expected 0 to %d", name, value, maxValue);
+        }
+    }
+
+    @FormatMethod
+    TuvaluException createFailure(String reason, Object... arguments) {
+        return new TuvaluException(ErrorCode.INTERNAL, "Refused a " + description + ": " + reason.formatted(arguments));
+    }
+
+    private static int computeChecksum(ByteBuffer frame, int length) {
+        var checksum = new CRC32C();
+        checksum.update(frame.slice(0, length));
+        return (int) checksum.getValue();
+    }
+}

@@ -1,0 +1,104 @@
+package dev.tuvalu.table;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.VarHandle;
+
+/**
+ * Accesses the fields of a row by its address. The layout is the same in memory and in exported segments:
+ *
+ * <pre>
+ * int64    ID
+ * int16[]  embedding and bias
+ * int8     feature + 1; 0 marks a free row, which is all zeros
+ *          padding to a multiple of 4 bytes, where a replica's row ends: 44 bytes at dimension 16
+ * int32    optimizer state
+ * int64    event count
+ * int64    shard clock at the last update, where a trainer's row ends: 64 bytes at dimension 16
+ * </pre>
+ */
+record RowFormat(int weightCount, int featureOffset, int replicaRowBytes, int rowBytes) {
+    static final int WEIGHTS_OFFSET = Long.BYTES;
+    static final int NO_FEATURE = -1;
+    private static final int EVENT_COUNT_OFFSET = Integer.BYTES;
+    private static final int UPDATE_TIME_OFFSET = EVENT_COUNT_OFFSET + Long.BYTES;
+    private static final int OPTIMIZER_BYTES = UPDATE_TIME_OFFSET + Long.BYTES;
+
+    /** The address of a free row of any layout, which stands for every absent row. It is never written. */
+    static final long ABSENT_ROW = Arena.global()
+            .allocate(createFormat(TableLayout.MAX_DIMENSION, true).rowBytes, Long.BYTES)
+            .address();
+
+    static RowFormat fromLayout(TableLayout layout) {
+        return createFormat(layout.dimension(), layout.hasOptimizerState());
+    }
+
+    static RowFormat createFormat(int dimension, boolean hasOptimizerState) {
+        int featureOffset = WEIGHTS_OFFSET + (dimension + 1) * Short.BYTES;
+        int replicaRowBytes = Math.ceilDiv(featureOffset + 1, Integer.BYTES) * Integer.BYTES;
+        return new RowFormat(
+                dimension + 1,
+                featureOffset,
+                replicaRowBytes,
+                replicaRowBytes + (hasOptimizerState ? OPTIMIZER_BYTES : 0));
+    }
+
+    boolean hasOptimizerState() {
+        return rowBytes > replicaRowBytes;
+    }
+
+    long getId(long row) {
+        return NativeMemory.getLong(row);
+    }
+
+    /** Returns the row's feature, or {@link #NO_FEATURE} for a free row. */
+    int getFeature(long row) {
+        return Byte.toUnsignedInt(NativeMemory.getByte(row + featureOffset)) - 1;
+    }
+
+    /** Loads in the opposite order of {@link #writeKey}, so that a half-written key matches nothing. */
+    boolean hasKey(long row, int feature, long id) {
+        int rowFeature = getFeature(row);
+        VarHandle.loadLoadFence();
+        return rowFeature == feature && getId(row) == id;
+    }
+
+    void writeKey(long row, int feature, long id) {
+        NativeMemory.putLong(row, id);
+        VarHandle.storeStoreFence();
+        NativeMemory.putByte(row + featureOffset, feature + 1);
+    }
+
+    void markFree(long row) {
+        NativeMemory.putByte(row + featureOffset, 0);
+    }
+
+    void readWeights(long row, short[] weights, int offset) {
+        MemorySegment.copy(
+                NativeMemory.ADDRESS_SPACE, NativeMemory.INT16, row + WEIGHTS_OFFSET, weights, offset, weightCount);
+    }
+
+    int getOptimizerState(long row) {
+        return NativeMemory.getInt(row + replicaRowBytes);
+    }
+
+    /** Returns the row's event count, or 0 without optimizer state. */
+    long getEventCount(long row) {
+        return hasOptimizerState() ? NativeMemory.getLong(row + replicaRowBytes + EVENT_COUNT_OFFSET) : 0;
+    }
+
+    long getUpdateMillis(long row) {
+        return NativeMemory.getLong(row + replicaRowBytes + UPDATE_TIME_OFFSET);
+    }
+
+    void writeOptimizerFields(long row, int optimizerState, long eventCount, long updateMillis) {
+        NativeMemory.putInt(row + replicaRowBytes, optimizerState);
+        NativeMemory.putLong(row + replicaRowBytes + EVENT_COUNT_OFFSET, eventCount);
+        NativeMemory.putLong(row + replicaRowBytes + UPDATE_TIME_OFFSET, updateMillis);
+    }
+
+    /** Loads the row's first and last byte, which serves as a prefetch. The caller must keep the result alive. */
+    int touchRow(long row) {
+        return NativeMemory.getByte(row) + NativeMemory.getByte(row + rowBytes - 1);
+    }
+}

@@ -1,0 +1,208 @@
+package dev.tuvalu.table;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.math.IntMath;
+import dev.tuvalu.core.data.KeyBatch;
+import dev.tuvalu.core.data.RowBatch;
+import dev.tuvalu.table.SnapshotPublisher.Snapshot;
+import java.lang.invoke.VarHandle;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads batches of rows from the tables of several shards, each at exactly one version. Reusable; one per thread.
+ *
+ * <p>A read notes each table's snapshot, copies the rows without synchronization, and then checks the undo logs. If a
+ * writer has changed a table meanwhile, the reader looks that shard's keys up again and overwrites the changed ones with
+ * their logged values. It takes a newer snapshot only when the log no longer reaches back to its own, which requires the
+ * writer to have made progress. Neither side ever waits for the other.
+ */
+public final class RowReader {
+    private static final int NO_KEY = -1;
+    /** Keeps the chains sparse, so that the branch for an undo entry of another key is predictable. */
+    private static final int MIN_CHAIN_COUNT = 2048;
+
+    private final KeyLookup lookup = new KeyLookup();
+    private final IntList shardKeys = new IntList();
+    private final IntList chainLinks = new IntList();
+    private @Nullable RowStore[] stores = new RowStore[0];
+    private @Nullable Snapshot[] snapshots = new Snapshot[0];
+    private boolean[] shardsRead = new boolean[0];
+    private int[] keyShards = new int[0];
+    private int[] chainHeads = new int[0];
+
+    /**
+     * Reads the row of each key whose shard has a table, and leaves the other rows untouched. An absent row is zeros.
+     *
+     * @param tablesByShard one element per sparse shard, so that its length is the shard count
+     * @param rows has room for all keys
+     * @param versions receives the version of each shard that has a table and a key, which is at least that of every
+     *     step applied before this call; or {@link ShardTable#NO_VERSION}, with undefined rows, if the table is loading
+     *     or closed. Other elements are untouched.
+     * @param withEventCounts whether to fill the event counts, which are 0 without optimizer state
+     */
+    public void readRows(
+            @Nullable ShardTable[] tablesByShard,
+            KeyBatch keys,
+            RowBatch rows,
+            long[] versions,
+            boolean withEventCounts) {
+        reserveBuffers(tablesByShard.length, keys.getSize());
+        RowFormat format = takeSnapshots(tablesByShard, rows);
+        if (format == null) {
+            return;
+        }
+        for (int start = 0; start < keys.getSize(); start += KeyLookup.BLOCK_SIZE) {
+            int count = Math.min(KeyLookup.BLOCK_SIZE, keys.getSize() - start);
+            lookup.findRows(stores, format, keys, start, count);
+            copyBlock(rows, start, count, withEventCounts);
+        }
+        VarHandle.loadLoadFence();
+        for (int shard = 0; shard < tablesByShard.length; shard++) {
+            ShardTable table = tablesByShard[shard];
+            if (table != null && shardsRead[shard]) {
+                long version = validateShard(table, shard, keys, rows, withEventCounts);
+                versions[shard] = table.isMemoryClosed() ? ShardTable.NO_VERSION : version;
+            }
+        }
+        // Until here these references keep the tables' memory mapped.
+        Arrays.fill(stores, null);
+        Arrays.fill(snapshots, null);
+    }
+
+    private void reserveBuffers(int shardCount, int keyCount) {
+        if (stores.length != shardCount) {
+            stores = new RowStore[shardCount];
+            snapshots = new Snapshot[shardCount];
+            shardsRead = new boolean[shardCount];
+        }
+        if (keyShards.length < keyCount) {
+            keyShards = new int[2 * keyCount];
+        }
+    }
+
+    /** Returns the shortest row format among the tables, which is a prefix of the others, or null without a table. */
+    private @Nullable RowFormat takeSnapshots(@Nullable ShardTable[] tablesByShard, RowBatch rows) {
+        RowFormat format = null;
+        for (int shard = 0; shard < tablesByShard.length; shard++) {
+            ShardTable table = tablesByShard[shard];
+            shardsRead[shard] = false;
+            stores[shard] = table == null ? null : table.getStore();
+            if (table != null) {
+                snapshots[shard] = table.getSnapshot();
+                RowFormat tableFormat = table.getStore().getFormat();
+                checkArgument(
+                        rows.getRowLength() == tableFormat.weightCount(),
+                        "rows has %s weights per row; expected %s",
+                        rows.getRowLength(),
+                        tableFormat.weightCount());
+                if (format == null || tableFormat.rowBytes() < format.rowBytes()) {
+                    format = tableFormat;
+                }
+            }
+        }
+        return format;
+    }
+
+    private void copyBlock(RowBatch rows, int start, int count, boolean withEventCounts) {
+        for (int offset = 0; offset < count; offset++) {
+            int shard = lookup.getShard(offset);
+            keyShards[start + offset] = shard;
+            RowStore store = stores[shard];
+            if (store != null) {
+                shardsRead[shard] = true;
+                copyRow(store.getFormat(), lookup.getAddress(offset), rows, start + offset, withEventCounts);
+            }
+        }
+    }
+
+    /** Makes the shard's rows consistent, if the writer interfered, and returns their version. */
+    private long validateShard(ShardTable table, int shard, KeyBatch keys, RowBatch rows, boolean withEventCounts) {
+        Snapshot snapshot = snapshots[shard];
+        if (snapshot != null && snapshot.undoLog().getEndSequence() == snapshot.startSequence()) {
+            return snapshot.version();
+        }
+        indexShardKeys(shard, keys);
+        for (int attempt = 0; ; attempt++) {
+            snapshot = table.getSnapshot();
+            if (snapshot == null) {
+                return ShardTable.NO_VERSION;
+            }
+            rereadRows(table.getStore(), keys, rows, withEventCounts);
+            if (undoChanges(snapshot, keys, rows, withEventCounts)) {
+                return snapshot.version();
+            }
+            // One failure is usually a descheduled reader; more mean that the log is too short for this batch.
+            if (attempt > 0) {
+                snapshot.undoLog().requestGrowth();
+            }
+        }
+    }
+
+    /** Lists the indexes of one shard's keys, and chains them by ID. A batch may repeat a key. */
+    private void indexShardKeys(int shard, KeyBatch keys) {
+        shardKeys.clear();
+        for (int index = 0; index < keys.getSize(); index++) {
+            if (keyShards[index] == shard) {
+                shardKeys.addValue(index);
+            }
+        }
+        int chainCount = IntMath.ceilingPowerOfTwo(Math.max(MIN_CHAIN_COUNT, 4 * shardKeys.getSize()));
+        if (chainHeads.length < chainCount || chainHeads.length > 16 * chainCount) {
+            chainHeads = new int[chainCount];
+        }
+        Arrays.fill(chainHeads, NO_KEY);
+        chainLinks.clear();
+        for (int entry = 0; entry < shardKeys.getSize(); entry++) {
+            int chain = selectChain(keys.getId(shardKeys.getValue(entry)));
+            chainLinks.addValue(chainHeads[chain]);
+            chainHeads[chain] = entry;
+        }
+    }
+
+    private void rereadRows(RowStore store, KeyBatch keys, RowBatch rows, boolean withEventCounts) {
+        for (int entry = 0; entry < shardKeys.getSize(); entry++) {
+            int index = shardKeys.getValue(entry);
+            int feature = keys.getFeature(index);
+            long id = keys.getId(index);
+            long row = store.findRowConcurrently(KeyBatch.hashKey(feature, id), feature, id);
+            copyRow(store.getFormat(), row, rows, index, withEventCounts);
+        }
+    }
+
+    /** Restores the rows that changed after the snapshot; returns false if the log no longer has their values. */
+    private boolean undoChanges(Snapshot snapshot, KeyBatch keys, RowBatch rows, boolean withEventCounts) {
+        UndoLog log = snapshot.undoLog();
+        long start = snapshot.startSequence();
+        VarHandle.loadLoadFence();
+        long end = log.getEndSequence();
+        if (!log.retainsEntries(start, end)) {
+            return false;
+        }
+        // Newest first, so that a key's oldest entry is the one that remains.
+        for (int offset = (int) (end - start) - 1; offset >= 0; offset--) {
+            long id = log.getId(start + offset);
+            for (int entry = chainHeads[selectChain(id)]; entry != NO_KEY; entry = chainLinks.getValue(entry)) {
+                int index = shardKeys.getValue(entry);
+                if (keys.getId(index) == id && keys.getFeature(index) == log.getFeature(start + offset)) {
+                    log.restoreRow(start + offset, rows, index, withEventCounts);
+                }
+            }
+        }
+        VarHandle.loadLoadFence();
+        return log.retainsEntries(start, log.getEndSequence());
+    }
+
+    private int selectChain(long id) {
+        return (int) ((((id * 0x9E3779B97F4A7C15L) >>> 32) * chainHeads.length) >>> 32);
+    }
+
+    private static void copyRow(RowFormat format, long row, RowBatch rows, int index, boolean withEventCounts) {
+        format.readWeights(row, rows.getWeights(), index * format.weightCount());
+        rows.getPresence()[index] = row != RowFormat.ABSENT_ROW;
+        if (withEventCounts) {
+            rows.getEventCounts()[index] = format.getEventCount(row);
+        }
+    }
+}

@@ -1,0 +1,131 @@
+package dev.tuvalu.table;
+
+import java.lang.invoke.VarHandle;
+import java.util.Arrays;
+
+/** The segments of one table and their totals, without versions. One thread writes; lookups are safe on any thread. */
+final class RowStore {
+    private final TableLayout layout;
+    private final RowFormat format;
+    private final RowPages pages;
+    private final Segment[] segments;
+    private final long[] eventCountsByFeature;
+    private long rowCount;
+    private int maxRowIndexLimit;
+
+    RowStore(TableLayout layout, TableMemory memory) {
+        this.layout = layout;
+        this.format = RowFormat.fromLayout(layout);
+        this.pages = new RowPages(layout, memory);
+        this.segments = new Segment[layout.segmentCount()];
+        this.eventCountsByFeature = new long[layout.featureCount()];
+        Arrays.setAll(segments, number -> new Segment(number, format, pages, memory));
+    }
+
+    TableLayout getLayout() {
+        return layout;
+    }
+
+    RowFormat getFormat() {
+        return format;
+    }
+
+    RowPages getPages() {
+        return pages;
+    }
+
+    Segment getSegment(int number) {
+        return segments[number];
+    }
+
+    Segment selectSegment(long positionOrHash) {
+        return segments[(int) positionOrHash & (segments.length - 1)];
+    }
+
+    long getRowCount() {
+        return rowCount;
+    }
+
+    long getEventCount(int feature) {
+        return eventCountsByFeature[feature];
+    }
+
+    /** Returns a row index that no segment has reached. */
+    int getMaxRowIndexLimit() {
+        return maxRowIndexLimit;
+    }
+
+    /** Returns the address of a row, which is {@link RowFormat#ABSENT_ROW} for {@link Segment#NO_POSITION}. */
+    long getAddress(int position) {
+        return pages.getAddress(position);
+    }
+
+    int findPosition(long hash, int feature, long id) {
+        return selectSegment(hash).findPosition(hash, feature, id);
+    }
+
+    /** Returns the address of a key's row. Beside a running writer it is right unless the writer changes that key. */
+    long findRowConcurrently(long hash, int feature, long id) {
+        Segment segment = selectSegment(hash);
+        while (true) {
+            int reclaimCount = segment.getReclaimCount();
+            long row = getAddress(segment.findPosition(hash, feature, id));
+            VarHandle.loadLoadFence();
+            if (segment.getReclaimCount() == reclaimCount) {
+                return row;
+            }
+        }
+    }
+
+    long insertRow(long hash, int feature, long id) {
+        Segment segment = selectSegment(hash);
+        long row = segment.insertRow(hash, feature, id);
+        rowCount++;
+        maxRowIndexLimit = Math.max(maxRowIndexLimit, segment.getRowIndexLimit());
+        return row;
+    }
+
+    void removeRow(int position) {
+        long row = getAddress(position);
+        eventCountsByFeature[format.getFeature(row)] -= format.getEventCount(row);
+        selectSegment(position).removeRow(pages.getRowIndex(position));
+        rowCount--;
+    }
+
+    void recordTraining(long row, int optimizerState, int eventCount, long clockMillis) {
+        format.writeOptimizerFields(row, optimizerState, format.getEventCount(row) + eventCount, clockMillis);
+        eventCountsByFeature[format.getFeature(row)] += eventCount;
+    }
+
+    /** Takes over the rows that the caller has written to the pages of an empty segment. */
+    void adoptRows(int number, int rowIndexLimit) {
+        segments[number].adoptRows(rowIndexLimit);
+        maxRowIndexLimit = Math.max(maxRowIndexLimit, rowIndexLimit);
+        addToTotals(segments[number], 1);
+    }
+
+    void clearSegment(int number) {
+        addToTotals(segments[number], -1);
+        segments[number].clearRows();
+    }
+
+    void clearSegments() {
+        for (Segment segment : segments) {
+            segment.clearRows();
+        }
+        Arrays.fill(eventCountsByFeature, 0);
+        rowCount = 0;
+    }
+
+    private void addToTotals(Segment segment, long sign) {
+        rowCount += sign * segment.getRowCount();
+        if (format.hasOptimizerState()) {
+            for (int rowIndex = 0; rowIndex < segment.getRowIndexLimit(); rowIndex++) {
+                long row = segment.getRowAddress(rowIndex);
+                if (format.getFeature(row) != RowFormat.NO_FEATURE) {
+                    eventCountsByFeature[format.getFeature(row)] += sign * format.getEventCount(row);
+                }
+            }
+        }
+    }
+}

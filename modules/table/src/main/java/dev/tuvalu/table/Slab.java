@@ -1,0 +1,60 @@
+package dev.tuvalu.table;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.TuvaluException;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.invoke.MethodHandle;
+
+/** One allocation from the C library. Unlike an arena's, its memory is not touched before it is used. */
+record Slab(long address, long sizeBytes) {
+    static final long MIN_SIZE_BYTES = 64 << 10;
+    private static final long HUGE_PAGE_BYTES = 2 << 20;
+    private static final int MADV_DONTNEED = 4;
+    private static final int MADV_HUGEPAGE = 14;
+    private static final MethodHandle ALIGNED_ALLOC =
+            linkFunction("aligned_alloc", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG));
+    private static final MethodHandle FREE = linkFunction("free", FunctionDescriptor.ofVoid(JAVA_LONG));
+    private static final MethodHandle MADVISE =
+            linkFunction("madvise", FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, JAVA_INT));
+
+    /** Allocates {@code sizeBytes}, a power of two of at least {@link #MIN_SIZE_BYTES}, with undefined contents. */
+    static Slab allocateSlab(long sizeBytes) {
+        boolean huge = sizeBytes >= HUGE_PAGE_BYTES;
+        long address = (long) callFunction(ALIGNED_ALLOC, huge ? HUGE_PAGE_BYTES : MIN_SIZE_BYTES, sizeBytes);
+        if (address == 0) {
+            throw new TuvaluException(
+                    ErrorCode.TOO_LARGE, "The operating system refused %d bytes of table memory".formatted(sizeBytes));
+        }
+        if (huge) {
+            // The result is ignored: without transparent huge pages the table is slower, but correct.
+            callFunction(MADVISE, address, sizeBytes, MADV_HUGEPAGE);
+        }
+        return new Slab(address, sizeBytes);
+    }
+
+    /** Returns the physical memory to the operating system. The addresses stay readable. */
+    void discardContents() {
+        callFunction(MADVISE, address, sizeBytes, MADV_DONTNEED);
+    }
+
+    void freeMemory() {
+        callFunction(FREE, address);
+    }
+
+    private static MethodHandle linkFunction(String name, FunctionDescriptor descriptor) {
+        Linker linker = Linker.nativeLinker();
+        return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
+    }
+
+    private static Object callFunction(MethodHandle function, Object... arguments) {
+        try {
+            return function.invokeWithArguments(arguments);
+        } catch (Throwable failure) {
+            throw new IllegalStateException("A C library call failed: " + function, failure);
+        }
+    }
+}

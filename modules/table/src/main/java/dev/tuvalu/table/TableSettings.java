@@ -1,0 +1,36 @@
+package dev.tuvalu.table;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.typesafe.config.Config;
+import dev.tuvalu.core.data.Schema;
+
+/** The {@code table} configuration section. A limit of 0 means unlimited. */
+public record TableSettings(int segmentCount, long maxRows, long maxMemoryBytes, UpdateEncoding updateEncoding) {
+    public TableSettings {
+        TableLayout.checkSegmentCount(segmentCount);
+        checkArgument(maxRows >= 0, "table.max_rows is %s; expected 0 or more", maxRows);
+        checkArgument(maxMemoryBytes >= 0, "table.max_memory is %s; expected 0 or more", maxMemoryBytes);
+    }
+
+    public static TableSettings fromConfig(Config config) {
+        String encodingName = config.getString("table.update_encoding");
+        UpdateEncoding encoding = switch (encodingName) {
+            case "int4" -> UpdateEncoding.INT4;
+            case "int8" -> UpdateEncoding.INT8;
+            case "absolute" -> UpdateEncoding.ABSOLUTE;
+            default ->
+                throw new IllegalArgumentException(
+                        "table.update_encoding is \"%s\"; expected int4, int8 or absolute".formatted(encodingName));
+        };
+        return new TableSettings(
+                config.getInt("table.segments"),
+                config.getLong("table.max_rows"),
+                config.getBytes("table.max_memory"),
+                encoding);
+    }
+
+    public TableLayout createLayout(Schema schema, boolean hasOptimizerState) {
+        return new TableLayout(schema.dimension(), schema.getFeatureCount(), segmentCount, hasOptimizerState);
+    }
+}

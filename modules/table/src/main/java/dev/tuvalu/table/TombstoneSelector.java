@@ -1,0 +1,161 @@
+package dev.tuvalu.table;
+
+import static dev.tuvalu.table.RowPages.ROWS_PER_PAGE;
+
+import dev.tuvalu.core.data.Schema;
+import java.util.Arrays;
+import java.util.random.RandomGenerator;
+
+/**
+ * Chooses the rows that one shard's next step removes: those past their TTL, and idle ones beyond the row capacity.
+ *
+ * <p>The expiry scan visits pages in a cycle. The shard clock, not the number of steps, grants it pages, at a rate that
+ * completes {@link #SCANS_PER_TTL} cycles in the shortest TTL. Its cursor affects only when a row is found, so a new
+ * owner starts from any point.
+ */
+final class TombstoneSelector {
+    private static final int SCANS_PER_TTL = 16;
+    private static final int MAX_SCANNED_ROWS_PER_STEP = 1 << 19;
+    private static final int MAX_TOMBSTONES_PER_STEP = 1 << 15;
+    /** An evicted row is the longest idle of this many samples, which puts it in the oldest 6% on average. */
+    private static final int EVICTION_SAMPLE_COUNT = 16;
+    /** The number of draws after which one sample is enough, because few rows are eligible. */
+    private static final int MAX_EVICTION_DRAWS = 1024;
+
+    /** The scan after the step of {@code version}, with {@code pageCredit} pages granted and not yet visited. */
+    private record Progress(long version, long clockMillis, int nextPage, double pageCredit) {}
+
+    private final long[] ttlMillisByFeature;
+    private final double cycleMillis;
+    private final IntList tombstones = new IntList();
+    private final IntList retainedPositions = new IntList();
+    /** One bit per position: the row is retained or already has a tombstone. All zero between steps. */
+    private long[] excludedBits = new long[0];
+
+    private Progress committedProgress = new Progress(ShardTable.NO_VERSION, 0, 0, 0);
+    private Progress proposedProgress = committedProgress;
+
+    TombstoneSelector(Schema schema) {
+        ttlMillisByFeature = schema.features().stream()
+                .mapToLong(feature -> feature.ttl().toMillis())
+                .toArray();
+        cycleMillis =
+                Math.max(1.0, (double) Arrays.stream(ttlMillisByFeature).min().orElseThrow() / SCANS_PER_TTL);
+    }
+
+    void startStep(RowStore store) {
+        clearExclusions(tombstones);
+        clearExclusions(retainedPositions);
+        long positionLimit =
+                (long) store.getMaxRowIndexLimit() * store.getLayout().segmentCount();
+        int wordCount = (int) Math.ceilDiv(positionLimit, Long.SIZE);
+        if (excludedBits.length < wordCount) {
+            excludedBits = new long[wordCount + wordCount / 4];
+        }
+    }
+
+    /** Protects a row that this step updates; returns false if it was protected already. */
+    boolean retainRow(int position) {
+        boolean first = !isExcluded(position);
+        excludeRow(position, retainedPositions);
+        return first;
+    }
+
+    /** Continues the scan and returns the number of rows that expire in the step of {@code version}. */
+    int selectExpiredRows(RowStore store, long version, long clockMillis) {
+        if (version != proposedProgress.version()) {
+            committedProgress = proposedProgress;
+        }
+        Progress progress = committedProgress;
+        int pageCount = Math.ceilDiv(store.getMaxRowIndexLimit(), ROWS_PER_PAGE)
+                * store.getLayout().segmentCount();
+        long elapsedMillis =
+                progress.version() == ShardTable.NO_VERSION ? 0 : Math.max(0, clockMillis - progress.clockMillis());
+        double credit = Math.min(pageCount, progress.pageCredit() + elapsedMillis / cycleMillis * pageCount);
+        int page = progress.nextPage();
+        int scannedRowCount = 0;
+        while (credit >= 1
+                && scannedRowCount < MAX_SCANNED_ROWS_PER_STEP
+                && tombstones.getSize() < MAX_TOMBSTONES_PER_STEP) {
+            page %= pageCount;
+            scannedRowCount += scanPage(store, page++, clockMillis);
+            credit--;
+        }
+        proposedProgress = new Progress(version, clockMillis, page, credit);
+        return tombstones.getSize();
+    }
+
+    /** Evicts enough rows for {@code insertedCount} new ones to fit in {@code maxRowCount}, and returns their number. */
+    int selectEvictedRows(RowStore store, int insertedCount, long maxRowCount, RandomGenerator random) {
+        long remainingCount = store.getRowCount() - tombstones.getSize();
+        long excessCount =
+                Math.min(remainingCount + insertedCount - maxRowCount, remainingCount - retainedPositions.getSize());
+        int evictedCount = Math.clamp(excessCount, 0, insertedCount + MAX_TOMBSTONES_PER_STEP);
+        for (int index = 0; index < evictedCount; index++) {
+            excludeRow(sampleIdleRow(store, random), tombstones);
+        }
+        return evictedCount;
+    }
+
+    IntList getSortedTombstones() {
+        tombstones.sortValues();
+        return tombstones;
+    }
+
+    private int scanPage(RowStore store, int page, long clockMillis) {
+        RowFormat format = store.getFormat();
+        RowPages pages = store.getPages();
+        int segment = pages.getSegment(page);
+        int firstRowIndex = page / store.getLayout().segmentCount() * ROWS_PER_PAGE;
+        int rowCount = Math.clamp(store.getSegment(segment).getRowIndexLimit() - firstRowIndex, 0, ROWS_PER_PAGE);
+        long row = store.getSegment(segment).getRowAddress(firstRowIndex);
+        for (int offset = 0; offset < rowCount; offset++, row += format.rowBytes()) {
+            int feature = format.getFeature(row);
+            if (feature != RowFormat.NO_FEATURE
+                    && clockMillis - format.getUpdateMillis(row) > ttlMillisByFeature[feature]) {
+                int position = pages.getPosition(segment, firstRowIndex + offset);
+                if (!isExcluded(position)) {
+                    excludeRow(position, tombstones);
+                }
+            }
+        }
+        return rowCount;
+    }
+
+    /** Samples at random because neighboring rows were inserted together. At least one row must be eligible. */
+    private int sampleIdleRow(RowStore store, RandomGenerator random) {
+        RowFormat format = store.getFormat();
+        int positionLimit = store.getPages().getPosition(0, store.getMaxRowIndexLimit());
+        int oldestPosition = Segment.NO_POSITION;
+        long oldestMillis = Long.MAX_VALUE;
+        int sampleCount = 0;
+        for (long draw = 0; sampleCount < (draw < MAX_EVICTION_DRAWS ? EVICTION_SAMPLE_COUNT : 1); draw++) {
+            int position = random.nextInt(positionLimit);
+            long row = store.getAddress(position);
+            if (format.getFeature(row) != RowFormat.NO_FEATURE && !isExcluded(position)) {
+                sampleCount++;
+                if (format.getUpdateMillis(row) <= oldestMillis) {
+                    oldestMillis = format.getUpdateMillis(row);
+                    oldestPosition = position;
+                }
+            }
+        }
+        return oldestPosition;
+    }
+
+    private boolean isExcluded(int position) {
+        return (excludedBits[position >>> 6] >>> position & 1) != 0;
+    }
+
+    private void excludeRow(int position, IntList positions) {
+        excludedBits[position >>> 6] |= 1L << position;
+        positions.addValue(position);
+    }
+
+    private void clearExclusions(IntList positions) {
+        for (int index = 0; index < positions.getSize(); index++) {
+            excludedBits[positions.getValue(index) >>> 6] = 0;
+        }
+        positions.clear();
+    }
+}

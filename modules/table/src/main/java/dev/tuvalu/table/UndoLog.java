@@ -1,0 +1,100 @@
+package dev.tuvalu.table;
+
+import dev.tuvalu.core.data.RowBatch;
+import java.lang.invoke.VarHandle;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * A ring of the values that rows had before their most recent changes. The writer appends an entry before each change;
+ * a reader that overlapped with changes uses the entries to restore the version at which it started.
+ *
+ * <p>Entries are addressed by a sequence number that never wraps. A reader's copy of the entries from some sequence on
+ * is valid only if {@link #retainsEntries} is true afterwards.
+ */
+final class UndoLog {
+    /** An end sequence at which no entry is retained. */
+    private static final long INVALIDATED = Long.MAX_VALUE;
+
+    private final RowFormat format;
+    private final int mask;
+    private final long[] ids;
+    private final byte[] features;
+    private final boolean[] presence;
+    private final short[] weights;
+    private final long[] eventCounts;
+    private final AtomicLong endSequence = new AtomicLong();
+    private volatile boolean growthRequested;
+
+    /** Creates a log of {@code capacity} entries, a power of two. */
+    UndoLog(RowFormat format, int capacity) {
+        this.format = format;
+        this.mask = capacity - 1;
+        this.ids = new long[capacity];
+        this.features = new byte[capacity];
+        this.presence = new boolean[capacity];
+        this.weights = new short[capacity * format.weightCount()];
+        this.eventCounts = new long[format.hasOptimizerState() ? capacity : 0];
+    }
+
+    int getCapacity() {
+        return mask + 1;
+    }
+
+    long getEndSequence() {
+        return endSequence.getAcquire();
+    }
+
+    /** Records the current value of a key, whose {@code row} is {@link RowFormat#ABSENT_ROW} before an insertion. */
+    void appendEntry(int feature, long id, long row) {
+        long sequence = endSequence.getPlain();
+        int entry = (int) sequence & mask;
+        ids[entry] = id;
+        features[entry] = (byte) feature;
+        presence[entry] = row != RowFormat.ABSENT_ROW;
+        format.readWeights(row, weights, entry * format.weightCount());
+        if (format.hasOptimizerState()) {
+            eventCounts[entry] = format.getEventCount(row);
+        }
+        endSequence.setRelease(sequence + 1);
+        // A reader that sees the change, or the next entry overwriting an old one, must see this sequence.
+        VarHandle.storeStoreFence();
+    }
+
+    /** Makes every read that started with this log start again. The writer does not append afterwards. */
+    void invalidateEntries() {
+        endSequence.setRelease(INVALIDATED);
+        VarHandle.storeStoreFence();
+    }
+
+    /** Returns whether the entries from {@code startSequence} to {@code end} fit beside the one being written. */
+    boolean retainsEntries(long startSequence, long end) {
+        return end - startSequence <= mask;
+    }
+
+    long getId(long sequence) {
+        return ids[(int) sequence & mask];
+    }
+
+    int getFeature(long sequence) {
+        return features[(int) sequence & mask];
+    }
+
+    void restoreRow(long sequence, RowBatch rows, int index, boolean withEventCounts) {
+        int entry = (int) sequence & mask;
+        int weightCount = format.weightCount();
+        System.arraycopy(weights, entry * weightCount, rows.getWeights(), index * weightCount, weightCount);
+        rows.getPresence()[index] = presence[entry];
+        if (withEventCounts && format.hasOptimizerState()) {
+            rows.getEventCounts()[index] = eventCounts[entry];
+        }
+    }
+
+    /** Asks the writer for a larger log, on behalf of a reader that it overtakes repeatedly. */
+    void requestGrowth() {
+        growthRequested = true;
+    }
+
+    boolean isGrowthRequested() {
+        return growthRequested;
+    }
+}
