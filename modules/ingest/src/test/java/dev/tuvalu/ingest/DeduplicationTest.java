@@ -1,0 +1,215 @@
+package dev.tuvalu.ingest;
+
+import static dev.tuvalu.ingest.TestBatches.createBatch;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.Token;
+import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.api.v1.SendEventsRequest;
+import dev.tuvalu.ingest.IngestCluster.Node;
+import dev.tuvalu.log.Log;
+import dev.tuvalu.log.LogSettings;
+import java.time.Duration;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+final class DeduplicationTest {
+    private static final SendEventsRequest BATCH = createBatch(0);
+
+    private IngestCluster cluster;
+    private Node first;
+    private Node second;
+    private EventConsumer consumer;
+
+    private void startCluster(String overrides) {
+        cluster = new IngestCluster(
+                1, 2, "cluster.partitions = 1, ingest.checkpoint_interval = 1s, log.ledger_max_age = 1s\n" + overrides);
+        first = cluster.nodes.get(0);
+        second = cluster.nodes.get(1);
+        consumer = EventConsumer.startTraining(cluster);
+    }
+
+    private int countCopiesAfterRetry(Node node) {
+        cluster.sendBatch(node, BATCH);
+        cluster.runForMillis(600);
+        return consumer.findOffsets(BATCH).size();
+    }
+
+    private long readStartOffset() {
+        var context = cluster.client.getContext();
+        var log = new Log(
+                "events-0",
+                cluster.client.getStorage(),
+                context.controlLoop(),
+                LogSettings.fromConfig(context.config()));
+        return cluster.awaitValue(log.readStartOffset());
+    }
+
+    @Test
+    void logsRetryThroughAnotherNodeOnce() {
+        startCluster("");
+        Token original = cluster.sendBatch(first, BATCH);
+
+        assertThat(cluster.sendBatch(second, BATCH).getOffset(0)).isGreaterThanOrEqualTo(original.getOffset(0));
+        assertThat(countCopiesAfterRetry(first)).isEqualTo(1);
+        assertThat(first.getCount("tuvalu.ingest.events")).isEqualTo(1);
+        assertThat(first.getCount("tuvalu.ingest.duplicates")).isEqualTo(2);
+    }
+
+    @Test
+    void logsSameBatchIdWithOtherEventsAsAnotherBatch() {
+        startCluster("");
+        SendEventsRequest other =
+                createBatch(1).toBuilder().setBatchId(BATCH.getBatchId()).build();
+        cluster.sendBatch(first, other);
+
+        assertThat(countCopiesAfterRetry(first)).isEqualTo(1);
+        assertThat(consumer.findOffsets(other)).hasSize(1);
+    }
+
+    @Test
+    void acknowledgesDuplicateOnlyAfterOriginalIsCommitted() {
+        startCluster("");
+        first.gate.closePaths("/logs/");
+        var original = first.ingest.sendEvents(BATCH);
+        var duplicate = second.ingest.sendEvents(BATCH);
+        cluster.runForMillis(500);
+        assertThat(duplicate).isNotDone();
+
+        first.gate.openPaths("/logs/");
+
+        assertThat(cluster.awaitToken(duplicate)).isEqualTo(cluster.awaitToken(original));
+        assertThat(countCopiesAfterRetry(first)).isEqualTo(1);
+    }
+
+    @Test
+    void refusesNewBatchesAtFingerprintLimitUntilOldOnesExpire() {
+        startCluster("ingest { max_fingerprints = 3, retry_horizon = 20s }");
+        IntStream.range(0, 3).forEach(number -> cluster.sendBatch(first, createBatch(number)));
+
+        TuvaluException refusal = cluster.awaitFailure(second.ingest.sendEvents(createBatch(3)));
+        assertThat(refusal.getCode()).isEqualTo(ErrorCode.OVERLOADED);
+        assertThat(refusal).hasMessageContaining("ingest.max_fingerprints");
+        assertThat(countCopiesAfterRetry(first)).isEqualTo(1);
+
+        cluster.runForMillis(3000);
+        cluster.failOver(second);
+        assertThat(cluster.awaitFailure(second.ingest.sendEvents(createBatch(3))))
+                .hasMessageContaining("ingest.max_fingerprints");
+
+        cluster.runForMillis(20_000);
+        assertThat(cluster.sendBatch(second, createBatch(3)).isEmpty()).isFalse();
+    }
+
+    @Test
+    void remembersBatchUntilHorizonAcrossLeadersAndThenForgetsIt() {
+        startCluster("ingest.retry_horizon = 30s");
+        cluster.sendBatch(first, BATCH);
+        for (Node successor : new Node[] {second, first, second}) {
+            cluster.runForMillis(7000);
+            cluster.failOver(successor);
+        }
+        cluster.runForMillis(8000);
+        assertThat(countCopiesAfterRetry(second)).isEqualTo(1);
+
+        cluster.runForMillis(6000);
+        assertThat(countCopiesAfterRetry(second)).isEqualTo(2);
+    }
+
+    @Test
+    void doesNotAgeFingerprintsWhileThereIsNoLeader() {
+        startCluster("ingest.retry_horizon = 10s");
+        cluster.sendBatch(first, BATCH);
+        cluster.runForMillis(3000);
+        first.process.crash();
+        cluster.runForMillis(60_000);
+        cluster.failOver(second);
+
+        assertThat(countCopiesAfterRetry(second)).isEqualTo(1);
+    }
+
+    @Test
+    void checkpointOmitsUncommittedBatch() {
+        startCluster("");
+        first.gate.closePaths("/checkpoints/");
+        cluster.simulator.runUntil(() -> first.gate.getDelayedCount() > 0, Duration.ofSeconds(2));
+        first.gate.closePaths("/logs/");
+        var lost = first.ingest.sendEvents(BATCH);
+        cluster.runForMillis(10);
+        first.gate.openPaths("/checkpoints/");
+        cluster.runForMillis(200);
+        assertThat(cluster.simulator.getMetadataStore().listPaths()).contains("/checkpoints/fingerprints-0");
+
+        cluster.failOver(second);
+
+        assertThat(lost).isNotDone();
+        assertThat(countCopiesAfterRetry(second)).isEqualTo(1);
+    }
+
+    @Test
+    void keepsTrainedEventsUntilCheckpointCoversThem() {
+        startCluster("");
+        first.gate.closePaths("/checkpoints/");
+        cluster.sendBatch(first, BATCH);
+        cluster.runForMillis(10_000);
+        assertThat(readStartOffset()).isZero();
+
+        cluster.failOver(second);
+
+        assertThat(countCopiesAfterRetry(second)).isEqualTo(1);
+    }
+
+    @Test
+    void remembersBatchAfterItsEntryIsTruncated() {
+        startCluster("");
+        Token token = cluster.sendBatch(first, BATCH);
+        cluster.runForMillis(5000);
+        assertThat(readStartOffset()).isGreaterThan(token.getOffset(0));
+
+        cluster.failOver(second);
+
+        assertThat(countCopiesAfterRetry(second)).isEqualTo(1);
+    }
+
+    @Test
+    void startsAgainWhenLogWasTruncatedPastLoadedCheckpoint() {
+        startCluster("");
+        cluster.runForMillis(3000);
+        // The successor loads a checkpoint, but cannot fence the log while the previous leader continues.
+        second.gate.closePaths("/logs/");
+        cluster.assignLeader(0, second);
+        cluster.deliverPlacement(second);
+        cluster.runForMillis(100);
+        cluster.assignLeader(0, first);
+        Token token = cluster.sendBatch(first, BATCH);
+        cluster.runForMillis(5000);
+        assertThat(readStartOffset()).isGreaterThan(token.getOffset(0));
+
+        first.process.crash();
+        second.gate.openPaths("/logs/");
+        cluster.awaitLeadership(second);
+        cluster.sendBatch(second, BATCH);
+
+        assertThat(second.getCount("tuvalu.ingest.duplicates")).isEqualTo(1);
+        assertThat(second.getCount("tuvalu.ingest.events")).isZero();
+    }
+
+    @Test
+    void restoresCheckpointOfSeveralChunks() {
+        startCluster("");
+        int batchCount = 30_000;
+        for (Node node : new Node[] {first, second}) {
+            var responses = IntStream.range(0, batchCount)
+                    .mapToObj(number -> node.ingest.sendEvents(createBatch(number)))
+                    .toList();
+            cluster.awaitValue(Futures.collectValues(responses));
+            if (node.equals(first)) {
+                cluster.runForMillis(5000);
+                cluster.failOver(second);
+            }
+        }
+
+        assertThat(second.getCount("tuvalu.ingest.duplicates")).isEqualTo(batchCount);
+    }
+}

@@ -1,0 +1,227 @@
+package dev.tuvalu.ingest;
+
+import static dev.tuvalu.ingest.TestBatches.createBatch;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.Token;
+import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.api.v1.Column;
+import dev.tuvalu.api.v1.SendEventsRequest;
+import dev.tuvalu.core.data.EventBatch;
+import dev.tuvalu.core.proto.EventEntry;
+import dev.tuvalu.core.proto.StoredBatch;
+import dev.tuvalu.ingest.IngestCluster.Node;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+final class IngestNodeTest {
+    private IngestCluster cluster;
+    private Node leader;
+    private Node follower;
+
+    private void startCluster(String overrides) {
+        cluster = new IngestCluster(1, 2, "cluster.partitions = 1\n" + overrides);
+        leader = cluster.nodes.get(0);
+        follower = cluster.nodes.get(1);
+    }
+
+    private List<List<StoredBatch>> readDataEntries() {
+        var consumer = EventConsumer.startTraining(cluster);
+        cluster.runForMillis(100);
+        return consumer.getEntries().stream()
+                .map(StoredFormats::decodeEntry)
+                .filter(batches -> !batches.isEmpty())
+                .toList();
+    }
+
+    private static SendEventsRequest createBatchAfter(String previousToken) {
+        return createBatch(0).toBuilder().setPreviousToken(previousToken).build();
+    }
+
+    @Test
+    void storesColumnsInSchemaOrderWithLabels() {
+        startCluster("");
+        var request = SendEventsRequest.newBuilder()
+                .setBatchId("a")
+                .addColumns(Column.newBuilder().setFeature("category").addIds(7).addIds(8))
+                .addColumns(Column.newBuilder().setFeature("user").addIds(0).addIds(-1))
+                .addColumns(Column.newBuilder().setFeature("author").addIds(5).addIds(6))
+                .addColumns(Column.newBuilder().setFeature("clip").addIds(3).addIds(4))
+                .addAllActionNames(List.of("like", "skip"))
+                .setActions(ByteString.copyFrom(new byte[] {1, 0}));
+        cluster.sendBatch(follower, request.build());
+
+        var events = new EventBatch(4);
+        events.addAll(readDataEntries().getFirst().getFirst());
+
+        assertThat(IntStream.range(0, 4).mapToObj(events::getColumn))
+                .containsExactly(new long[] {0, -1}, new long[] {3, 4}, new long[] {5, 6}, new long[] {7, 8});
+        assertThat(events.getLabels()).containsExactly(0, 1);
+    }
+
+    @Test
+    void groupsBatchesUpTo8000EventsAndNeverSplitsOne() {
+        startCluster("");
+        leader.gate.closePaths("/logs/");
+        cluster.runForMillis(900);
+        var responses = IntStream.of(3000, 3000, 2000, 1, 50_000, 5)
+                .mapToObj(eventCount ->
+                        leader.ingest.sendEvents(createBatch(cluster.simulator.getEventCount(), eventCount)))
+                .toList();
+        cluster.runForMillis(10);
+        leader.gate.openPaths("/logs/");
+        cluster.awaitValue(Futures.collectValues(responses));
+
+        assertThat(readDataEntries())
+                .extracting(batches -> batches.stream()
+                        .mapToInt(batch -> batch.getLabels().size())
+                        .sum())
+                .containsExactly(8000, 1, 50_000, 5);
+    }
+
+    @Test
+    void appendsHeartbeatEvery200Milliseconds() {
+        startCluster("");
+        cluster.runForMillis(2100);
+
+        assertThat(leader.ingest.listPartitions().getFirst().getOffset()).isEqualTo(11);
+        assertThat(follower.ingest.listPartitions()).isEmpty();
+    }
+
+    @Test
+    void mergesPreviousTokenEvenBeyondEndOfLog() {
+        startCluster("");
+        Token previous = Token.of(0, Long.MAX_VALUE);
+
+        assertThat(cluster.sendBatch(leader, createBatchAfter(previous.encode())))
+                .isEqualTo(previous);
+        assertThat(cluster.awaitToken(leader.ingest.createBarrier()).getOffset(0))
+                .isEqualTo(2);
+    }
+
+    @Test
+    void rejectsInvalidPreviousTokenWithoutSaving() {
+        startCluster("");
+        for (String token : List.of("nonsense", Token.of(1, 1).encode())) {
+            TuvaluException failure = cluster.awaitFailure(leader.ingest.sendEvents(createBatchAfter(token)));
+            assertThat(failure.getCode()).isEqualTo(ErrorCode.INVALID_ARGUMENT);
+            assertThat(failure).hasMessageContaining("previous_token");
+        }
+        assertThat(readDataEntries()).isEmpty();
+    }
+
+    @Test
+    void forwardsToNewLeaderWithoutWaitingForPausedOne() {
+        startCluster("");
+        leader.process.pause();
+        var response = follower.ingest.sendEvents(createBatch(0));
+        cluster.runForMillis(300);
+
+        cluster.assignLeader(0, follower);
+        cluster.publishPlacement();
+
+        cluster.simulator.runUntil(response::isDone, Duration.ofMillis(100));
+        assertThat(response).isCompleted();
+    }
+
+    @Test
+    void failsAsUnavailableAfterRequestTimeout() {
+        startCluster("ingest.request_timeout = 3s");
+        leader.process.crash();
+        var response = follower.ingest.sendEvents(createBatch(0));
+
+        cluster.runForMillis(2990);
+        assertThat(response).isNotDone();
+        assertThat(cluster.awaitFailure(response).getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+    }
+
+    @Test
+    void reportsStorageOutageAndRecoversWithoutNewPlacement() {
+        startCluster("");
+        var conditions = cluster.simulator.getLedgerStore().getConditions();
+        conditions.setDisconnected(leader.process, true);
+        var response = follower.ingest.sendEvents(createBatch(0));
+        cluster.runForMillis(700);
+        assertThat(leader.ingest.createReport().getStorageUnreachable()).isFalse();
+        cluster.runForMillis(4000);
+        assertThat(leader.ingest.createReport().getStorageUnreachable()).isTrue();
+        assertThat(leader.ingest.isReady()).isFalse();
+
+        conditions.heal();
+
+        cluster.awaitToken(response);
+        cluster.awaitLeadership(leader);
+        assertThat(leader.ingest.createReport().getStorageUnreachable()).isFalse();
+        assertThat(readDataEntries()).hasSize(1);
+    }
+
+    @Test
+    void keepsAcknowledgingWhileMetadataStoreIsUnavailable() {
+        startCluster("");
+        cluster.simulator.getMetadataStore().getConditions().setUnavailable(true);
+        cluster.runForMillis(120_000);
+
+        cluster.sendBatch(follower, createBatch(0));
+        cluster.awaitToken(follower.ingest.createBarrier());
+
+        assertThat(leader.ingest.isReady()).isTrue();
+    }
+
+    @Test
+    void refusesAtBacklogLimitAcrossFailoverUntilEventsAreTrained() {
+        startCluster("ingest.max_backlog = 10000");
+        IntStream.range(0, 3).forEach(number -> cluster.sendBatch(leader, createBatch(number, 100)));
+        cluster.runForMillis(15_000);
+        cluster.sendBatch(leader, createBatch(3, 100));
+        cluster.failOver(follower);
+
+        TuvaluException refusal = cluster.awaitFailure(follower.ingest.sendEvents(createBatch(4, 100)));
+        assertThat(refusal.getCode()).isEqualTo(ErrorCode.OVERLOADED);
+        assertThat(follower.getCount("tuvalu.ingest.refusals", "reason", "backlog"))
+                .isEqualTo(1);
+        assertThat(cluster.sendBatch(follower, createBatch(0, 100)).isEmpty()).isFalse();
+
+        assertThat(readDataEntries()).hasSize(4);
+        cluster.runForMillis(200);
+        assertThat(follower.ingest.listPartitions().getFirst().getBacklogBytes())
+                .isZero();
+        cluster.sendBatch(follower, createBatch(4, 100));
+    }
+
+    @Test
+    void refusesAtPendingLimitUntilBatchesAreAnswered() {
+        startCluster("ingest.max_pending = 1000");
+        var admitted = follower.ingest.sendEvents(createBatch(0, 1000));
+
+        assertThat(cluster.awaitFailure(follower.ingest.sendEvents(createBatch(1))))
+                .hasMessageContaining("ingest.max_pending");
+        cluster.awaitToken(admitted);
+        cluster.sendBatch(follower, createBatch(1));
+    }
+
+    @Test
+    void servesEntriesThatLeftMemoryFromLedgers() {
+        startCluster("");
+        IntStream.range(0, 12).forEach(number -> cluster.sendBatch(leader, createBatch(number, 50_000)));
+
+        assertThat(readDataEntries()).hasSize(12);
+    }
+
+    @Test
+    void refusesEntryOfNewerFormat() {
+        ByteString entry = EventEntry.newBuilder().setFormatVersion(2).build().toByteString();
+
+        assertThatThrownBy(() -> StoredFormats.decodeEntry(entry)).hasMessageContaining("format_version=2");
+    }
+
+    @Test
+    void refusesSettingOutOfRangeByName() {
+        assertThatThrownBy(() -> startCluster("ingest.retry_horizon = 0s"))
+                .hasMessageContaining("ingest.retry_horizon is 0s");
+    }
+}

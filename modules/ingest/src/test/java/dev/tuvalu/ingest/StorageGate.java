@@ -1,0 +1,124 @@
+package dev.tuvalu.ingest;
+
+import com.google.protobuf.ByteString;
+import dev.tuvalu.core.storage.LedgerStore;
+import dev.tuvalu.core.storage.MetadataStore;
+import dev.tuvalu.core.storage.Storage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Delays one node's metadata operations and appends on the paths with a given prefix, to script an interleaving. */
+final class StorageGate {
+    private final List<Runnable> delayedOperations = new ArrayList<>();
+    private final List<String> closedPrefixes = new ArrayList<>();
+
+    void closePaths(String prefix) {
+        closedPrefixes.add(prefix);
+    }
+
+    /** Opens the paths, and runs the delayed operations that are no longer blocked. */
+    void openPaths(String prefix) {
+        closedPrefixes.remove(prefix);
+        List<Runnable> operations = List.copyOf(delayedOperations);
+        delayedOperations.clear();
+        operations.forEach(Runnable::run);
+    }
+
+    int getDelayedCount() {
+        return delayedOperations.size();
+    }
+
+    Storage wrapStorage(Storage storage) {
+        return new Storage(wrapMetadata(storage.metadata()), wrapLedgers(storage.ledgers()));
+    }
+
+    private <T> CompletableFuture<T> runWhenOpen(String path, Supplier<CompletableFuture<T>> operation) {
+        if (closedPrefixes.stream().noneMatch(path::startsWith)) {
+            return operation.get();
+        }
+        var started = new CompletableFuture<CompletableFuture<T>>();
+        delayedOperations.add(() -> started.complete(runWhenOpen(path, operation)));
+        return started.thenCompose(Function.identity());
+    }
+
+    private MetadataStore wrapMetadata(MetadataStore store) {
+        return new MetadataStore() {
+            @Override
+            public CompletableFuture<VersionedValue> read(String path) {
+                return runWhenOpen(path, () -> store.read(path));
+            }
+
+            @Override
+            public CompletableFuture<VersionedValue> readLinearizable(String path) {
+                return runWhenOpen(path, () -> store.readLinearizable(path));
+            }
+
+            @Override
+            public CompletableFuture<Long> compareAndSet(String path, long expectedVersion, ByteString value) {
+                return runWhenOpen(path, () -> store.compareAndSet(path, expectedVersion, value));
+            }
+        };
+    }
+
+    private LedgerStore wrapLedgers(LedgerStore store) {
+        return new LedgerStore() {
+            @Override
+            public CompletableFuture<LedgerWriter> create(LedgerLabel label) {
+                return store.create(label).thenApply(writer -> wrapWriter(label.path(), writer));
+            }
+
+            @Override
+            public CompletableFuture<Long> recover(long ledgerId) {
+                return store.recover(ledgerId);
+            }
+
+            @Override
+            public CompletableFuture<Boolean> isOpen(long ledgerId) {
+                return store.isOpen(ledgerId);
+            }
+
+            @Override
+            public CompletableFuture<List<ByteString>> read(
+                    long ledgerId, long firstEntry, int maxCount, int maxBytes) {
+                return store.read(ledgerId, firstEntry, maxCount, maxBytes);
+            }
+
+            @Override
+            public CompletableFuture<Void> delete(long ledgerId) {
+                return store.delete(ledgerId);
+            }
+
+            @Override
+            public CompletableFuture<List<LabeledLedger>> listLedgers() {
+                return store.listLedgers();
+            }
+        };
+    }
+
+    private LedgerStore.LedgerWriter wrapWriter(String path, LedgerStore.LedgerWriter writer) {
+        return new LedgerStore.LedgerWriter() {
+            @Override
+            public long getLedgerId() {
+                return writer.getLedgerId();
+            }
+
+            @Override
+            public CompletableFuture<Long> append(ByteString entry) {
+                return runWhenOpen(path, () -> writer.append(entry));
+            }
+
+            @Override
+            public boolean isDegraded() {
+                return writer.isDegraded();
+            }
+
+            @Override
+            public CompletableFuture<Void> close() {
+                return writer.close();
+            }
+        };
+    }
+}
