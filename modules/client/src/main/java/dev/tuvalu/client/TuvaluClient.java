@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.common.base.Throwables;
 import com.google.protobuf.MessageLite;
 import dev.tuvalu.api.ByteBudget;
+import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.ErrorMessages;
 import dev.tuvalu.api.Fingerprint;
 import dev.tuvalu.api.Limits;
@@ -83,6 +84,11 @@ public final class TuvaluClient implements AutoCloseable {
 
     /** Saves a batch. After any failure, sending the same request again is safe within the retry horizon. */
     public CompletableFuture<TokenResponse> sendEvents(SendEventsRequest request) {
+        return sendEvents(request, () -> {});
+    }
+
+    /** Saves a batch, and runs {@code refusalListener} on a network thread for each attempt refused as overloaded. */
+    public CompletableFuture<TokenResponse> sendEvents(SendEventsRequest request, Runnable refusalListener) {
         Fingerprint fingerprint;
         try {
             fingerprint = Fingerprint.compute(request);
@@ -90,7 +96,15 @@ public final class TuvaluClient implements AutoCloseable {
             return CompletableFuture.failedFuture(error);
         }
         Policy policy = createIngestPolicy((previous, _) -> selectLeader(fingerprint, previous));
-        return startCall(ingestBytes, policy, request, node -> node.sendEvents(request));
+        return startCall(ingestBytes, policy, request, node -> {
+            CompletableFuture<TokenResponse> attempt = node.sendEvents(request);
+            var _ = attempt.whenComplete((_, error) -> {
+                if (error instanceof TuvaluException failure && failure.getCode() == ErrorCode.OVERLOADED) {
+                    refusalListener.run();
+                }
+            });
+            return attempt;
+        });
     }
 
     /** Returns a token that covers every event acknowledged before this call. */

@@ -1,0 +1,55 @@
+package dev.tuvalu.bench.audit;
+
+import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
+import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.api.v1.ShardStatus;
+import dev.tuvalu.api.v1.StatusResponse;
+import dev.tuvalu.api.v1.Topology;
+import dev.tuvalu.bench.connection.Calls;
+import dev.tuvalu.bench.connection.ClusterConnection;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The loaded copies of every shard, the dense one included, as their nodes report them.
+ *
+ * @param omissions the reason for each node that is unreachable or has a copy that is still loading
+ */
+record ShardCopies(ImmutableListMultimap<Integer, Copy> byShard, ImmutableMap<String, String> omissions) {
+    private static final Set<String> ROLES_WITH_SHARDS = Set.of("trainer", "replica");
+
+    record Copy(Topology.Node node, ShardStatus status) {}
+
+    static ShardCopies fetchCopies(ClusterConnection connection) {
+        List<Topology.Node> nodes = connection.getTopology().getNodesList().stream()
+                .filter(node -> ROLES_WITH_SHARDS.contains(node.getRole()))
+                .toList();
+        var copies = ImmutableListMultimap.<Integer, Copy>builder();
+        var omissions = ImmutableMap.<String, String>builder();
+        Maps.toMap(nodes, connection::getStatus).forEach((node, call) -> {
+            try {
+                for (ShardStatus shard : listShards(Calls.waitForResult(call))) {
+                    if (shard.getState().equals("loading")) {
+                        omissions.put(node.getName(), "still loading shard " + shard.getShard());
+                    } else {
+                        copies.put(shard.getShard(), new Copy(node, shard));
+                    }
+                }
+            } catch (TuvaluException error) {
+                omissions.put(node.getName(), "unreachable: " + error.getMessage());
+            }
+        });
+        return new ShardCopies(copies.build(), omissions.buildKeepingLast());
+    }
+
+    private static List<ShardStatus> listShards(StatusResponse status) {
+        var shards = new ArrayList<>(status.getShardsList());
+        if (status.hasDense()) {
+            shards.add(status.getDense());
+        }
+        return shards;
+    }
+}

@@ -1,0 +1,105 @@
+package dev.tuvalu.bench.load;
+
+import static dev.tuvalu.workload.Population.AUTHOR;
+import static dev.tuvalu.workload.Population.CATEGORY;
+import static dev.tuvalu.workload.Population.CLIP;
+import static dev.tuvalu.workload.Population.USER;
+
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.Limits;
+import dev.tuvalu.api.v1.RowsResponse;
+import dev.tuvalu.api.v1.ScoreRequest;
+import dev.tuvalu.api.v1.ScoreResponse;
+import dev.tuvalu.api.v1.Topology;
+import dev.tuvalu.bench.connection.Calls;
+import dev.tuvalu.bench.connection.ClusterConnection;
+import dev.tuvalu.bench.report.LatencyRecorder;
+import dev.tuvalu.bench.report.LatencySeries;
+import dev.tuvalu.workload.TrafficGenerator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** Sends the scoring requests, each with newly drawn candidates, to the healthy replicas in turn. */
+final class ScoreLoad {
+    private static final double MAX_THREAD_REQUEST_RATE = 15_000;
+    private static final double MAX_THREAD_CANDIDATE_RATE = 5_000_000;
+
+    private final LoadContext context;
+    private final int candidateCount;
+    private final LatencyRecorder latencies;
+    private final PendingCalls pendingCalls = new PendingCalls();
+
+    ScoreLoad(LoadContext context) {
+        this.context = context;
+        candidateCount = context.settings().candidates();
+        latencies = new LatencyRecorder(context.interval());
+    }
+
+    void startLoad(Pacer pacer) {
+        double maxThreadRate = Math.min(MAX_THREAD_REQUEST_RATE, MAX_THREAD_CANDIDATE_RATE / candidateCount);
+        pacer.startSchedule("scores", (double) context.settings().scoreRate(), maxThreadRate, thread -> {
+            TrafficGenerator generator = context.createGenerator("scores-" + thread);
+            long[][] columns = allocateColumns(candidateCount);
+            return (index, dueNanos) -> {
+                generator.setElapsedSeconds(context.getElapsedSeconds(dueNanos));
+                fillColumns(generator, columns);
+                startRequest(Requests.createScoreRequest(columns), index, dueNanos);
+            };
+        });
+    }
+
+    LatencySeries collectLatencies() {
+        pendingCalls.waitForOutcomes();
+        return latencies.createSeries();
+    }
+
+    /** Returns the fraction of a sample of candidates whose clip, author and category all have rows. */
+    double measureResidentShare() {
+        long[][] columns = allocateColumns(Limits.MAX_CANDIDATES);
+        fillColumns(context.createGenerator("resident"), columns);
+        List<RowsResponse> responses = IntStream.of(CLIP, AUTHOR, CATEGORY)
+                .mapToObj(feature -> Calls.waitForResult(
+                        context.connection().getRows(Requests.createRowsRequest(feature, columns[feature]))))
+                .toList();
+        return IntStream.range(0, Limits.MAX_CANDIDATES)
+                        .filter(index -> responses.stream().allMatch(response -> response.getPresent(index)))
+                        .count()
+                / (double) Limits.MAX_CANDIDATES;
+    }
+
+    private void startRequest(ScoreRequest request, long index, long dueNanos) {
+        pendingCalls.trackCall(sendRequest(request, index), (response, error) -> {
+            if (error == null && response.getScoresCount() == candidateCount) {
+                latencies.recordSuccess(dueNanos, System.nanoTime());
+                return;
+            }
+            latencies.recordFailure(dueNanos);
+            if (error != null && Calls.getErrorCode(error) == ErrorCode.OVERLOADED) {
+                latencies.countRefusal(dueNanos);
+            }
+        });
+    }
+
+    private CompletableFuture<ScoreResponse> sendRequest(ScoreRequest request, long index) {
+        ClusterConnection connection = context.connection();
+        if (context.settings().failover()) {
+            return connection.scoreCandidates(request);
+        }
+        // Generators start at different replicas, so that no replica receives their requests in one burst.
+        List<Topology.Node> replicas = context.healthyReplicas();
+        long firstReplica = (long) context.generatorIndex()
+                * replicas.size()
+                / context.settings().generatorCount();
+        return connection.scoreCandidates(replicas.get((int) ((firstReplica + index) % replicas.size())), request);
+    }
+
+    private static long[][] allocateColumns(int candidateCount) {
+        return new long[][] {new long[1], new long[candidateCount], new long[candidateCount], new long[candidateCount]};
+    }
+
+    private static void fillColumns(TrafficGenerator generator, long[][] columns) {
+        columns[USER][0] = generator.selectUserId();
+        generator.fillCandidates(columns[CLIP], columns[AUTHOR], columns[CATEGORY]);
+    }
+}

@@ -1,0 +1,42 @@
+package dev.tuvalu.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tuvalu.bench.audit.DigestVerifier;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class DigestVerifierTest {
+    private final FakeCluster cluster = new FakeCluster();
+    private final DigestVerifier verifier = new DigestVerifier(cluster);
+
+    @Test
+    void retriesWithLargerLeadWhenCopiesPassStartVersion() {
+        cluster.minimumDigestVersion = 50;
+
+        DigestVerifier.Result result = verifier.verifyCopies();
+
+        assertThat(result.copyCount()).isEqualTo(6);
+        assertThat(result.differences()).isEmpty();
+        assertThat(result.omissions()).isEmpty();
+    }
+
+    @Test
+    void namesNodesOnEachSideOfDifference() {
+        cluster.divergentNodes.add("replica-1");
+
+        assertThat(verifier.verifyCopies().differences())
+                .hasSize(2)
+                .allSatisfy(difference -> assertThat(difference).contains("[replica-0, trainer-0]", "[replica-1]"));
+    }
+
+    @Test
+    void reportsShardWithoutReadableCopy() {
+        cluster.unreachableNodes.addAll(List.of("trainer-0", "replica-0", "replica-1"));
+
+        DigestVerifier.Result result = verifier.verifyCopies();
+
+        assertThat(result.differences()).contains("Shard 0 has no readable copy");
+        assertThat(result.omissions()).hasSize(3);
+    }
+}
