@@ -1,0 +1,224 @@
+package dev.tuvalu.controller;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import dev.tuvalu.controller.PlacementPlanner.Observation;
+import dev.tuvalu.controller.proto.HeartbeatRequest;
+import dev.tuvalu.controller.proto.HeartbeatResponse;
+import dev.tuvalu.controller.proto.ServingShare;
+import dev.tuvalu.core.cluster.Cluster;
+import dev.tuvalu.core.proto.Member;
+import dev.tuvalu.core.proto.NodeReport;
+import dev.tuvalu.core.proto.Placement;
+import dev.tuvalu.core.proto.ShardAssignment;
+import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.core.runtime.NodeContext;
+import dev.tuvalu.core.storage.MetadataStore;
+import dev.tuvalu.core.storage.MetadataStore.VersionedValue;
+import io.micrometer.core.instrument.Gauge;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The controller in one coordinator. It also sends the coordinator's own heartbeats and updates its {@link Cluster}.
+ *
+ * <p>Every controller tracks liveness. The one that the stored placement names is <em>acting</em> while its view is
+ * reliable and the metadata store answers. Another takes over when most nodes report that no acting controller answers
+ * them; a broken link between two controllers therefore changes nothing.
+ *
+ * <p>A placement is published only after its compare-and-set, and its version is the stored version plus one, so each
+ * version has one content even when two controllers act at once.
+ */
+public final class Controller {
+    static final String PLACEMENT_PATH = "/placement";
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(Controller.class);
+    private static final int TICKS_PER_TIMEOUT = 20;
+
+    /** Delays such as the stable delay end without a heartbeat changing, so planning is also periodic. */
+    private static final Duration REPLAN_INTERVAL = Duration.ofMillis(250);
+
+    /** Every node downloads each version, so the interval between versions grows with the cluster. */
+    private static final Duration WRITE_INTERVAL_PER_MEMBER = Duration.ofMillis(2);
+
+    private static final Duration MIN_WRITE_INTERVAL = Duration.ofMillis(100);
+
+    /** A version that changes a writer or a worker may follow the previous version this many times sooner. */
+    private static final int URGENT_SPEEDUP = 8;
+
+    private final NodeContext context;
+    private final EventLoop loop;
+    private final MetadataStore store;
+    private final String name;
+    private final int controllerCount;
+    private final ControllerSettings settings;
+    private final PlacementPlanner planner;
+    private final MembershipClient membership;
+    private final HeartbeatResponder responder;
+    private final WriterQuarantine quarantine = new WriterQuarantine();
+
+    /** Null until the store has answered, because the startup grace must not elapse while the store starts. */
+    private @Nullable LivenessTracker tracker;
+
+    private boolean storeBusy;
+    private long storeIdleAtNanos;
+    private long plannedAtNanos;
+    private long writtenAtNanos;
+    private volatile boolean acting;
+
+    public Controller(
+            NodeContext context, Cluster cluster, MetadataStore store, Member self, List<String> controllerAddresses) {
+        this.context = context;
+        this.loop = context.controlLoop();
+        this.store = store;
+        this.name = self.getName();
+        this.controllerCount = controllerAddresses.size();
+        this.settings = ControllerSettings.fromConfig(context.config());
+        this.planner = new PlacementPlanner(
+                settings, context.schema().shardCount(), context.schema().partitionCount());
+        NodeReport report = NodeReport.newBuilder().setReady(true).build();
+        this.membership = new MembershipClient(context, cluster, self, controllerAddresses, () -> report);
+        this.responder = new HeartbeatResponder(membership, () -> acting && isNamed());
+        cluster.addListener(responder::sendHeldResponses);
+        Gauge.builder("tuvalu.controller.acting", () -> acting ? 1 : 0).register(context.metrics());
+        Gauge.builder(
+                        "tuvalu.controller.placement.version",
+                        () -> cluster.getView().getPlacement().getVersion())
+                .register(context.metrics());
+    }
+
+    public void start() {
+        context.transport().register(HeartbeatResponder.HEARTBEAT, request -> {
+            var response = new CompletableFuture<HeartbeatResponse>();
+            loop.execute(() -> handleHeartbeat(request, response));
+            return response;
+        });
+        membership.start();
+        loop.execute(this::readPlan);
+    }
+
+    /** Returns whether this controller believes that it is acting. Two can believe so briefly. Thread-safe. */
+    public boolean isActing() {
+        return acting;
+    }
+
+    private void handleHeartbeat(HeartbeatRequest request, CompletableFuture<HeartbeatResponse> response) {
+        if (tracker != null) {
+            tracker.recordHeartbeat(request, loop.getNanos());
+        }
+        responder.answerHeartbeat(request, response);
+    }
+
+    private void readPlan() {
+        loop.onComplete(store.readLinearizable(PLACEMENT_PATH), this::applyStoredValue, error -> {
+            LOGGER.debug("Cannot read the placement: {}", error.getMessage());
+            loop.schedule(MIN_WRITE_INTERVAL, this::readPlan);
+        });
+    }
+
+    private void applyStoredValue(VersionedValue stored) {
+        if (stored.version() != MetadataStore.ABSENT_VERSION) {
+            membership.applyStoredPlan(stored.value());
+            Placement placement = membership.getPlan().placement();
+            checkCount("cluster.shards", planner.shardCount(), placement.getShardsCount() - 1);
+            checkCount("cluster.partitions", planner.partitionCount(), placement.getPartitionsCount());
+        }
+        storeBusy = false;
+        if (tracker == null) {
+            tracker = new LivenessTracker(settings, controllerCount, loop.getNanos());
+            plannedAtNanos = loop.getNanos();
+            writtenAtNanos = loop.getNanos();
+            runTick(tracker);
+        }
+    }
+
+    private static void checkCount(String key, int configured, int stored) {
+        checkState(configured == stored, "%s is %s, but the cluster was created with %s", key, configured, stored);
+    }
+
+    private void runTick(LivenessTracker liveness) {
+        loop.schedule(settings.failureTimeout().dividedBy(TICKS_PER_TIMEOUT), () -> runTick(liveness));
+        long nowNanos = loop.getNanos();
+        Plan plan = membership.getPlan();
+        liveness.expireNodes(plan.placement(), nowNanos);
+        if (!storeBusy) {
+            storeIdleAtNanos = nowNanos;
+        }
+        acting = isNamed()
+                && liveness.isReliable()
+                && nowNanos - storeIdleAtNanos <= settings.failureTimeout().toNanos();
+        if (storeBusy || !liveness.isReliable()) {
+            return;
+        }
+        boolean isDue = isNamed()
+                ? liveness.consumeChange() || nowNanos - plannedAtNanos >= REPLAN_INTERVAL.toNanos()
+                : plan.getVersion() == 0 || liveness.isControllerSilent(plan.getVersion());
+        if (isDue) {
+            updatePlan(plan, liveness, nowNanos);
+        }
+    }
+
+    private void updatePlan(Plan plan, LivenessTracker liveness, long nowNanos) {
+        List<LiveNode> nodes = liveness.listLiveNodes();
+        Set<String> reserved = plan.shares().stream()
+                .map(ServingShare::getReplica)
+                .filter(liveness::isExpectedBack)
+                .collect(Collectors.toSet());
+        Set<String> quarantined = quarantine.updateQuarantines(plan.placement(), nodes, nowNanos);
+        Plan next = planner.computePlan(plan, new Observation(name, nodes, quarantined, reserved));
+        plannedAtNanos = nowNanos;
+        long intervalNanos = Math.max(MIN_WRITE_INTERVAL.toNanos(), WRITE_INTERVAL_PER_MEMBER.toNanos() * nodes.size());
+        if (isUrgent(plan.placement(), next.placement())) {
+            intervalNanos /= URGENT_SPEEDUP;
+        }
+        if (nowNanos - writtenAtNanos >= intervalNanos && !next.equals(plan)) {
+            writtenAtNanos = nowNanos;
+            writePlan(plan, next.withVersion(plan.getVersion() + 1));
+        }
+    }
+
+    private static boolean isUrgent(Placement previous, Placement next) {
+        return !previous.getController().equals(next.getController())
+                || !previous.getPartitionsList().equals(next.getPartitionsList())
+                || !Lists.transform(previous.getShardsList(), ShardAssignment::getEpoch)
+                        .equals(Lists.transform(next.getShardsList(), ShardAssignment::getEpoch));
+    }
+
+    private void writePlan(Plan previous, Plan next) {
+        ByteString bytes = PlanCodec.encodePlan(next);
+        storeBusy = true;
+        loop.onComplete(
+                store.compareAndSet(PLACEMENT_PATH, previous.getVersion() - 1, bytes),
+                version -> {
+                    logChanges(previous.placement(), next.placement());
+                    applyStoredValue(new VersionedValue(bytes, version));
+                },
+                _ -> readPlan());
+    }
+
+    private void logChanges(Placement previous, Placement next) {
+        if (!previous.getController().equals(name)) {
+            LOGGER.info("{} is the acting controller from placement version {}", name, next.getVersion());
+        }
+        Set<String> liveNames = Set.copyOf(Lists.transform(next.getMembersList(), Member::getName));
+        List<String> removedNames = previous.getMembersList().stream()
+                .map(Member::getName)
+                .filter(member -> !liveNames.contains(member))
+                .toList();
+        if (!removedNames.isEmpty()) {
+            LOGGER.warn("Placement version {} omits the silent nodes {}", next.getVersion(), removedNames);
+        }
+    }
+
+    private boolean isNamed() {
+        return membership.getPlan().placement().getController().equals(name);
+    }
+}

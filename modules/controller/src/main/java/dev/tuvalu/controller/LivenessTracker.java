@@ -1,0 +1,171 @@
+package dev.tuvalu.controller;
+
+import dev.tuvalu.controller.proto.HeartbeatRequest;
+import dev.tuvalu.core.proto.Member;
+import dev.tuvalu.core.proto.Placement;
+import dev.tuvalu.core.proto.Role;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * One controller's view of which nodes are alive.
+ *
+ * <p>Silence counts only while the controller can observe: not while it is paused, and not while it hears from at most
+ * half of the voters, which are the nodes other than replicas. If that lasts for the startup grace although the
+ * controller hears from most controllers and from some other node, the silent nodes have really failed.
+ */
+final class LivenessTracker {
+    private static final class NodeState {
+        HeartbeatRequest heartbeat;
+        long heardAtNanos;
+        long aliveSinceNanos;
+        boolean alive;
+
+        NodeState(HeartbeatRequest heartbeat) {
+            this.heartbeat = heartbeat;
+        }
+
+        Role getRole() {
+            return heartbeat.getMember().getRole();
+        }
+    }
+
+    private final ControllerSettings settings;
+    private final int controllerCount;
+    private final Map<String, NodeState> nodes = new TreeMap<>();
+    private final long startedAtNanos;
+    private long updatedAtNanos;
+    private long observingSinceNanos;
+    private long minoritySinceNanos;
+    private boolean reliable;
+    private boolean changed;
+
+    LivenessTracker(ControllerSettings settings, int controllerCount, long nowNanos) {
+        this.settings = settings;
+        this.controllerCount = controllerCount;
+        this.startedAtNanos = nowNanos;
+        this.updatedAtNanos = nowNanos;
+        this.observingSinceNanos = nowNanos;
+        this.minoritySinceNanos = nowNanos;
+    }
+
+    void recordHeartbeat(HeartbeatRequest heartbeat, long nowNanos) {
+        NodeState node = nodes.computeIfAbsent(heartbeat.getMember().getName(), _ -> new NodeState(heartbeat));
+        boolean isRestart = heartbeat.getIncarnation() != node.heartbeat.getIncarnation();
+        if (!isRestart && heartbeat.getSequence() < node.heartbeat.getSequence()) {
+            return;
+        }
+        if (isRestart || !node.alive) {
+            node.aliveSinceNanos = nowNanos;
+        }
+        changed |= !node.alive
+                || !heartbeat.getMember().equals(node.heartbeat.getMember())
+                || !heartbeat.getReport().equals(node.heartbeat.getReport());
+        node.heartbeat = heartbeat;
+        node.heardAtNanos = nowNanos;
+        node.alive = true;
+    }
+
+    /** Applies the timeouts. Must be called several times per failure timeout; a longer gap counts as a pause. */
+    void expireNodes(Placement placement, long nowNanos) {
+        boolean wasPaused =
+                nowNanos - updatedAtNanos > settings.failureTimeout().toNanos() / 2;
+        updatedAtNanos = nowNanos;
+        boolean canObserve = !wasPaused && isConnected(placement);
+        if (!canObserve) {
+            observingSinceNanos = nowNanos;
+        }
+        for (NodeState node : nodes.values()) {
+            if (node.alive && hasBeenSilent(node.heardAtNanos, settings.getTimeout(node.getRole()))) {
+                node.alive = false;
+                changed = true;
+            }
+        }
+        Duration retention = settings.replicaGrace().plus(settings.startupGrace());
+        nodes.values().removeIf(node -> !node.alive && hasBeenSilent(node.heardAtNanos, retention));
+        reliable = canObserve
+                && (nowNanos - startedAtNanos > settings.startupGrace().toNanos()
+                        || placement.getMembersList().stream().allMatch(member -> nodes.containsKey(member.getName())));
+    }
+
+    /** Returns whether a placement may be based on this view. */
+    boolean isReliable() {
+        return reliable;
+    }
+
+    /** Returns whether a node has joined, failed or changed its report since the previous call. */
+    boolean consumeChange() {
+        boolean wasChanged = changed;
+        changed = false;
+        return wasChanged;
+    }
+
+    List<LiveNode> listLiveNodes() {
+        return nodes.values().stream()
+                .filter(node -> node.alive)
+                .map(node -> new LiveNode(
+                        node.heartbeat.getMember(),
+                        node.heartbeat.getReport(),
+                        Duration.ofNanos(updatedAtNanos - node.aliveSinceNanos)))
+                .toList();
+    }
+
+    /** Returns whether the replica is not alive, but has been silent for less than the replica grace. */
+    boolean isExpectedBack(String replica) {
+        NodeState node = nodes.get(replica);
+        return node == null
+                ? updatedAtNanos - startedAtNanos <= settings.replicaGrace().toNanos()
+                : !node.alive && !hasBeenSilent(node.heardAtNanos, settings.replicaGrace());
+    }
+
+    /** Returns whether most voters know {@code placementVersion} and get no answer from an acting controller. */
+    boolean isControllerSilent(long placementVersion) {
+        List<NodeState> voters = listRecentVoters();
+        long voteCount = voters.stream()
+                .filter(node -> node.heartbeat.getControllerSilent()
+                        && node.heartbeat.getPlacementVersion() >= placementVersion)
+                .count();
+        return 2 * voteCount > voters.size();
+    }
+
+    private boolean isConnected(Placement placement) {
+        List<NodeState> voters = listRecentVoters();
+        long silentCount = placement.getMembersList().stream()
+                .filter(member -> member.getRole() != Role.REPLICA && !isRecent(member))
+                .count();
+        long coordinatorCount = voters.stream()
+                .filter(node -> node.getRole() == Role.COORDINATOR)
+                .count();
+        boolean hasMajority = voters.size() > silentCount;
+        if (hasMajority
+                || 2 * coordinatorCount <= controllerCount
+                || nodes.values().stream().noneMatch(node -> node.getRole() != Role.COORDINATOR && isRecent(node))) {
+            minoritySinceNanos = updatedAtNanos;
+        }
+        return hasMajority
+                || updatedAtNanos - minoritySinceNanos > settings.startupGrace().toNanos();
+    }
+
+    private List<NodeState> listRecentVoters() {
+        return nodes.values().stream()
+                .filter(node -> node.getRole() != Role.REPLICA && isRecent(node))
+                .toList();
+    }
+
+    private boolean isRecent(Member member) {
+        NodeState node = nodes.get(member.getName());
+        return node != null && isRecent(node);
+    }
+
+    /** Uses half the timeout, so that a controller notices its own isolation before any node expires. */
+    private boolean isRecent(NodeState node) {
+        return updatedAtNanos - node.heardAtNanos
+                <= settings.getTimeout(node.getRole()).toNanos() / 2;
+    }
+
+    private boolean hasBeenSilent(long heardAtNanos, Duration duration) {
+        return Math.min(updatedAtNanos - heardAtNanos, updatedAtNanos - observingSinceNanos) > duration.toNanos();
+    }
+}

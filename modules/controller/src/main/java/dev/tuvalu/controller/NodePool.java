@@ -1,0 +1,56 @@
+package dev.tuvalu.controller;
+
+import com.google.common.collect.Maps;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The live nodes of one role, in order of name, classified by the work that they may have. A quarantine or a drain is
+ * ignored when it would leave no node.
+ *
+ * @param usable may keep their work for now
+ * @param eligible may keep their work indefinitely: usable and not draining
+ * @param targets receive work that has no node
+ * @param stable receive work that is moved for balance
+ */
+record NodePool(
+        Map<String, LiveNode> usable, Map<String, LiveNode> eligible, List<LiveNode> targets, List<LiveNode> stable) {
+    /**
+     * Classifies {@code nodes}. Unless the role {@code hasWork} already, the pool is empty while nodes are still joining,
+     * so that the first node does not receive everything.
+     */
+    static NodePool classifyNodes(
+            List<LiveNode> nodes, Set<String> quarantined, boolean hasWork, ControllerSettings settings) {
+        List<LiveNode> usable = preferNodes(nodes, node -> !quarantined.contains(node.getName()));
+        List<LiveNode> eligible = preferNodes(usable, node -> !node.getMember().getDraining());
+        List<LiveNode> stable = eligible.stream()
+                .filter(node -> node.hasUptime(settings.stableDelay()))
+                .toList();
+        boolean isJoining = eligible.stream().anyMatch(node -> !node.hasUptime(settings.failureTimeout()));
+        if (!hasWork && isJoining && stable.isEmpty()) {
+            return new NodePool(Map.of(), Map.of(), List.of(), List.of());
+        }
+        return new NodePool(
+                Maps.uniqueIndex(usable, LiveNode::getName),
+                Maps.uniqueIndex(eligible, LiveNode::getName),
+                hasWork && !stable.isEmpty() ? stable : eligible,
+                stable);
+    }
+
+    @Nullable
+    LiveNode findUsable(String name) {
+        return usable.get(name);
+    }
+
+    boolean isEligible(String name) {
+        return eligible.containsKey(name);
+    }
+
+    private static List<LiveNode> preferNodes(List<LiveNode> nodes, Predicate<LiveNode> isPreferred) {
+        List<LiveNode> preferred = nodes.stream().filter(isPreferred).toList();
+        return preferred.isEmpty() ? nodes : preferred;
+    }
+}

@@ -1,0 +1,39 @@
+package dev.tuvalu.controller;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+
+/** Spreads the partitions' leaders, or their workers, evenly over a pool. Neither has state to prepare before a move. */
+final class PartitionPlanner {
+    private PartitionPlanner() {}
+
+    /** Returns the node of each partition, or an empty name when the pool is empty. Makes at most one optional move. */
+    static List<String> assignPartitions(List<String> previous, NodePool pool) {
+        if (pool.targets().isEmpty()) {
+            return Collections.nCopies(previous.size(), "");
+        }
+        List<String> assigned = new ArrayList<>(previous);
+        Multiset<String> partitionCounts = HashMultiset.create(previous);
+        Comparator<String> byCount = Comparator.comparingInt(partitionCounts::count);
+        for (int partition = 0; partition < assigned.size(); partition++) {
+            if (!pool.isEligible(assigned.get(partition))) {
+                String target = Collections.min(Lists.transform(pool.targets(), LiveNode::getName), byCount);
+                assigned.set(partition, target);
+                partitionCounts.add(target);
+            }
+        }
+        if (!pool.stable().isEmpty()) {
+            String source = Collections.max(assigned, byCount);
+            String target = Collections.min(Lists.transform(pool.stable(), LiveNode::getName), byCount);
+            if (partitionCounts.count(source) - partitionCounts.count(target) > 1) {
+                assigned.set(assigned.lastIndexOf(source), target);
+            }
+        }
+        return assigned;
+    }
+}

@@ -1,0 +1,105 @@
+package dev.tuvalu.controller;
+
+import com.google.common.collect.Lists;
+import dev.tuvalu.controller.ReplicaPlanner.ShardReplicas;
+import dev.tuvalu.core.cluster.ClusterView;
+import dev.tuvalu.core.proto.PartitionAssignment;
+import dev.tuvalu.core.proto.Placement;
+import dev.tuvalu.core.proto.Role;
+import dev.tuvalu.core.proto.ShardAssignment;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Computes the next plan from the previous one and the live nodes. It is a pure function, and sticky: once the work is
+ * balanced, equal inputs give the previous plan.
+ *
+ * @param shardCount the number of sparse shards
+ */
+record PlacementPlanner(ControllerSettings settings, int shardCount, int partitionCount) {
+    /**
+     * What the planning controller knows.
+     *
+     * @param nodes the live nodes, in order of name
+     * @param quarantined live nodes that must not have work
+     * @param reserved silent replicas that keep their shares
+     */
+    record Observation(String controller, List<LiveNode> nodes, Set<String> quarantined, Set<String> reserved) {
+        List<LiveNode> listNodes(Role role) {
+            return nodes.stream()
+                    .filter(node -> node.getMember().getRole() == role)
+                    .toList();
+        }
+    }
+
+    /** Returns the next plan, with the version of {@code previous}. */
+    Plan computePlan(Plan previous, Observation observation) {
+        var view = new ClusterView(previous.placement());
+        List<PartitionAssignment> partitions =
+                IntStream.range(0, partitionCount).mapToObj(view::getPartition).toList();
+        List<ShardAssignment> shards =
+                IntStream.rangeClosed(0, shardCount).mapToObj(view::getShard).toList();
+        List<String> leaders = Lists.transform(partitions, PartitionAssignment::getLeader);
+        List<String> workers = Lists.transform(partitions, PartitionAssignment::getWorker);
+        NodePool trainers = createPool(observation, Role.TRAINER, workers);
+        var replicas = new ReplicaPlanner(
+                previous, observation.listNodes(Role.REPLICA), observation.reserved(), settings, shardCount);
+
+        Placement.Builder placement = Placement.newBuilder()
+                .setFormatVersion(PlanCodec.FORMAT_VERSION)
+                .setVersion(previous.getVersion())
+                .setController(observation.controller());
+        for (LiveNode node : observation.nodes()) {
+            placement.addMembers(node.getMember().toBuilder()
+                    .setReady(node.getReport().getReady())
+                    .setServingGroup(replicas.getServingGroup(node.getName())));
+        }
+        leaders = PartitionPlanner.assignPartitions(leaders, createPool(observation, Role.INGEST, leaders));
+        workers = PartitionPlanner.assignPartitions(workers, trainers);
+        for (int partition = 0; partition < partitionCount; partition++) {
+            placement.addPartitions(
+                    describePartition(partitions.get(partition), leaders.get(partition), workers.get(partition)));
+        }
+        List<List<LiveNode>> shardTrainers = ShardPlanner.assignShards(shards, trainers);
+        for (int shard = 0; shard <= shardCount; shard++) {
+            ShardAssignment assignment = shards.get(shard);
+            ShardReplicas shardReplicas = replicas.assignShard(shard, assignment);
+            placement.addShards(describeWriters(assignment, shardTrainers.get(shard), observation.controller())
+                    .addAllReplicas(Lists.transform(shardReplicas.holders(), LiveNode::getName))
+                    .addAllLoaded(listLoaded(shard, shardTrainers.get(shard), shardReplicas.offered())));
+        }
+        return new Plan(placement.build(), replicas.getShares());
+    }
+
+    private NodePool createPool(Observation observation, Role role, List<String> assignedNames) {
+        boolean hasWork = !assignedNames.getFirst().isEmpty();
+        return NodePool.classifyNodes(observation.listNodes(role), observation.quarantined(), hasWork, settings);
+    }
+
+    private static PartitionAssignment describePartition(PartitionAssignment previous, String leader, String worker) {
+        return PartitionAssignment.newBuilder()
+                .setLeader(leader)
+                .setEpoch(previous.getEpoch() + (leader.equals(previous.getLeader()) ? 0 : 1))
+                .setWorker(worker)
+                .build();
+    }
+
+    private static ShardAssignment.Builder describeWriters(
+            ShardAssignment previous, List<LiveNode> trainers, String controller) {
+        String owner = trainers.isEmpty() ? controller : trainers.getFirst().getName();
+        return ShardAssignment.newBuilder()
+                .setOwner(owner)
+                .setEpoch(previous.getEpoch() + (owner.equals(previous.getOwner()) ? 0 : 1))
+                .addAllStandbys(trainers.stream().skip(1).map(LiveNode::getName).toList());
+    }
+
+    private static List<String> listLoaded(int shard, List<LiveNode> trainers, List<LiveNode> replicas) {
+        return Stream.concat(replicas.stream(), trainers.stream())
+                .filter(node -> node.hasLoaded(shard))
+                .map(LiveNode::getName)
+                .sorted()
+                .toList();
+    }
+}

@@ -1,0 +1,105 @@
+package dev.tuvalu.controller;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import dev.tuvalu.controller.proto.ServingShare;
+import dev.tuvalu.core.proto.Member;
+import dev.tuvalu.core.proto.Role;
+import dev.tuvalu.core.proto.ShardAssignment;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * Decides which replicas hold each shard, and which of them their peers may read.
+ *
+ * <p>A replica that loses a shard from its share keeps its loaded copy until every share's replica has loaded that shard.
+ * A draining replica keeps the shards that every replica holds, so that it can answer its last requests, but is no
+ * longer offered to its peers.
+ */
+final class ReplicaPlanner {
+    /** The replicas that hold a shard, in order of name, and those of them that are offered to peers once loaded. */
+    record ShardReplicas(List<LiveNode> holders, List<LiveNode> offered) {}
+
+    private final List<LiveNode> replicas;
+    private final NodePool pool;
+    private final boolean partitioned;
+    private final int denseShard;
+    private final List<ServingShare> shares;
+    private final ListMultimap<Integer, String> shareHolders = ArrayListMultimap.create();
+    private final Map<String, Integer> servingGroups = new HashMap<>();
+
+    ReplicaPlanner(
+            Plan previous, List<LiveNode> replicas, Set<String> reserved, ControllerSettings settings, int shardCount) {
+        this.replicas = replicas;
+        this.partitioned = settings.servingCopies() > 0;
+        this.denseShard = shardCount;
+        boolean hasWork = !partitioned
+                || previous.placement().getShardsList().stream()
+                        .limit(shardCount)
+                        .anyMatch(shard -> shard.getReplicasCount() > 0)
+                || !previous.shares().isEmpty();
+        this.pool = NodePool.classifyNodes(replicas, Set.of(), hasWork, settings);
+        this.shares = partitioned
+                ? new SharePlanner(pool, settings, shardCount).assignShares(previous.shares(), reserved)
+                : List.of();
+        for (ServingShare share : shares) {
+            servingGroups.put(share.getReplica(), share.getServingGroup());
+            share.getShardsList().forEach(shard -> shareHolders.put(shard, share.getReplica()));
+        }
+        assignRemainingGroups(previous.placement().getMembersList());
+    }
+
+    List<ServingShare> getShares() {
+        return shares;
+    }
+
+    int getServingGroup(String name) {
+        return servingGroups.getOrDefault(name, 0);
+    }
+
+    ShardReplicas assignShard(int shard, ShardAssignment previous) {
+        if (!partitioned || shard == denseShard) {
+            Predicate<LiveNode> isStaying = replica -> !replica.getMember().getDraining();
+            boolean isReplaced = replicas.stream().anyMatch(isStaying.and(replica -> replica.hasLoaded(shard)));
+            return new ShardReplicas(
+                    replicas, isReplaced ? replicas.stream().filter(isStaying).toList() : replicas);
+        }
+        List<String> names = shareHolders.get(shard);
+        List<LiveNode> holders = new ArrayList<>(
+                names.stream().map(pool::findUsable).filter(Objects::nonNull).toList());
+        if (holders.stream().filter(replica -> replica.hasLoaded(shard)).count() < names.size()) {
+            previous.getReplicasList().stream()
+                    .filter(name -> !names.contains(name))
+                    .map(pool::findUsable)
+                    .filter(replica -> replica != null && replica.hasLoaded(shard))
+                    .forEach(holders::add);
+        }
+        holders.sort(Comparator.comparing(LiveNode::getName));
+        return new ShardReplicas(holders, holders);
+    }
+
+    /** A replica without a share keeps its group. When it holds every shard, that group has no other member. */
+    private void assignRemainingGroups(List<Member> previousMembers) {
+        var usedGroups = new BitSet();
+        for (Member member : previousMembers) {
+            if (member.getRole() == Role.REPLICA && (partitioned || !usedGroups.get(member.getServingGroup()))) {
+                servingGroups.putIfAbsent(member.getName(), member.getServingGroup());
+                usedGroups.set(member.getServingGroup());
+            }
+        }
+        for (LiveNode replica : replicas) {
+            if (!partitioned && !servingGroups.containsKey(replica.getName())) {
+                int group = usedGroups.nextClearBit(0);
+                usedGroups.set(group);
+                servingGroups.put(replica.getName(), group);
+            }
+        }
+    }
+}

@@ -1,0 +1,188 @@
+package dev.tuvalu.controller;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import dev.tuvalu.core.proto.ShardAssignment;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/**
+ * Gives each shard an owner and one standby on another machine, and evens out the copies per trainer.
+ *
+ * <p>A move needs no state of its own. It starts by appending a second standby; while a shard has three trainers, one of
+ * the first two is leaving, and it is removed once the other two have loaded the shard.
+ */
+final class ShardPlanner {
+    private static final int COPY_COUNT = 2;
+    private static final int MAX_LOADS_PER_TRAINER = 2;
+
+    private final NodePool pool;
+    private final List<ShardHolders> shards = new ArrayList<>();
+    private final Multiset<String> ownedCounts = HashMultiset.create();
+    private final Multiset<String> copyCounts = HashMultiset.create();
+    private final Multiset<String> loadingCounts = HashMultiset.create();
+    private final Multiset<List<String>> pairCounts = HashMultiset.create();
+
+    private ShardPlanner(NodePool pool) {
+        this.pool = pool;
+    }
+
+    /** Returns the trainers of each shard, the owner first; every list is empty when the pool is empty. */
+    static List<List<LiveNode>> assignShards(List<ShardAssignment> previous, NodePool pool) {
+        if (pool.targets().isEmpty()) {
+            return Collections.nCopies(previous.size(), List.of());
+        }
+        var planner = new ShardPlanner(pool);
+        for (ShardAssignment assignment : previous) {
+            planner.keepTrainers(assignment, planner.shards.size() == previous.size() - 1 ? 0 : 1);
+        }
+        planner.shards.forEach(planner::ensureOwner);
+        planner.shards.forEach(planner::continueMove);
+        planner.shards.forEach(planner::ensureStandby);
+        planner.shards.forEach(planner::finishMove);
+        pool.stable().stream().sorted(planner.compareByCopies()).forEach(planner::startMove);
+        OwnerBalancer.balanceOwners(planner.shards, pool.stable());
+        return planner.shards.stream().map(holders -> holders.trainers).toList();
+    }
+
+    private void keepTrainers(ShardAssignment assignment, int weight) {
+        var holders = new ShardHolders(shards.size(), weight);
+        shards.add(holders);
+        Stream.concat(Stream.of(assignment.getOwner()), assignment.getStandbysList().stream())
+                .map(pool::findUsable)
+                .filter(Objects::nonNull)
+                .filter(trainer -> pool.isEligible(trainer.getName()) || trainer.hasLoaded(holders.shard))
+                .forEach(trainer -> addTrainer(holders, trainer));
+    }
+
+    /** A loaded standby replaces an owner that must restore. An owner that is loading is otherwise left alone. */
+    private void ensureOwner(ShardHolders holders) {
+        if (holders.trainers.isEmpty()) {
+            addTrainer(holders, Collections.min(pool.targets(), compareByOwned().thenComparing(compareByCopies())));
+        } else if (!holders.getOwner().hasLoaded(holders.shard)) {
+            holders.trainers.stream()
+                    .filter(trainer -> trainer.hasLoaded(holders.shard))
+                    .findFirst()
+                    .ifPresent(standby -> promoteStandby(holders, standby));
+        }
+    }
+
+    private void continueMove(ShardHolders holders) {
+        List<LiveNode> staying = holders.listStaying();
+        if (staying.size() > COPY_COUNT) {
+            markLeaving(holders, chooseLeaving(staying, staying.getLast()));
+        }
+    }
+
+    private void ensureStandby(ShardHolders holders) {
+        List<LiveNode> staying = holders.listStaying();
+        if (staying.size() >= COPY_COUNT) {
+            return;
+        }
+        // Replacing a draining trainer is not urgent, unlike restoring a lost copy.
+        boolean isUrgent = holders.trainers.size() < COPY_COUNT;
+        LiveNode partner = staying.isEmpty() ? holders.getOwner() : staying.getFirst();
+        List<LiveNode> candidates = new ArrayList<>(pool.targets());
+        Collections.rotate(candidates, -candidates.indexOf(partner));
+        candidates.stream()
+                .filter(trainer -> !holders.trainers.contains(trainer))
+                .min(Comparator.comparing(partner::sharesMachine)
+                        .thenComparing(compareByCopies())
+                        // Distinct standbys spread a failed owner's shards over several trainers.
+                        .thenComparingInt(trainer -> pairCounts.count(List.of(partner.getName(), trainer.getName()))))
+                .filter(trainer -> isUrgent || canLoad(trainer))
+                .ifPresent(trainer -> addTrainer(holders, trainer));
+    }
+
+    private void finishMove(ShardHolders holders) {
+        List<LiveNode> staying = holders.listStaying();
+        if (staying.size() < Math.min(COPY_COUNT, pool.eligible().size()) || !holders.isLoadedBy(staying)) {
+            return;
+        }
+        if (holders.leaving.contains(holders.getOwner())) {
+            promoteStandby(holders, Collections.min(staying, compareByOwned()));
+        }
+        holders.trainers.removeAll(holders.leaving);
+        holders.leaving.clear();
+    }
+
+    /** Starts the move to {@code target} that most improves first the spread over machines, then the balance. */
+    private void startMove(LiveNode target) {
+        if (!canLoad(target)) {
+            return;
+        }
+        ShardHolders best = null;
+        int bestGain = 1;
+        for (ShardHolders holders : shards) {
+            int gain = holders.isSettled() && !holders.trainers.contains(target) ? computeGain(holders, target) : 0;
+            if (gain > bestGain) {
+                best = holders;
+                bestGain = gain;
+            }
+        }
+        if (best != null) {
+            markLeaving(best, chooseLeaving(best.trainers, target));
+            addTrainer(best, target);
+        }
+    }
+
+    private int computeGain(ShardHolders holders, LiveNode target) {
+        LiveNode owner = holders.getOwner();
+        if (owner.sharesMachine(holders.trainers.getLast()) && !owner.sharesMachine(target)) {
+            return Integer.MAX_VALUE;
+        }
+        LiveNode source = chooseLeaving(holders.trainers, target);
+        return holders.weight * (copyCounts.count(source.getName()) - copyCounts.count(target.getName()));
+    }
+
+    /** Chooses among the first two trainers; on a tie the standby leaves, which avoids a takeover. */
+    private LiveNode chooseLeaving(List<LiveNode> trainers, LiveNode incoming) {
+        return Collections.max(
+                trainers.subList(0, COPY_COUNT).reversed(),
+                Comparator.comparing(incoming::sharesMachine).thenComparing(compareByCopies()));
+    }
+
+    private void addTrainer(ShardHolders holders, LiveNode trainer) {
+        String name = trainer.getName();
+        if (holders.trainers.isEmpty()) {
+            ownedCounts.add(name, holders.weight);
+        } else {
+            pairCounts.add(List.of(holders.getOwner().getName(), name));
+        }
+        holders.trainers.add(trainer);
+        copyCounts.add(name, holders.weight);
+        if (!trainer.hasLoaded(holders.shard)) {
+            loadingCounts.add(name);
+        }
+        if (!pool.isEligible(name)) {
+            markLeaving(holders, trainer);
+        }
+    }
+
+    private void markLeaving(ShardHolders holders, LiveNode trainer) {
+        holders.leaving.add(trainer);
+        copyCounts.remove(trainer.getName(), holders.weight);
+    }
+
+    private void promoteStandby(ShardHolders holders, LiveNode standby) {
+        ownedCounts.remove(holders.getOwner().getName(), holders.weight);
+        ownedCounts.add(standby.getName(), holders.weight);
+        holders.setOwner(standby);
+    }
+
+    private boolean canLoad(LiveNode trainer) {
+        return loadingCounts.count(trainer.getName()) < MAX_LOADS_PER_TRAINER;
+    }
+
+    private Comparator<LiveNode> compareByOwned() {
+        return Comparator.comparingInt(trainer -> ownedCounts.count(trainer.getName()));
+    }
+
+    private Comparator<LiveNode> compareByCopies() {
+        return Comparator.comparingInt(trainer -> copyCounts.count(trainer.getName()));
+    }
+}
