@@ -2,12 +2,19 @@ package dev.tuvalu.cli;
 
 import dev.tuvalu.cli.local.ClusterEndpoint;
 import dev.tuvalu.cli.local.LocalCluster;
+import dev.tuvalu.core.security.SecretFiles;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -54,6 +61,26 @@ public final class ClusterOptions {
             throw new IllegalArgumentException("--url requires --api-token-file");
         }
         return new ClusterEndpoint(
-                List.copyOf(urls), Files.readString(apiTokenFile).strip(), caCertificateFile);
+                List.copyOf(urls),
+                SecretFiles.readSecret(apiTokenFile),
+                caCertificateFile == null ? null : loadTrustManagers(caCertificateFile));
+    }
+
+    private static TrustManagerFactory loadTrustManagers(Path certificateFile) throws IOException {
+        try (InputStream input = Files.newInputStream(certificateFile)) {
+            KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
+            store.load(null, null);
+            for (Certificate certificate :
+                    CertificateFactory.getInstance("X.509").generateCertificates(input)) {
+                store.setCertificateEntry("certificate-" + store.size(), certificate);
+            }
+            var factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+            factory.init(store);
+            return factory;
+        } catch (GeneralSecurityException e) {
+            throw new IllegalArgumentException(
+                    "--ca-certificate is %s; expected PEM certificates (%s)".formatted(certificateFile, e.getMessage()),
+                    e);
+        }
     }
 }

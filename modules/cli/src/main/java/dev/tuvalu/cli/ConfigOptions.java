@@ -1,7 +1,7 @@
 package dev.tuvalu.cli;
 
 import com.typesafe.config.Config;
-import com.typesafe.config.ConfigFactory;
+import dev.tuvalu.node.Configuration;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,8 +26,6 @@ public final class ConfigOptions {
 
     /** Returns the overrides, then the file, then the defaults, in order of precedence. */
     public Config loadConfig() {
-        Config fileConfig = file == null ? ConfigFactory.empty() : ConfigFactory.parseFile(file.toFile());
-        return ConfigFactory.load(
-                ConfigFactory.parseString(String.join("\n", overrides)).withFallback(fileConfig));
+        return Configuration.loadConfig(file, overrides);
     }
 }

@@ -13,7 +13,14 @@ import picocli.CommandLine.ScopeType;
         scope = ScopeType.INHERIT,
         usageHelpAutoWidth = true,
         versionProvider = TuvaluCommand.VersionProvider.class,
-        subcommands = {})
+        subcommands = {
+            UpCommand.class,
+            DownCommand.class,
+            StatusCommand.class,
+            StartCommand.class,
+            DrainCommand.class,
+            InitCommand.class,
+        })
 public final class TuvaluCommand {
     private TuvaluCommand() {}
 

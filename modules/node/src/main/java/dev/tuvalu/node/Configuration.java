@@ -35,6 +35,11 @@ public final class Configuration {
      * @throws IllegalArgumentException when a key is unknown or the schema is invalid
      */
     public static Config loadConfig(@Nullable Path file, List<String> overrides) {
+        return completeConfig(parseConfig(file, overrides));
+    }
+
+    /** Returns only the keys that {@code file} and {@code overrides} set, with substitutions unresolved. */
+    public static Config parseConfig(@Nullable Path file, List<String> overrides) {
         Config supplied = file == null
                 ? ConfigFactory.empty()
                 : ConfigFactory.parseFile(
@@ -45,6 +50,11 @@ public final class Configuration {
                             override, ConfigParseOptions.defaults().setOriginDescription(override))
                     .withFallback(supplied);
         }
+        return supplied;
+    }
+
+    /** Adds the defaults to the result of {@link #parseConfig}, and validates it like {@link #loadConfig}. */
+    public static Config completeConfig(Config supplied) {
         Config defaults = ConfigFactory.parseResources(Configuration.class, "/reference.conf");
         Config config = supplied.withFallback(defaults).resolve();
         Schema schema = Schema.fromConfig(config);

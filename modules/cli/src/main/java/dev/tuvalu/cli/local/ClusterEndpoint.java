@@ -1,16 +1,22 @@
 package dev.tuvalu.cli.local;
 
-import java.nio.file.Path;
+import dev.tuvalu.client.ClientSettings;
 import java.util.List;
+import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a client needs to reach a cluster.
  *
- * @param caCertificateFile PEM certificates to trust for https URLs; null selects the JDK's
+ * @param trustManagers the certificates to trust for https URLs; null selects the JDK's
  */
 public record ClusterEndpoint(
-        List<String> seedUrls, String apiToken, @Nullable Path caCertificateFile) {
+        List<String> seedUrls, String apiToken, @Nullable TrustManagerFactory trustManagers) {
+    public ClientSettings.Builder createSettingsBuilder() {
+        return ClientSettings.newBuilder(apiToken).setTrustManagers(trustManagers);
+    }
+
+    /** Omits the API token. */
     @Override
     public String toString() {
         return "ClusterEndpoint" + seedUrls;

@@ -1,51 +1,149 @@
 package dev.tuvalu.cli.local;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tuvalu.client.ClientSettings;
+import dev.tuvalu.core.security.SecuritySettings;
+import dev.tuvalu.core.security.TlsSettings;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
-/** A cluster whose nodes are detached processes on this machine. */
-@SuppressWarnings("DoNotCallSuggester")
+/** A cluster whose nodes are detached processes on this machine. Every method reads the directory afresh. */
 public final class LocalCluster {
-    private final Path directory;
+    private static final Duration READY_TIMEOUT = Duration.ofMinutes(5);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
-    private LocalCluster(Path directory) {
-        this.directory = directory;
+    private final ClusterDirectory directory;
+
+    private LocalCluster(Path realPath) {
+        this.directory = new ClusterDirectory(realPath);
     }
 
-    /** Creates the cluster if necessary, starts each node that is not running, and returns when all are ready. */
-    public static LocalCluster startCluster(Path directory, ClusterSpec spec) throws IOException {
-        throw new UnsupportedOperationException();
+    /**
+     * Creates the cluster if necessary, starts each node that is not running, and returns when all are ready. When a
+     * node of a new cluster exits, the creation is undone and only the logs remain.
+     */
+    public static LocalCluster startCluster(Path path, ClusterSpec spec) throws IOException {
+        var cluster = new LocalCluster(ClusterDirectory.createPrivateDirectory(path));
+        ClusterDirectory directory = cluster.directory;
+        boolean created = directory.runLocked(() -> new ClusterStarter(directory).startMissingNodes(spec));
+        try {
+            cluster.awaitReady();
+        } catch (NodeExitException e) {
+            if (created) {
+                cluster.stopCluster();
+                MoreFiles.deleteRecursively(directory.getDataDirectory(), RecursiveDeleteOption.ALLOW_INSECURE);
+                Files.delete(directory.getClusterFile());
+            }
+            throw e;
+        }
+        return cluster;
     }
 
     /** Starts a cluster on free ports in a temporary directory; closing it stops the nodes and deletes their data. */
     public static TemporaryCluster startTemporaryCluster(ClusterSpec spec) throws IOException {
-        throw new UnsupportedOperationException();
+        return TemporaryCluster.startCluster(spec);
     }
 
-    public static LocalCluster open(Path directory) throws IOException {
-        return new LocalCluster(directory);
+    public static LocalCluster open(Path path) throws IOException {
+        if (!Files.exists(new ClusterDirectory(path).getClusterFile())) {
+            throw new IOException(
+                    "%s has no cluster.json; expected a directory created by \"tuvalu up\"".formatted(path));
+        }
+        return new LocalCluster(path.toRealPath());
     }
 
     public Path getDirectory() {
-        return directory;
+        return directory.root();
     }
 
     public ClusterEndpoint getEndpoint() throws IOException {
-        throw new UnsupportedOperationException();
+        ClusterFile file = ClusterFile.readFile(directory);
+        var security = SecuritySettings.fromConfig(StoredConfig.loadConfig(directory));
+        return new ClusterEndpoint(
+                file.nodes().stream()
+                        .map(LocalNode::url)
+                        .filter(Objects::nonNull)
+                        .toList(),
+                file.apiToken(),
+                security.tls().map(TlsSettings::createTrustManagerFactory).orElse(null));
     }
 
     public List<LocalNode> listNodes() throws IOException {
-        throw new UnsupportedOperationException();
+        return ClusterFile.readFile(directory).nodes();
     }
 
-    /** Starts a stopped node, without waiting for it to be ready. */
-    public void startNode(String name) throws IOException {
-        throw new UnsupportedOperationException();
+    public LocalNode getNode(String name) throws IOException {
+        ClusterFile file = ClusterFile.readFile(directory);
+        return file.findNode(name)
+                .orElseThrow(() -> new IllegalArgumentException("The node name is \"%s\"; expected one of %s"
+                        .formatted(
+                                name, file.nodes().stream().map(LocalNode::name).toList())));
     }
 
-    /** Stops every node and keeps the data. */
-    public void stopCluster() throws IOException {
-        throw new UnsupportedOperationException();
+    /** Starts a stopped node, without waiting for it to be ready. Returns false when it is already running. */
+    public boolean startNode(String name) throws IOException {
+        return directory.runLocked(() -> new ClusterStarter(directory).restartNode(getNode(name)));
+    }
+
+    /** Stops a node, even a paused one, and returns when its process has exited. */
+    public void stopNode(String name) throws IOException {
+        Processes.stopNodes(List.of(getNode(name)));
+    }
+
+    /** Stops every node and keeps the data. Returns the number of nodes that were running. */
+    public int stopCluster() throws IOException {
+        return directory.runLocked(() -> {
+            List<LocalNode> nodes =
+                    listNodes().stream().filter(LocalNode::isRunning).toList();
+            // A node stops promptly only while those that it depends on still answer.
+            Processes.stopNodes(
+                    nodes.stream().filter(node -> node.url() != null).toList());
+            Processes.stopNodes(nodes.stream()
+                    .filter(node -> node.hasRole(NodeRole.STORAGE))
+                    .toList());
+            Processes.stopNodes(nodes);
+            return nodes.size();
+        });
+    }
+
+    /** Returns when every node has been ready; fails as soon as one is not running. */
+    public void awaitReady() throws IOException {
+        ClientSettings settings =
+                getEndpoint().createSettingsBuilder().setConnectionsPerNode(1).build();
+        List<LocalNode> nodes = listNodes();
+        List<LocalNode> unready = new ArrayList<>(nodes);
+        long deadlineNanos = System.nanoTime() + READY_TIMEOUT.toNanos();
+        while (true) {
+            while (!unready.isEmpty() && NodeProbe.isReady(unready.getFirst(), settings)) {
+                unready.removeFirst();
+            }
+            checkRunning(nodes);
+            if (unready.isEmpty()) {
+                return;
+            }
+            if (System.nanoTime() - deadlineNanos > 0) {
+                throw new IOException("%s is not ready after %d s; the nodes keep running, and their logs are in %s"
+                        .formatted(unready.getFirst().name(), READY_TIMEOUT.toSeconds(), directory.getLogDirectory()));
+            }
+            Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+        }
+    }
+
+    private void checkRunning(List<LocalNode> nodes) throws IOException {
+        for (LocalNode node : nodes) {
+            if (!node.isRunning()) {
+                throw new NodeExitException(directory, node.name());
+            }
+            if (node.isPaused()) {
+                throw new IOException("%s is paused; resume it with: kill -CONT %d".formatted(node.name(), node.pid()));
+            }
+        }
     }
 }

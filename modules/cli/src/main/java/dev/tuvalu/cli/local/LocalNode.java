@@ -2,10 +2,35 @@ package dev.tuvalu.cli.local;
 
 import org.jspecify.annotations.Nullable;
 
-/** One node of a local cluster, as listed in {@code cluster.json}. */
+/**
+ * One node of a local cluster, as listed in {@code cluster.json}.
+ *
+ * @param pid the node's latest process, which may have exited
+ * @param processStart distinguishes that process from a later one with the same pid
+ * @param port the first of the node's ports
+ */
 public record LocalNode(
         String name,
         String role,
         long pid,
+        String processStart,
+        int port,
         @Nullable String url,
-        @Nullable String dataDirectory) {}
+        @Nullable String dataDirectory) {
+    public boolean hasRole(NodeRole expectedRole) {
+        return role.equals(expectedRole.toString());
+    }
+
+    /** Returns whether the node's process exists; it may be paused. */
+    public boolean isRunning() {
+        return Processes.getState(this) != Processes.State.EXITED;
+    }
+
+    public boolean isPaused() {
+        return Processes.getState(this) == Processes.State.PAUSED;
+    }
+
+    LocalNode withoutProcess() {
+        return new LocalNode(name, role, pid, "", port, url, dataDirectory);
+    }
+}

@@ -1,0 +1,45 @@
+package dev.tuvalu.cli;
+
+import dev.tuvalu.cli.local.ClusterSpec;
+import dev.tuvalu.cli.local.LocalCluster;
+import dev.tuvalu.cli.local.LocalNode;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "up", description = "Starts a local cluster, or its stopped nodes, and returns when all are ready.")
+final class UpCommand extends Subcommand {
+    @Mixin
+    private final DirectoryOption directory = new DirectoryOption();
+
+    @Mixin
+    private final ConfigOptions config = new ConfigOptions();
+
+    @Option(names = "--base-port", paramLabel = "N", description = "Uses ports N to N+199. Default: 7400.")
+    private @Nullable Integer basePort;
+
+    @Option(names = "--trainers", paramLabel = "N", description = "The number of trainers. Default: 2.")
+    private @Nullable Integer trainerCount;
+
+    @Option(names = "--replicas", paramLabel = "N", description = "The number of replicas. Default: 2.")
+    private @Nullable Integer replicaCount;
+
+    @Override
+    public Integer call() throws IOException {
+        var spec = new ClusterSpec(basePort, trainerCount, replicaCount, config.getFile(), config.getOverrides());
+        LocalCluster cluster = LocalCluster.startCluster(directory.getDirectory(), spec);
+        List<LocalNode> nodes = cluster.listNodes();
+        getOutput().printf("%d nodes are ready.%n", nodes.size());
+        for (LocalNode node : nodes) {
+            if (node.url() != null) {
+                getOutput().printf("  %-10s  %s%n", node.name(), node.url());
+            }
+        }
+        getOutput().printf("The API token is in %s.%n", directory.getDirectory().resolve("cluster.json"));
+        return ExitCode.OK;
+    }
+}

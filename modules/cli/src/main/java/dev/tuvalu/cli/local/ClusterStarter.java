@@ -1,0 +1,118 @@
+package dev.tuvalu.cli.local;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Decides which processes a local cluster lacks and starts them. The caller holds the directory's lock. */
+final class ClusterStarter {
+    private static final int DEFAULT_BASE_PORT = 7400;
+    private static final int MIN_BASE_PORT = 1024;
+    private static final int MAX_BASE_PORT = 65_536 - NodeRole.CLUSTER_PORT_COUNT;
+
+    /** A process that was killed a moment ago is still listed until the kernel has released its memory. */
+    private static final Duration EXIT_GRACE_PERIOD = Duration.ofSeconds(2);
+
+    private final ClusterDirectory directory;
+
+    ClusterStarter(ClusterDirectory directory) {
+        this.directory = directory;
+    }
+
+    /** Applies {@code spec} and starts every node that is not running. Returns whether this created the cluster. */
+    boolean startMissingNodes(ClusterSpec spec) throws IOException {
+        Optional<ClusterFile> stored = Files.exists(directory.getClusterFile())
+                ? Optional.of(ClusterFile.readFile(directory))
+                : Optional.empty();
+        if (stored.isEmpty() && Files.exists(directory.getDataDirectory())) {
+            throw new IOException("%s exists, but %s does not; choose another --dir"
+                    .formatted(directory.getDataDirectory(), directory.getClusterFile()));
+        }
+        List<LocalNode> nodes = stored.map(ClusterFile::nodes).orElse(List.of());
+        List<String> runningNames =
+                nodes.stream().filter(LocalNode::isRunning).map(LocalNode::name).toList();
+        int storedBasePort = stored.map(ClusterFile::basePort).orElse(DEFAULT_BASE_PORT);
+        int basePort = Objects.requireNonNullElse(spec.basePort(), storedBasePort);
+        checkRange("--base-port", basePort, MIN_BASE_PORT, MAX_BASE_PORT);
+        checkArgument(
+                basePort == storedBasePort || runningNames.isEmpty(),
+                "--base-port is %s, but nodes are running with %s; run \"tuvalu down\" first",
+                basePort,
+                storedBasePort);
+        List<NodeSlot> slots = planSlots(spec, nodes);
+        slots.removeIf(slot -> runningNames.contains(slot.getName()));
+
+        StoredConfig.updateConfig(directory, spec, stored.isPresent(), !runningNames.isEmpty());
+        if (stored.isEmpty()) {
+            new CredentialFiles(directory.root()).createFiles();
+        }
+        launchNodes(slots, basePort, nodes);
+        return stored.isEmpty();
+    }
+
+    /** Starts {@code node} again; returns false when it is still running. */
+    boolean restartNode(LocalNode node) throws IOException {
+        if (!Processes.awaitExit(List.of(node), EXIT_GRACE_PERIOD)) {
+            return false;
+        }
+        ClusterFile stored = ClusterFile.readFile(directory);
+        launchNodes(List.of(NodeSlot.parseName(node.name())), stored.basePort(), stored.nodes());
+        return true;
+    }
+
+    private void launchNodes(List<NodeSlot> slots, int basePort, List<LocalNode> knownNodes) throws IOException {
+        var launcher = new NodeLauncher(directory, basePort, StoredConfig.loadConfig(directory));
+        for (NodeSlot slot : slots) {
+            launcher.checkPorts(slot);
+        }
+        var file = new ClusterFile(
+                ClusterFile.FORMAT_VERSION, directory.root().toString(), basePort, launcher.readApiToken(), knownNodes);
+        for (NodeSlot slot : slots) {
+            // Only cluster.json proves a first start. An empty data directory may also be a replaced disk.
+            boolean firstStart = file.findNode(slot.getName()).isEmpty();
+            file = file.withNode(launcher.launchNode(slot, firstStart));
+            file.writeFile(directory);
+        }
+    }
+
+    private static List<NodeSlot> planSlots(ClusterSpec spec, List<LocalNode> nodes) {
+        List<NodeSlot> slots = new ArrayList<>();
+        for (NodeRole role : NodeRole.values()) {
+            int storedCount =
+                    (int) nodes.stream().filter(node -> node.hasRole(role)).count();
+            int count = switch (role) {
+                case TRAINER -> chooseNodeCount(role, "--trainers", spec.trainerCount(), storedCount);
+                case REPLICA -> chooseNodeCount(role, "--replicas", spec.replicaCount(), storedCount);
+                default -> role.defaultNodeCount;
+            };
+            slots.addAll(NodeSlot.listSlots(role, count));
+        }
+        return slots;
+    }
+
+    private static int chooseNodeCount(NodeRole role, String option, @Nullable Integer requested, int storedCount) {
+        if (requested == null) {
+            return storedCount == 0 ? role.defaultNodeCount : storedCount;
+        }
+        checkRange(option, requested, 1, role.maxNodeCount);
+        checkArgument(
+                requested >= storedCount,
+                "%s is %s, but the cluster has %s; \"tuvalu drain\" takes a node out of service",
+                option,
+                requested,
+                storedCount);
+        return requested;
+    }
+
+    private static void checkRange(String option, int value, int minimum, int maximum) {
+        checkArgument(
+                value >= minimum && value <= maximum, "%s is %s; expected %s to %s", option, value, minimum, maximum);
+    }
+}

@@ -1,0 +1,145 @@
+package dev.tuvalu.cli.local;
+
+import com.sun.management.OperatingSystemMXBean;
+import com.typesafe.config.Config;
+import dev.tuvalu.core.security.SecuritySettings;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.lang.management.ManagementFactory;
+import java.net.BindException;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Starts {@code bin/tuvalu node} for the nodes of one local cluster. */
+final class NodeLauncher {
+    /** Six nodes of the default cluster have large heaps, which together may take half of the machine's memory. */
+    private static final int HEAPS_PER_MACHINE = 12;
+
+    private static final long MIN_HEAP_MEGABYTES = 1536;
+    private static final long MAX_HEAP_MEGABYTES = 6144;
+
+    /** On fewer cores, the optimizing compilers of the storage nodes would take more time than they save. */
+    private static final int MIN_CORES_FOR_OPTIMIZED_STORAGE = 8;
+
+    private final ClusterDirectory directory;
+    private final int basePort;
+    private final SecuritySettings security;
+
+    NodeLauncher(ClusterDirectory directory, int basePort, Config config) {
+        this.directory = directory;
+        this.basePort = basePort;
+        this.security = SecuritySettings.fromConfig(config);
+    }
+
+    static boolean isPortFree(int port) throws IOException {
+        try (var socket = new ServerSocket()) {
+            socket.bind(NodeSlot.toSocketAddress(port));
+            return true;
+        } catch (BindException _) {
+            return false;
+        }
+    }
+
+    String readApiToken() {
+        return security.readApiToken();
+    }
+
+    void checkPorts(NodeSlot slot) throws IOException {
+        for (int offset = 0; offset < slot.role().portsPerNode; offset++) {
+            int port = slot.getFirstPort(basePort) + offset;
+            if (!isPortFree(port)) {
+                throw new IOException(
+                        "Port %d of %s is in use; stop the process that uses it or choose another --base-port"
+                                .formatted(port, slot.getName()));
+            }
+        }
+    }
+
+    /** Starts a process in a session of its own, so that it outlives this command and its terminal. */
+    LocalNode launchNode(NodeSlot slot, boolean firstStart) throws IOException {
+        String name = slot.getName();
+        int port = slot.getFirstPort(basePort);
+        String dataDirectory = slot.role().isStateful()
+                ? ClusterDirectory.createPrivateDirectory(
+                                directory.getDataDirectory().resolve(name))
+                        .toString()
+                : null;
+        var builder = new ProcessBuilder(buildCommand(slot, dataDirectory, firstStart))
+                .directory(directory.root().toFile())
+                .redirectInput(Redirect.from(Path.of("/dev/null").toFile()))
+                .redirectOutput(rotateOutputFile(name).toFile())
+                .redirectErrorStream(true);
+        Map<String, String> environment = builder.environment();
+        environment.put("JAVA_HOME", System.getProperty("java.home"));
+        environment.put("TUVALU_LOG_FILE", directory.getLogFile(name).toString());
+        environment.merge("TUVALU_JAVA_OPTS", getSharedMachineFlags(slot.role()), (user, local) -> local + " " + user);
+        long pid = builder.start().pid();
+        String scheme = security.tls().isPresent() ? "https" : "http";
+        String url = slot.role().isStateful() ? null : "%s://%s:%d".formatted(scheme, NodeSlot.HOST, port + 1);
+        return new LocalNode(
+                name, slot.role().toString(), pid, Processes.readProcessStart(pid), port, url, dataDirectory);
+    }
+
+    private List<String> buildCommand(NodeSlot slot, @Nullable String dataDirectory, boolean firstStart)
+            throws IOException {
+        List<String> coordinators = NodeSlot.listSlots(NodeRole.COORDINATOR, NodeRole.COORDINATOR.maxNodeCount).stream()
+                .map(coordinator -> NodeSlot.HOST + ":" + coordinator.getFirstPort(basePort))
+                .toList();
+        var command = new ArrayList<>(List.of(
+                "setsid",
+                findExecutable().toString(),
+                "node",
+                "--role=" + slot.role(),
+                "--name=" + slot.getName(),
+                "--machine=" + slot.getName(),
+                "--host=" + NodeSlot.HOST,
+                "--port=" + slot.getFirstPort(basePort),
+                "--coordinators=" + String.join(",", coordinators),
+                "--config=" + directory.getConfigFile()));
+        security.secretFile().ifPresent(file -> command.add("--secret-file=" + file));
+        security.apiTokenFile().ifPresent(file -> command.add("--api-token-file=" + file));
+        if (dataDirectory != null) {
+            command.add("--data-directory=" + dataDirectory);
+        }
+        if (firstStart && slot.role() == NodeRole.COORDINATOR) {
+            command.add("--create-cluster");
+        }
+        return command;
+    }
+
+    /** Keeps the previous run's output, which may explain why it ended. */
+    private Path rotateOutputFile(String name) throws IOException {
+        ClusterDirectory.createPrivateDirectory(directory.getLogDirectory());
+        Path file = directory.getOutputFile(name);
+        if (Files.exists(file)) {
+            Files.move(file, file.resolveSibling(file.getFileName() + ".1"), StandardCopyOption.REPLACE_EXISTING);
+        }
+        return file;
+    }
+
+    /** The flags of {@code bin/tuvalu} assume that a node has its machine to itself. */
+    private static String getSharedMachineFlags(NodeRole role) {
+        if (role.isStateful()) {
+            int coreCount = Runtime.getRuntime().availableProcessors();
+            return coreCount < MIN_CORES_FOR_OPTIMIZED_STORAGE ? "-XX:TieredStopAtLevel=1" : "";
+        }
+        long memoryMegabytes =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
+        return "-Xmx%dm"
+                .formatted(Math.clamp(memoryMegabytes / HEAPS_PER_MACHINE, MIN_HEAP_MEGABYTES, MAX_HEAP_MEGABYTES));
+    }
+
+    private static Path findExecutable() throws IOException {
+        String home = System.getProperty("tuvalu.home");
+        if (home == null) {
+            throw new IOException("The system property tuvalu.home is not set; expected the directory of bin/tuvalu");
+        }
+        return Path.of(home, "bin", "tuvalu").toRealPath();
+    }
+}

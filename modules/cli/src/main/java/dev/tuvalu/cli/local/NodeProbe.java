@@ -1,0 +1,46 @@
+package dev.tuvalu.cli.local;
+
+import dev.tuvalu.api.v1.StatusResponse;
+import dev.tuvalu.client.ClientSettings;
+import dev.tuvalu.client.NodeClient;
+import java.io.IOException;
+import java.net.Socket;
+import java.util.concurrent.CompletableFuture;
+
+/** Asks nodes for their state. */
+public final class NodeProbe {
+    private static final int CONNECT_TIMEOUT_MILLIS = 1000;
+
+    private NodeProbe() {}
+
+    /** Calls the node once, on a new connection, which no earlier failure has put into reconnection backoff. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The dependent stage only closes the client.
+    public static CompletableFuture<StatusResponse> fetchStatus(String url, ClientSettings settings) {
+        NodeClient client = NodeClient.connect(url, settings);
+        CompletableFuture<StatusResponse> status = client.getStatus();
+        status.whenComplete((_, _) -> client.close());
+        return status;
+    }
+
+    /** Returns whether the port through which clients use the node accepts connections. */
+    public static boolean isListening(LocalNode node) {
+        int port = node.hasRole(NodeRole.STORAGE) ? node.port() : node.port() + 1;
+        try (var socket = new Socket()) {
+            socket.connect(NodeSlot.toSocketAddress(port), CONNECT_TIMEOUT_MILLIS);
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    static boolean isReady(LocalNode node, ClientSettings settings) {
+        String url = node.url();
+        if (node.isPaused() || !isListening(node)) {
+            return false;
+        }
+        return url == null
+                || fetchStatus(url, settings)
+                        .handle((status, error) -> error == null && status.getReady())
+                        .join();
+    }
+}

@@ -1,0 +1,37 @@
+package dev.tuvalu.cli.local;
+
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.IntStream;
+
+/** The position of a node in a local cluster, which determines its name and ports. */
+record NodeSlot(NodeRole role, int index) {
+    static final String HOST = "127.0.0.1";
+
+    static List<NodeSlot> listSlots(NodeRole role, int nodeCount) {
+        return IntStream.range(0, nodeCount)
+                .mapToObj(index -> new NodeSlot(role, index))
+                .toList();
+    }
+
+    static InetSocketAddress toSocketAddress(int port) {
+        return new InetSocketAddress(InetAddress.ofLiteral(HOST), port);
+    }
+
+    static NodeSlot parseName(String name) {
+        int separator = name.lastIndexOf('-');
+        return new NodeSlot(
+                NodeRole.valueOf(name.substring(0, separator).toUpperCase(Locale.ROOT)),
+                Integer.parseInt(name.substring(separator + 1)));
+    }
+
+    String getName() {
+        return role + "-" + index;
+    }
+
+    int getFirstPort(int basePort) {
+        return basePort + role.firstPortOffset + index * role.portsPerNode;
+    }
+}

@@ -1,0 +1,73 @@
+package dev.tuvalu.cli.status;
+
+import dev.tuvalu.api.v1.PartitionStatus;
+import dev.tuvalu.api.v1.ShardStatus;
+import dev.tuvalu.api.v1.StatusResponse;
+import java.util.Locale;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of one node, summarized over its shards and partitions.
+ *
+ * @param pid present in a local cluster
+ * @param ownedRowCount the rows of the shards that a trainer owns
+ * @param lagMs the largest lag of a shard; null when the node reports none
+ */
+record NodeStatus(
+        String name,
+        String role,
+        State state,
+        @Nullable Long pid,
+        @Nullable String url,
+        int shardCount,
+        int partitionCount,
+        long rowCount,
+        long ownedRowCount,
+        long tableBytes,
+        long backlogBytes,
+        @Nullable Long lagMs) {
+    enum State {
+        READY,
+        NOT_READY,
+        DRAINING,
+        UNREACHABLE,
+        PAUSED,
+        STOPPED;
+
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    static NodeStatus summarizeResponse(
+            String name, String role, State state, @Nullable Long pid, @Nullable String url, StatusResponse response) {
+        Long lagMs = Stream.concat(response.getShardsList().stream(), Stream.of(response.getDense()))
+                .filter(shard ->
+                        shard.getState().equals("serving") || shard.getState().equals("lagging"))
+                .map(ShardStatus::getLagMs)
+                .max(Long::compare)
+                .orElse(null);
+        return new NodeStatus(
+                name,
+                role,
+                state,
+                pid,
+                url,
+                response.getShardsCount(),
+                response.getPartitionsCount(),
+                response.getShardsList().stream()
+                        .mapToLong(ShardStatus::getRowCount)
+                        .sum(),
+                response.getShardsList().stream()
+                        .filter(shard -> shard.getState().equals("owner"))
+                        .mapToLong(ShardStatus::getRowCount)
+                        .sum(),
+                response.getTableBytes(),
+                response.getPartitionsList().stream()
+                        .mapToLong(PartitionStatus::getBacklogBytes)
+                        .sum(),
+                lagMs);
+    }
+}
