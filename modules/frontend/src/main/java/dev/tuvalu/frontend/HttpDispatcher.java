@@ -1,0 +1,97 @@
+package dev.tuvalu.frontend;
+
+import static dev.tuvalu.api.ErrorMessages.quoteValue;
+import static dev.tuvalu.frontend.HttpExchange.respondWith;
+import static dev.tuvalu.frontend.HttpResponses.createErrorResponse;
+
+import dev.tuvalu.api.TuvaluException;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Routes, authenticates and admits an HTTP request from its head alone. Thread-safe. */
+final class HttpDispatcher {
+    private static final Logger LOGGER = LoggerFactory.getLogger(HttpDispatcher.class);
+
+    private final HttpRoutes routes;
+    private final AccessControl access;
+    private final BulkExecutor bulkExecutor;
+
+    HttpDispatcher(HttpRoutes routes, AccessControl access, BulkExecutor bulkExecutor) {
+        this.routes = routes;
+        this.access = access;
+        this.bulkExecutor = bulkExecutor;
+    }
+
+    HttpExchange startExchange(HttpRequest request) {
+        String path = new QueryStringDecoder(request.uri()).rawPath();
+        HttpRoute route = routes.findRoute(path);
+        try {
+            access.checkAccess(
+                    route instanceof HttpRoute.Resource resource ? resource.level() : AccessControl.Level.TOKEN,
+                    request.headers().get(HttpHeaderNames.AUTHORIZATION));
+            return switch (route) {
+                case null -> refusePath(path);
+                case HttpRoute.Resource resource ->
+                    hasMethod(request, HttpMethod.GET)
+                            ? serveResource(path, resource)
+                            : refuseMethod(request, path, HttpMethod.GET);
+                case HttpRoute.Call<?, ?> call ->
+                    hasMethod(request, call.method())
+                            ? startCall(request, call)
+                            : refuseMethod(request, path, call.method());
+            };
+        } catch (TuvaluException error) {
+            return respondWith(createErrorResponse(
+                    route instanceof HttpRoute.Call<?, ?> call
+                            ? call.operation().recordFailure(error)
+                            : error));
+        }
+    }
+
+    private HttpExchange startCall(HttpRequest request, HttpRoute.Call<?, ?> call) {
+        JsonExchange.validateBodySize(HttpUtil.getContentLength(request, 0L));
+        return new JsonExchange<>(call, bulkExecutor);
+    }
+
+    private HttpExchange serveResource(String path, HttpRoute.Resource resource) {
+        CompletableFuture<FullHttpResponse> response = CompletableFuture.supplyAsync(
+                        resource.supplier(), resource.isSlow() ? bulkExecutor : Runnable::run)
+                .exceptionally(error -> {
+                    LOGGER.error("GET {} failed unexpectedly", path, error);
+                    return createErrorResponse(
+                            HttpResponseStatus.INTERNAL_SERVER_ERROR,
+                            "INTERNAL",
+                            "GET " + path + " failed; see the node's log");
+                });
+        return () -> response;
+    }
+
+    private HttpExchange refusePath(String path) {
+        return respondWith(createErrorResponse(
+                HttpResponseStatus.NOT_FOUND,
+                "NOT_FOUND",
+                "path: " + quoteValue(path) + " is not one of " + routes.listPaths()));
+    }
+
+    private static HttpExchange refuseMethod(HttpRequest request, String path, HttpMethod expectedMethod) {
+        FullHttpResponse response = createErrorResponse(
+                HttpResponseStatus.METHOD_NOT_ALLOWED,
+                "METHOD_NOT_ALLOWED",
+                "method: %s is not allowed for %s; expected %s"
+                        .formatted(quoteValue(request.method().name()), path, expectedMethod));
+        response.headers().set(HttpHeaderNames.ALLOW, expectedMethod.name());
+        return respondWith(response);
+    }
+
+    private static boolean hasMethod(HttpRequest request, HttpMethod expectedMethod) {
+        return expectedMethod.equals(request.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : request.method());
+    }
+}

@@ -1,0 +1,123 @@
+package dev.tuvalu.frontend;
+
+import static dev.tuvalu.frontend.JsonRequests.createEmptyDecoder;
+import static io.netty.handler.codec.http.HttpMethod.GET;
+import static io.netty.handler.codec.http.HttpMethod.POST;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Map.entry;
+
+import dev.tuvalu.api.v1.BarrierRequest;
+import dev.tuvalu.api.v1.DrainRequest;
+import dev.tuvalu.api.v1.StatusRequest;
+import dev.tuvalu.api.v1.TopologyRequest;
+import dev.tuvalu.core.service.AdminService;
+import dev.tuvalu.frontend.AccessControl.Level;
+import dev.tuvalu.frontend.HttpRoute.Call;
+import dev.tuvalu.frontend.HttpRoute.Resource;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.URLConnection;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Maps HTTP paths to their handlers. The status page is the class path directory status-page. Thread-safe. */
+final class HttpRoutes {
+    private static final String PROMETHEUS_CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
+    private static final Pattern STATIC_FILE_PATH = Pattern.compile("/[a-z0-9-]+\\.(html|css|js|svg)");
+
+    private final Map<String, HttpRoute> routesByPath;
+
+    HttpRoutes(Operations operations, JsonRequests requests, AdminService admin, PrometheusMeterRegistry metrics) {
+        routesByPath = Map.ofEntries(
+                entry(
+                        "/v1/events",
+                        new Call<>(POST, operations.events, requests::readEvents, JsonResponses::writeMessage)),
+                entry(
+                        "/v1/barrier",
+                        new Call<>(
+                                POST,
+                                operations.barrier,
+                                createEmptyDecoder(BarrierRequest.getDefaultInstance()),
+                                JsonResponses::writeMessage)),
+                entry("/v1/score", new Call<>(POST, operations.score, requests::readScore, JsonResponses::writeScores)),
+                entry("/v1/rows", new Call<>(POST, operations.rows, JsonRequests::readRows, JsonResponses::writeRows)),
+                entry(
+                        "/v1/status",
+                        new Call<>(
+                                GET,
+                                operations.status,
+                                createEmptyDecoder(StatusRequest.getDefaultInstance()),
+                                JsonResponses::writeMessage)),
+                entry(
+                        "/v1/topology",
+                        new Call<>(
+                                GET,
+                                operations.topology,
+                                createEmptyDecoder(TopologyRequest.getDefaultInstance()),
+                                JsonResponses::writeMessage)),
+                entry(
+                        "/v1/digest",
+                        new Call<>(POST, operations.digest, JsonRequests::readDigest, JsonResponses::writeMessage)),
+                entry(
+                        "/v1/drain",
+                        new Call<>(
+                                POST,
+                                operations.drain,
+                                createEmptyDecoder(DrainRequest.getDefaultInstance()),
+                                JsonResponses::writeMessage)),
+                entry("/healthz", new Resource(Level.OPEN, false, () -> createHealthResponse(true))),
+                entry("/readyz", new Resource(Level.OPEN, false, () -> createHealthResponse(admin.isReady()))),
+                entry("/metrics", new Resource(Level.OPEN_ON_LOOPBACK, true, () -> scrapeMetrics(metrics))));
+    }
+
+    @Nullable
+    HttpRoute findRoute(String path) {
+        HttpRoute route = routesByPath.get(path);
+        return route != null ? route : findStaticFile(path.equals("/") ? "/index.html" : path);
+    }
+
+    String listPaths() {
+        return new TreeSet<>(routesByPath.keySet()).toString();
+    }
+
+    private static @Nullable HttpRoute findStaticFile(String path) {
+        if (!STATIC_FILE_PATH.matcher(path).matches()) {
+            return null;
+        }
+        try (InputStream file = HttpRoutes.class.getResourceAsStream("/status-page" + path)) {
+            if (file == null) {
+                return null;
+            }
+            byte[] content = file.readAllBytes();
+            String contentType = Objects.requireNonNull(URLConnection.guessContentTypeFromName(path));
+            return new Resource(
+                    Level.OPEN,
+                    false,
+                    () -> HttpResponses.createResponse(
+                            HttpResponseStatus.OK, contentType + "; charset=utf-8", content));
+        } catch (IOException error) {
+            throw new UncheckedIOException("Cannot read the status page file " + path, error);
+        }
+    }
+
+    private static FullHttpResponse createHealthResponse(boolean isHealthy) {
+        return isHealthy
+                ? HttpResponses.createJsonResponse("{\"status\":\"ok\"}".getBytes(UTF_8))
+                : HttpResponses.createErrorResponse(
+                        HttpResponseStatus.SERVICE_UNAVAILABLE,
+                        "UNAVAILABLE",
+                        "The node is not ready; GET /v1/status shows its state");
+    }
+
+    private static FullHttpResponse scrapeMetrics(PrometheusMeterRegistry metrics) {
+        return HttpResponses.createResponse(
+                HttpResponseStatus.OK, PROMETHEUS_CONTENT_TYPE, metrics.scrape().getBytes(UTF_8));
+    }
+}

@@ -1,0 +1,207 @@
+package dev.tuvalu.frontend;
+
+import static dev.tuvalu.api.ErrorMessages.createInvalidArgument;
+import static dev.tuvalu.api.ErrorMessages.quoteValue;
+import static dev.tuvalu.api.ErrorMessages.truncateValue;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonLocation;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonStreamContext;
+import com.fasterxml.jackson.core.JsonToken;
+import dev.tuvalu.api.TuvaluException;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * A strict streaming reader of one request body. Each read method consumes the value at the current token. Every error
+ * is {@code INVALID_ARGUMENT} or {@code TOO_LARGE} and names the path of the value, such as {@code events[3].clip}.
+ */
+final class JsonReader {
+    private static final JsonFactory FACTORY = new JsonFactory();
+    private static final long MAX_VALUE_BEFORE_DIGIT = Long.divideUnsigned(-1L, 10);
+    private static final int MAX_LAST_DIGIT = (int) Long.remainderUnsigned(-1L, 10);
+
+    interface Decoder<Q> {
+        Q readRequest(JsonReader reader) throws IOException;
+    }
+
+    /** Reads the value of the field or element with the given index. */
+    interface ValueReader {
+        void readValue(int index) throws IOException;
+    }
+
+    /** The fields of one kind of object: the first {@code requiredCount} names are required. Not thread-safe. */
+    static final class Fields {
+        private final List<String> names;
+        private final int requiredCount;
+        private final boolean[] isPresent;
+
+        Fields(List<String> names, int requiredCount) {
+            this.names = names;
+            this.requiredCount = requiredCount;
+            isPresent = new boolean[names.size()];
+        }
+    }
+
+    private final JsonParser parser;
+
+    private JsonReader(JsonParser parser) {
+        this.parser = parser;
+    }
+
+    static <Q> Q decodeBody(byte[] body, int length, Decoder<Q> decoder) {
+        try (JsonParser parser = FACTORY.createParser(body, 0, length)) {
+            var reader = new JsonReader(parser);
+            try {
+                parser.nextToken();
+                Q request = decoder.readRequest(reader);
+                if (parser.nextToken() != null) {
+                    throw createInvalidArgument("body", "has data after the JSON object");
+                }
+                return request;
+            } catch (JsonProcessingException error) {
+                throw reader.createSyntaxError(error);
+            }
+        } catch (IOException _) {
+            throw createInvalidArgument("body", "is not UTF-8 text");
+        }
+    }
+
+    boolean isBodyEmpty() {
+        return !parser.hasCurrentToken();
+    }
+
+    /** Reads an object, refusing unknown, repeated and missing fields. A null optional field counts as absent. */
+    void readObject(Fields fields, ValueReader fieldReader) throws IOException {
+        requireToken(JsonToken.START_OBJECT, "an object");
+        Arrays.fill(fields.isPresent, false);
+        for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+            int field = fields.names.indexOf(name);
+            if (field < 0) {
+                throw createInvalidArgument(getPath(), "unknown field; the fields are " + fields.names);
+            }
+            if (fields.isPresent[field]) {
+                throw createInvalidArgument(getPath(), "the field is repeated");
+            }
+            fields.isPresent[field] = true;
+            if (parser.nextToken() != JsonToken.VALUE_NULL || field < fields.requiredCount) {
+                fieldReader.readValue(field);
+            }
+        }
+        for (int field = 0; field < fields.requiredCount; field++) {
+            if (!fields.isPresent[field]) {
+                throw createInvalidArgument(
+                        appendField(formatPath(parser.getParsingContext()), fields.names.get(field)),
+                        "the field is required");
+            }
+        }
+    }
+
+    /** Reads an array of 1 to {@code limit} elements, and stops at the first element beyond the limit. */
+    void readArray(int limit, ValueReader elementReader) throws IOException {
+        requireToken(JsonToken.START_ARRAY, "an array");
+        String path = getPath();
+        int count = 0;
+        while (parser.nextToken() != JsonToken.END_ARRAY) {
+            RequestValidator.validateCount(path, count + 1, limit);
+            elementReader.readValue(count++);
+        }
+        RequestValidator.validateCount(path, count, limit);
+    }
+
+    String readString() throws IOException {
+        requireToken(JsonToken.VALUE_STRING, "a string");
+        return parser.getText();
+    }
+
+    boolean readBoolean() throws IOException {
+        if (!parser.currentToken().isBoolean()) {
+            throw createTypeError("true or false");
+        }
+        return parser.getBooleanValue();
+    }
+
+    int readInteger(int maximum) throws IOException {
+        long value = readUnsignedLong();
+        RequestValidator.validateRange(getPath(), value, maximum);
+        return (int) value;
+    }
+
+    /** Reads the digits of a number or a string directly, so that no value passes through floating point. */
+    long readUnsignedLong() throws IOException {
+        JsonToken token = parser.currentToken();
+        if ((token != JsonToken.VALUE_NUMBER_INT && token != JsonToken.VALUE_STRING) || parser.getTextLength() == 0) {
+            throw createUnsignedLongError();
+        }
+        char[] text = parser.getTextCharacters();
+        int end = parser.getTextOffset() + parser.getTextLength();
+        long value = 0;
+        for (int index = parser.getTextOffset(); index < end; index++) {
+            int digit = text[index] - '0';
+            long maxValue = digit <= MAX_LAST_DIGIT ? MAX_VALUE_BEFORE_DIGIT : MAX_VALUE_BEFORE_DIGIT - 1;
+            if (digit < 0 || digit > 9 || Long.compareUnsigned(value, maxValue) > 0) {
+                throw createUnsignedLongError();
+            }
+            value = value * 10 + digit;
+        }
+        return value;
+    }
+
+    /** Returns the path of the value at the current token. */
+    String getPath() {
+        JsonStreamContext context = parser.getParsingContext();
+        JsonToken token = parser.currentToken();
+        String path = formatPath(token != null && token.isStructStart() ? context.getParent() : context);
+        return path.isEmpty() ? "body" : path;
+    }
+
+    private static String formatPath(JsonStreamContext context) {
+        if (context.inRoot()) {
+            return "";
+        }
+        String parentPath = formatPath(context.getParent());
+        if (context.inArray()) {
+            return parentPath + "[" + context.getCurrentIndex() + "]";
+        }
+        return context.hasCurrentName() ? appendField(parentPath, context.getCurrentName()) : parentPath;
+    }
+
+    private static String appendField(String path, String name) {
+        return (path.isEmpty() ? "" : path + ".") + truncateValue(name);
+    }
+
+    private void requireToken(JsonToken expectedToken, String expectedType) throws IOException {
+        if (parser.currentToken() != expectedToken) {
+            throw createTypeError(expectedType);
+        }
+    }
+
+    private TuvaluException createUnsignedLongError() throws IOException {
+        return createTypeError("an integer from 0 to 18446744073709551615, in decimal digits only");
+    }
+
+    private TuvaluException createTypeError(String expectedType) throws IOException {
+        String actual = switch (parser.currentToken()) {
+            case null -> "empty";
+            case START_OBJECT -> "an object";
+            case START_ARRAY -> "an array";
+            case VALUE_STRING -> quoteValue(parser.getText());
+            default -> truncateValue(parser.getText());
+        };
+        return createInvalidArgument(getPath(), "is " + actual + "; expected " + expectedType);
+    }
+
+    private TuvaluException createSyntaxError(JsonProcessingException error) {
+        JsonLocation location = parser.currentLocation();
+        // Jackson appends a description of its own source and settings in parentheses.
+        String problem =
+                error.getOriginalMessage().replaceFirst("(?s) \\((start marker|for \\w+ starting).*|: enable `.*", "");
+        return createInvalidArgument(
+                getPath(),
+                "invalid JSON at line %d, column %d: %s"
+                        .formatted(location.getLineNr(), location.getColumnNr(), problem));
+    }
+}

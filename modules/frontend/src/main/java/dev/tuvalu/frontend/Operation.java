@@ -1,0 +1,81 @@
+package dev.tuvalu.frontend;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import dev.tuvalu.api.ByteBudget;
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.TuvaluException;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One call of the public interface, with its admission budget and metrics, independent of the protocol. */
+final class Operation<Q, R> {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Operation.class);
+    private static final Duration[] HISTOGRAM_BOUNDS = LongStream.of(
+                    100, 250, 500, 1_000, 2_500, 5_000, 10_000, 25_000, 50_000, 100_000, 250_000, 1_000_000, 5_000_000)
+            .mapToObj(micros -> Duration.ofNanos(micros * 1_000))
+            .toArray(Duration[]::new);
+
+    private final String name;
+    private final ByteBudget budget;
+    private final Function<Q, CompletableFuture<R>> handler;
+    private final Timer successTimer;
+    private final Map<ErrorCode, Counter> errorCounters = new EnumMap<>(ErrorCode.class);
+
+    Operation(String name, ByteBudget budget, MeterRegistry metrics, Function<Q, CompletableFuture<R>> handler) {
+        this.name = name;
+        this.budget = budget;
+        this.handler = handler;
+        successTimer = Timer.builder("tuvalu.api.request.duration")
+                .description("The time from the start of a successful request to its response")
+                .tag("operation", name)
+                .serviceLevelObjectives(HISTOGRAM_BOUNDS)
+                .register(metrics);
+        for (ErrorCode code : ErrorCode.values()) {
+            errorCounters.put(code, metrics.counter("tuvalu.api.errors", "operation", name, "code", code.name()));
+        }
+    }
+
+    /** Admits a request, or throws {@code OVERLOADED}. */
+    Reservation reserveCapacity() {
+        return new Reservation(budget);
+    }
+
+    /** Validates and runs a request. Every failure is reported through the result. */
+    CompletableFuture<R> executeRequest(Q request) {
+        try {
+            return handler.apply(request);
+        } catch (RuntimeException error) {
+            return CompletableFuture.failedFuture(error);
+        }
+    }
+
+    void recordSuccess(long startNanos) {
+        successTimer.record(System.nanoTime() - startNanos, NANOSECONDS);
+    }
+
+    /** Counts a failure and returns the error for the caller, which omits the details of an unexpected exception. */
+    TuvaluException recordFailure(Throwable failure) {
+        Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+        TuvaluException error;
+        if (cause instanceof TuvaluException operationalError) {
+            error = operationalError;
+        } else {
+            LOGGER.error("The {} operation failed unexpectedly", name, failure);
+            error = new TuvaluException(ErrorCode.INTERNAL, "The " + name + " operation failed; see the node's log");
+        }
+        Objects.requireNonNull(errorCounters.get(error.getCode())).increment();
+        return error;
+    }
+}
