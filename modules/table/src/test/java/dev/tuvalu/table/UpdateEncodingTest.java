@@ -1,0 +1,89 @@
+package dev.tuvalu.table;
+
+import static dev.tuvalu.table.TestShard.createKeys;
+import static dev.tuvalu.table.TestShard.getWeights;
+import static dev.tuvalu.table.TestShard.readRows;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.tuvalu.core.data.RowBatch;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class UpdateEncodingTest {
+    private static final List<Key> ONE_KEY = List.of(new Key(1, 0));
+
+    @ParameterizedTest
+    @EnumSource
+    void roundsWithoutBias(UpdateEncoding encoding) {
+        double[] units = {300, -300, 0.25, -0.25, 17.5, -41.3, 0, 1, 2, 3, 100, -100, 299, -5, 5, 150, -0.6};
+        List<Key> keys = createKeys(1, 0, 20_000);
+        try (var shard = new TestShard(encoding)) {
+            shard.commitStep(keys, _ -> 0);
+            RowBatch before = readRows(shard.replica, keys);
+            shard.commitStep(keys, weight -> units[weight]);
+            RowBatch after = readRows(shard.replica, keys);
+
+            for (int weight = 0; weight < units.length; weight++) {
+                int column = weight;
+                double mean = IntStream.range(0, keys.size())
+                        .map(row -> row * units.length + column)
+                        .map(index -> after.getWeights()[index] - before.getWeights()[index])
+                        .average()
+                        .orElseThrow();
+                double tolerance = encoding == UpdateEncoding.INT4 && weight < 16 ? 0.7 : 0.05;
+                assertThat(mean).as("weight %d", weight).isCloseTo(units[weight], within(tolerance));
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void boundsTheErrorAtEveryMagnitudeAndNeverWrapsAround(UpdateEncoding encoding) {
+        var random = new SplittableRandom(2);
+        try (var shard = new TestShard(encoding)) {
+            shard.commitStep(ONE_KEY, _ -> 0);
+            for (int step = 0; step < 3000; step++) {
+                short[] before = getWeights(readRows(shard.replica, ONE_KEY), 0);
+                double magnitude = Math.pow(2, random.nextDouble(18));
+                double[] units = random.doubles(17, -magnitude, magnitude).toArray();
+                shard.commitStep(ONE_KEY, weight -> units[weight]);
+                short[] after = getWeights(readRows(shard.replica, ONE_KEY), 0);
+
+                double maxLevel = (1 << (encoding.getBitsPerWeight() - 1)) - 1;
+                double scale = encoding == UpdateEncoding.ABSOLUTE ? 0 : 1.07 * Math.min(magnitude, 65_535) / maxLevel;
+                for (int weight = 0; weight < units.length; weight++) {
+                    double exact = Math.clamp(before[weight] + units[weight], Short.MIN_VALUE, Short.MAX_VALUE);
+                    assertThat((double) after[weight]).isCloseTo(exact, within(weight < 16 ? scale + 1.1 : 1.1));
+                }
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void dropsNonFiniteValuesAndSaturatesHugeOnes(UpdateEncoding encoding) {
+        double[] units = {Double.NaN, Double.POSITIVE_INFINITY, Double.NEGATIVE_INFINITY, 1e38, -1e38};
+        try (var shard = new TestShard(4, new TableSettings(1, 0, 0, encoding))) {
+            for (int step = 0; step < 2; step++) {
+                shard.commitStep(ONE_KEY, weight -> units[weight]);
+                assertThat(getWeights(readRows(shard.replica, ONE_KEY), 0))
+                        .containsExactly(0, 0, 0, Short.MAX_VALUE, Short.MIN_VALUE);
+            }
+        }
+    }
+
+    @Test
+    void sendsAtMost16BytesPerRowWithInt4() {
+        try (var shard = new TestShard(16, new TableSettings(64, 0, 0, UpdateEncoding.INT4))) {
+            List<Key> keys = createKeys(1, 0, 200_000);
+            shard.commitStep(keys);
+            assertThat(shard.commitStep(keys.subList(0, 100)).columns().rows().size())
+                    .isLessThan(16 * 100);
+        }
+    }
+}
