@@ -12,11 +12,13 @@ import dev.tuvalu.model.RowOptimizer;
 public final class GradientAccumulator implements RowUpdates {
     private final GradientCodec codec = new GradientCodec();
     private final KeyIndex keyIndex = new KeyIndex();
+    private final int dimension;
     private final RowGradients sums;
     private final RowOptimizer optimizer;
 
     public GradientAccumulator(Schema schema, ModelSettings settings) {
-        sums = new RowGradients(schema.dimension());
+        dimension = schema.dimension();
+        sums = new RowGradients(dimension);
         optimizer = new RowOptimizer(schema, settings);
     }
 
@@ -56,6 +58,7 @@ public final class GradientAccumulator implements RowUpdates {
     @Override
     public int computeUpdate(
             int index, short[] weights, int offset, long previousEventCount, int optimizerState, float[] update) {
-        return optimizer.computeUpdate(getKeys().getFeature(index), sums, index, optimizerState, update);
+        float biasDrift = sums.getBiasDrift(index, weights[offset + dimension]);
+        return optimizer.computeUpdate(getKeys().getFeature(index), sums, index, biasDrift, optimizerState, update);
     }
 }

@@ -3,6 +3,7 @@ package dev.tuvalu.learning;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tuvalu.core.data.KeyBatch;
+import dev.tuvalu.core.data.RowBatch;
 import dev.tuvalu.model.RowGradients;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -28,7 +29,7 @@ final class GradientCodec {
 
     private byte[] buffer = new byte[0];
 
-    static ByteString encodeRows(KeyBatch keys, RowGradients gradients, int fromRow, int toRow) {
+    static ByteString encodeRows(KeyBatch keys, RowBatch pulledRows, RowGradients gradients, int fromRow, int toRow) {
         if (fromRow == toRow) {
             return ByteString.EMPTY;
         }
@@ -38,7 +39,8 @@ final class GradientCodec {
         for (int row = fromRow, offset = HEADER_BYTES; row < toRow; row++, offset += rowBytes) {
             INT32_LE.set(bytes, offset, gradients.getEventCount(row) << Byte.SIZE | keys.getFeature(row));
             INT64_LE.set(bytes, offset + ID_OFFSET, keys.getId(row));
-            gradients.encodeValues(row, bytes, offset + VALUES_OFFSET);
+            short pulledBias = pulledRows.getWeights()[(row + 1) * pulledRows.getRowLength() - 1];
+            gradients.encodeValues(row, pulledBias, bytes, offset + VALUES_OFFSET);
         }
         return UnsafeByteOperations.unsafeWrap(bytes);
     }

@@ -112,7 +112,7 @@ public final class SequentialEvaluator {
         rowGradients.clear();
         rowGradients.growTo(1);
         backward.addRowGradients(feature, ROW_INDEXES, 0, rowGradients);
-        row.optimizerState = rowOptimizer.computeUpdate(feature, rowGradients, 0, row.optimizerState, update);
+        row.optimizerState = rowOptimizer.computeUpdate(feature, rowGradients, 0, 0, row.optimizerState, update);
         for (int index = 0; index < update.length; index++) {
             row.weights[index] += update[index];
         }

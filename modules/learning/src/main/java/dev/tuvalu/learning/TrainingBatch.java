@@ -18,7 +18,7 @@ import java.util.Arrays;
  * The worker's side of training, for one batch of events at a time.
  *
  * <p>The sequence is: {@link #prepareEvents}; the caller fills the weights and presence of {@link #getRows} for
- * {@link #getKeys}; {@link #computeGradients}; then the encoding methods and {@link #recordPredictions}. The encoded
+ * {@link #getKeys}; {@link #computeGradients}; then, with the rows unchanged, the encoding methods and {@link #recordPredictions}. The encoded
  * results are copies and stay valid when the batch is reused.
  */
 public final class TrainingBatch {
@@ -125,7 +125,7 @@ public final class TrainingBatch {
 
     /** Returns the input of {@link GradientAccumulator#addGradients}; it is empty when the shard has no keys. */
     public ByteString encodeGradients(int shard) {
-        return GradientCodec.encodeRows(keys, rowGradients, shardStarts[shard], shardStarts[shard + 1]);
+        return GradientCodec.encodeRows(keys, rows, rowGradients, shardStarts[shard], shardStarts[shard + 1]);
     }
 
     /** Returns an input of {@link dev.tuvalu.model.DenseOptimizer}; it is empty when the batch has no events. */

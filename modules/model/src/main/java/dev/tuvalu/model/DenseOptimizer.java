@@ -12,7 +12,7 @@ import java.util.List;
  */
 public final class DenseOptimizer {
     private static final float MEMORY_EVENTS = Tune.get("densememory", 4096);
-    private static final float DIRECTION_COUNT = Tune.get("densedirections", 16);
+    private static final int DIRECTION_COUNT = (int) Tune.get("densedirections", 16);
     private static final float MAX_WEIGHT = 16;
     private static final int STATE_BODY_BYTES = ModelShape.LAYER_COUNT * Float.BYTES;
 
@@ -21,14 +21,13 @@ public final class DenseOptimizer {
 
     private final ModelShape shape;
     private final LearningRate[] layerRates;
+    private final Damping damping;
 
     public DenseOptimizer(Schema schema, ModelSettings settings) {
         shape = new ModelShape(schema, settings);
-        var weightRate =
-                new LearningRate(settings.denseVariance(), MEMORY_EVENTS, DIRECTION_COUNT, shape.featureCount());
-        layerRates =
-                new LearningRate[] {weightRate, weightRate, new LearningRate(1, MEMORY_EVENTS, 1, shape.featureCount())
-                };
+        damping = Damping.createForDelayedGradients(shape.featureCount());
+        var weightRate = new LearningRate(settings.denseVariance(), MEMORY_EVENTS, DIRECTION_COUNT);
+        layerRates = new LearningRate[] {weightRate, weightRate, new LearningRate(1, MEMORY_EVENTS, 1)};
     }
 
     /**
@@ -53,7 +52,8 @@ public final class DenseOptimizer {
         var parameters = new float[shape.getParameterCount()];
         for (int layer = 0; layer < ModelShape.LAYER_COUNT; layer++) {
             float curvature = gradient.getCurvature(layer);
-            float rate = layerRates[layer].computeRate(evidence[layer], curvature, (float) eventCount);
+            float rate = layerRates[layer].computeRate(
+                    evidence[layer], curvature, damping.computeFactor((float) eventCount));
             evidence[layer] = layerRates[layer].updateEvidence(evidence[layer], curvature, (float) eventCount);
             int offset = shape.getLayerOffset(layer);
             int length = shape.getLayerOffset(layer + 1) - offset;

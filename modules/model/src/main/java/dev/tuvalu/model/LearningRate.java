@@ -7,41 +7,36 @@ package dev.tuvalu.model;
  * events contributed, per parameter and with exponential decay. The rate starts at the prior variance and falls as
  * evidence accumulates, and the decay keeps it from reaching zero.
  *
- * <p>The curvature of a step is the trace of its Gauss-Newton matrix, which bounds the curvature in every direction.
- * With many events in a step, a group therefore removes at most {@code 1 / maxDamping} of the error, whatever the event
- * count. All groups of an event correct the same error, and keep doing so until the first correction is visible to the
- * workers, so the damping is proportional to the number of groups.
+ * <p>The curvature of a step is the trace of its Gauss-Newton matrix, which bounds the curvature in every direction. A
+ * group therefore removes at most {@code 1 / damping} of the error in one step, whatever the event count.
  */
 final class LearningRate {
     /** The limit on the change of one parameter in one step. */
     static final float MAX_UPDATE = 1;
 
     private static final float MAX_EVIDENCE = 0x1p24f;
-    private static final float DAMPING_PER_GROUP = Tune.get("damping", 6);
-    /** The event count per step at which the damping is half its maximum. Rare rows need none. */
-    private static final float HALF_DAMPING_EVENTS = Tune.get("half", 200);
 
     private final float priorPrecision;
     private final float decayPerEvent;
     private final float evidencePerCurvature;
-    private final float maxDamping;
 
-    /** @param directionCount the number of directions over which the curvature of the events is spread */
-    LearningRate(float variance, float memoryEvents, float directionCount, int featureCount) {
+    /** Creates the rate of a group whose events spread their curvature over {@code directionCount} directions. */
+    LearningRate(float variance, float memoryEvents, int directionCount) {
         priorPrecision = 1 / variance;
         decayPerEvent = 1 / memoryEvents;
-        evidencePerCurvature = 1 / Math.max(1, directionCount);
-        maxDamping = DAMPING_PER_GROUP * (2 * featureCount + ModelShape.LAYER_COUNT);
+        evidencePerCurvature = 1f / Math.max(1, directionCount);
     }
 
-    float computeRate(float evidence, float curvature, float eventCount) {
-        float damping = 1 + maxDamping * (eventCount - 1) / (eventCount + HALF_DAMPING_EVENTS);
+    float computeRate(float evidence, float curvature, float damping) {
         return 1 / (priorPrecision + evidence + damping * curvature);
     }
 
-    /** Returns the evidence after a step, which is finite and not negative for any curvature. */
+    /**
+     * Returns the evidence after a step, which is finite and not negative for any curvature. The step's own curvature
+     * decays too, so that one large step leaves a row as responsive as the same events in many steps.
+     */
     float updateEvidence(float evidence, float curvature, float eventCount) {
-        float updated = evidence / (1 + eventCount * decayPerEvent) + curvature * evidencePerCurvature;
+        float updated = (evidence + curvature * evidencePerCurvature) / (1 + eventCount * decayPerEvent);
         return updated >= 0 ? (updated < MAX_EVIDENCE ? updated : MAX_EVIDENCE) : evidence;
     }
 }

@@ -1,29 +1,26 @@
 package dev.tuvalu.model;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
+import dev.tuvalu.core.data.RowBatch;
 import java.util.Arrays;
 
 /**
  * Per-row sums over events: the gradient of the embedding and of the bias, the curvature of each, and the event count.
  *
- * <p>A row's values are encoded in that order as little-endian bfloat16 numbers. That type has the range of a float,
- * which a sum over any number of events needs.
+ * <p>A row is encoded, little-endian, as its gradients and curvatures in bfloat16, then the int16 bias at which they
+ * were computed. bfloat16 has the range of a float, which a sum over any number of events needs.
  */
 public final class RowGradients {
-    private static final VarHandle INT16_LE =
-            MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.LITTLE_ENDIAN);
-
     private final int dimension;
+    /** The gradients, the two curvatures, and the pulled biases weighted by their curvature. */
     private final int valueCount;
+
     private float[] values = new float[0];
     private int[] eventCounts = new int[0];
     private int rowCount;
 
     public RowGradients(int dimension) {
         this.dimension = dimension;
-        this.valueCount = dimension + 3;
+        this.valueCount = dimension + 4;
     }
 
     /** Adds rows of zeros until there are {@code count}; existing rows keep their sums. */
@@ -51,21 +48,27 @@ public final class RowGradients {
         return valueCount * Short.BYTES;
     }
 
-    public void encodeValues(int row, byte[] target, int targetOffset) {
-        int offset = getRowOffset(row);
-        for (int index = 0; index < valueCount; index++) {
-            int bits = Float.floatToRawIntBits(values[offset + index]);
-            INT16_LE.set(target, targetOffset + index * Short.BYTES, (short) ((bits + 0x8000) >>> Short.SIZE));
-        }
+    public void encodeValues(int row, short pulledBias, byte[] target, int targetOffset) {
+        int sumCount = valueCount - 1;
+        Bfloat16.encodeValues(values, getRowOffset(row), target, targetOffset, sumCount);
+        Bfloat16.INT16_LE.set(target, targetOffset + sumCount * Short.BYTES, pulledBias);
     }
 
     public void addEncodedValues(int row, int eventCount, byte[] source, int sourceOffset) {
+        int sumCount = valueCount - 1;
         int offset = getRowOffset(row);
-        for (int index = 0; index < valueCount; index++) {
-            short bits = (short) INT16_LE.get(source, sourceOffset + index * Short.BYTES);
-            values[offset + index] += Float.intBitsToFloat(bits << Short.SIZE);
-        }
+        Bfloat16.addValues(source, sourceOffset, values, offset, sumCount);
+        float biasCurvature = Bfloat16.readValue(source, sourceOffset + (sumCount - 1) * Short.BYTES);
+        values[offset + sumCount] +=
+                biasCurvature * (short) Bfloat16.INT16_LE.get(source, sourceOffset + sumCount * Short.BYTES);
         eventCounts[row] += eventCount;
+    }
+
+    /** Returns how far {@code bias} is from the mean bias at which a row's encoded values were computed. */
+    public float getBiasDrift(int row, short bias) {
+        float curvature = getBiasCurvature(row);
+        float weightedBias = values[getRowOffset(row) + valueCount - 1];
+        return curvature > 0 ? (bias - weightedBias / curvature) * RowBatch.WEIGHT_UNIT : 0;
     }
 
     /**

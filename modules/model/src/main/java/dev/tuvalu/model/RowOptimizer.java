@@ -14,12 +14,15 @@ public final class RowOptimizer {
     private static final float EVIDENCE_OFFSET = 0x1p-7f;
     private static final int EVIDENCE_OFFSET_BITS = Float.floatToRawIntBits(EVIDENCE_OFFSET);
     private static final int DROPPED_MANTISSA_BITS = 12;
-    private static final float DIRECTIONS = Tune.get("directions", 1);
+    /** A drift below this fraction of a fixed-point unit is a rounding error. */
+    private static final float MIN_BIAS_DRIFT = RowBatch.WEIGHT_UNIT / 8;
 
     private final int dimension;
     private final short[] initialMagnitudes;
     private final LearningRate[] biasRates;
     private final LearningRate[] embeddingRates;
+    private final Damping currentDamping;
+    private final Damping delayedDamping;
 
     public RowOptimizer(Schema schema, ModelSettings settings) {
         dimension = schema.dimension();
@@ -27,23 +30,15 @@ public final class RowOptimizer {
         initialMagnitudes = new short[featureCount];
         biasRates = new LearningRate[featureCount];
         embeddingRates = new LearningRate[featureCount];
-        for (int feature = 0; feature < featureCount; feature++) {
-            ModelSettings.SideSettings side =
-                    settings.getSide(schema.features().get(feature).side());
-            String name = schema.features().get(feature).name();
-            initialMagnitudes[feature] = (short) (Tune.get(name + ".norm", side.initialNorm())
-                    / Math.sqrt(Math.max(1, dimension))
-                    / RowBatch.WEIGHT_UNIT);
-            biasRates[feature] = new LearningRate(
-                    Tune.get(name + ".bias", side.biasVariance()),
-                    Tune.get(name + ".biasmemory", side.memoryEvents()),
-                    1,
-                    featureCount);
-            embeddingRates[feature] = new LearningRate(
-                    Tune.get(name + ".variance", side.embeddingVariance()),
-                    side.memoryEvents(),
-                    dimension * DIRECTIONS,
-                    featureCount);
+        currentDamping = Damping.createForCurrentGradients(featureCount);
+        delayedDamping = Damping.createForDelayedGradients(featureCount);
+        for (int index = 0; index < featureCount; index++) {
+            Schema.Feature feature = schema.features().get(index);
+            ModelSettings.RowSettings row = settings.getRowSettings(feature);
+            initialMagnitudes[index] =
+                    (short) (settings.getInitialNorm(feature) / Math.sqrt(dimension) / RowBatch.WEIGHT_UNIT);
+            biasRates[index] = new LearningRate(row.biasVariance(), row.memoryEvents(), 1);
+            embeddingRates[index] = new LearningRate(row.embeddingVariance(), row.memoryEvents(), dimension);
         }
     }
 
@@ -63,22 +58,34 @@ public final class RowOptimizer {
     /**
      * Computes the finite change of the row at index {@code row} of {@code gradients}.
      *
+     * @param biasDrift the change of the row's bias since the gradients were computed
      * @param state the row's optimizer state; 0 for a new row
      * @param update receives the change of the embedding, then of the bias
      * @return the new optimizer state
      */
-    public int computeUpdate(int feature, RowGradients gradients, int row, int state, float[] update) {
+    public int computeUpdate(int feature, RowGradients gradients, int row, float biasDrift, int state, float[] update) {
         float eventCount = gradients.getEventCount(row);
         float biasEvidence = decodeEvidence(state >>> Short.SIZE);
         float biasCurvature = gradients.getBiasCurvature(row);
         float embeddingEvidence = decodeEvidence(state & 0xFFFF);
         float embeddingCurvature = gradients.getEmbeddingCurvature(row);
-        float biasRate = biasRates[feature].computeRate(biasEvidence, biasCurvature, eventCount);
-        float embeddingRate = embeddingRates[feature].computeRate(embeddingEvidence, embeddingCurvature, eventCount);
         float[] values = gradients.getValues();
         int offset = gradients.getRowOffset(row);
+
+        // Subtracts the error that the steps in flight have removed, supposing that the other groups moved as this one.
+        float biasDamping = currentDamping.computeFactor(eventCount);
+        float biasGradient = values[offset + dimension] + biasDamping * biasCurvature * biasDrift;
+        float biasRate = biasRates[feature].computeRate(biasEvidence, biasCurvature, biasDamping);
+        update[dimension] = VectorMath.clipValue(-biasRate * biasGradient, LearningRate.MAX_UPDATE);
+
+        // A push does not carry the embedding that it was computed from, but an unchanged bias shows that it is
+        // current.
+        float embeddingDamping =
+                Math.abs(biasDrift) < MIN_BIAS_DRIFT ? biasDamping : delayedDamping.computeFactor(eventCount);
+        float embeddingRate =
+                embeddingRates[feature].computeRate(embeddingEvidence, embeddingCurvature, embeddingDamping);
         VectorMath.scaleAndClip(-embeddingRate, LearningRate.MAX_UPDATE, values, offset, update, 0, dimension);
-        update[dimension] = VectorMath.clipValue(-biasRate * values[offset + dimension], LearningRate.MAX_UPDATE);
+
         return encodeEvidence(biasRates[feature].updateEvidence(biasEvidence, biasCurvature, eventCount)) << Short.SIZE
                 | encodeEvidence(
                         embeddingRates[feature].updateEvidence(embeddingEvidence, embeddingCurvature, eventCount));

@@ -65,7 +65,7 @@ class OptimizerTest {
         int state = 0;
         for (int step = 0; step < 1000; step++) {
             fillWithExtremeValues(gradients.getValues());
-            state = rowOptimizer.computeUpdate(step % 4, gradients, 0, state, update);
+            state = rowOptimizer.computeUpdate(step % 4, gradients, 0, step % 3 - 1f, state, update);
             for (float value : update) {
                 assertThat(value).isBetween(-LearningRate.MAX_UPDATE, LearningRate.MAX_UPDATE);
             }

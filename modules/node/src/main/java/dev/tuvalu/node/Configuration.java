@@ -76,7 +76,7 @@ public final class Configuration {
             case "features" ->
                 path.size() == 3
                         && schema.findFeature(path.get(1)) >= 0
-                        && Set.of("side", "ttl").contains(path.get(2));
+                        && Set.of("side", "ttl", "initial_norm").contains(path.get(2));
             default -> false;
         };
     }

@@ -1,0 +1,62 @@
+package dev.tuvalu.model;
+
+import static dev.tuvalu.model.VectorMath.FLOATS;
+import static dev.tuvalu.model.VectorMath.LANES;
+import static dev.tuvalu.model.VectorMath.SHORTS;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.FloatVector;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorSpecies;
+
+/** Converts between floats and their rounded upper halves, which are stored little-endian. */
+final class Bfloat16 {
+    static final VarHandle INT16_LE = MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.LITTLE_ENDIAN);
+
+    private static final int ROUNDING_BIAS = 0x8000;
+    private static final VectorSpecies<Byte> BYTES = SHORTS.withLanes(byte.class);
+    private static final VectorSpecies<Integer> INTS = FLOATS.withLanes(int.class);
+
+    private Bfloat16() {}
+
+    static void encodeValues(float[] source, int sourceOffset, byte[] target, int targetOffset, int length) {
+        int index = 0;
+        for (; index <= length - SHORTS.length(); index += LANES) {
+            FloatVector.fromArray(FLOATS, source, sourceOffset + index)
+                    .reinterpretAsInts()
+                    .add(ROUNDING_BIAS)
+                    .lanewise(VectorOperators.LSHR, Short.SIZE)
+                    .convertShape(VectorOperators.I2S, SHORTS, 0)
+                    .reinterpretAsBytes()
+                    .intoArray(target, targetOffset + index * Short.BYTES);
+        }
+        for (; index < length; index++) {
+            int bits = Float.floatToRawIntBits(source[sourceOffset + index]);
+            INT16_LE.set(target, targetOffset + index * Short.BYTES, (short) ((bits + ROUNDING_BIAS) >>> Short.SIZE));
+        }
+    }
+
+    static void addValues(byte[] source, int sourceOffset, float[] target, int targetOffset, int length) {
+        int index = 0;
+        for (; index <= length - SHORTS.length(); index += LANES) {
+            ((IntVector) ByteVector.fromArray(BYTES, source, sourceOffset + index * Short.BYTES)
+                            .reinterpretAsShorts()
+                            .convertShape(VectorOperators.S2I, INTS, 0))
+                    .lanewise(VectorOperators.LSHL, Short.SIZE)
+                    .reinterpretAsFloats()
+                    .add(FloatVector.fromArray(FLOATS, target, targetOffset + index))
+                    .intoArray(target, targetOffset + index);
+        }
+        for (; index < length; index++) {
+            target[targetOffset + index] += readValue(source, sourceOffset + index * Short.BYTES);
+        }
+    }
+
+    static float readValue(byte[] source, int offset) {
+        return Float.intBitsToFloat((short) INT16_LE.get(source, offset) << Short.SIZE);
+    }
+}

@@ -1,0 +1,38 @@
+package dev.tuvalu.model;
+
+/**
+ * The factor by which a Newton step is shortened, because other updates correct the same error.
+ *
+ * <p>All parameter groups of an event correct its error at once, and workers keep reporting that error until the first
+ * correction is visible to them. With a delay of {@code d} steps, training is stable only while the groups together
+ * remove less than {@code pi / (2d + 1)} of the error per step: 0.15 at a delay of 10. See journal/optimizer.md.
+ *
+ * <p>Damping grows from 1 with the group's event count in the step. With few events, the prior and the evidence already
+ * make the step short.
+ */
+final class Damping {
+    private static final float CURRENT_PER_FEATURE = Tune.get("fresh", 1.5f);
+    private static final float DELAYED_PER_GROUP = Tune.get("damping", 8);
+    /** The event count at which the damping is about half of its limit. */
+    private static final float HALF_LIMIT_EVENTS = Tune.get("half", 16);
+
+    private final float limit;
+
+    private Damping(float limit) {
+        this.limit = limit;
+    }
+
+    /** Returns the damping for a gradient that holds at the group's committed weights. */
+    static Damping createForCurrentGradients(int featureCount) {
+        return new Damping(CURRENT_PER_FEATURE * featureCount);
+    }
+
+    /** Returns the damping for a gradient of an embedding or a dense layer that may be up to 10 steps old. */
+    static Damping createForDelayedGradients(int featureCount) {
+        return new Damping(DELAYED_PER_GROUP * (featureCount + ModelShape.LAYER_COUNT));
+    }
+
+    float computeFactor(float eventCount) {
+        return 1 + (limit - 1) * (eventCount - 1) / (eventCount + HALF_LIMIT_EVENTS);
+    }
+}
