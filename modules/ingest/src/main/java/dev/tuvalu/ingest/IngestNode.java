@@ -52,6 +52,7 @@ public final class IngestNode implements IngestService {
     private final List<LeaderRouter> batchRouters = new ArrayList<>();
     private final LeaderRouter barrierRouter;
     private final BarrierRounds barriers;
+    private final LeaderProbes probes;
 
     public IngestNode(NodeContext context, Cluster cluster, Storage storage) {
         this.context = context;
@@ -66,6 +67,7 @@ public final class IngestNode implements IngestService {
         }
         this.barrierRouter = new LeaderRouter(context.controlLoop(), cluster, settings.requestTimeout());
         this.barriers = new BarrierRounds(context.controlLoop(), cluster, barrierRouter, partitions.size());
+        this.probes = new LeaderProbes(context, cluster);
     }
 
     /** Registers the handlers and starts following the placement. */
@@ -74,12 +76,14 @@ public final class IngestNode implements IngestService {
         Transport transport = context.transport();
         transport.register(LeaderMethods.APPEND_BATCH, this::appendForwardedBatch);
         transport.register(LeaderMethods.GET_HEADS, _ -> readLocalHeads());
+        transport.register(LeaderMethods.PROBE, CompletableFuture::completedFuture);
         transport.register(IngestMethods.FETCH_EVENTS, this::fetchEvents);
         transport.register(
                 IngestMethods.GET_BARRIER, _ -> callOnLoop(controlLoop, barriers::requestBarrier, Function.identity()));
         metrics.registerGauges(partitions);
         cluster.addListener(this::applyPlacement);
         controlLoop.execute(this::applyPlacement);
+        controlLoop.execute(probes::probeLeaders);
     }
 
     /** Returns whether every partition has a live leader, and this node has recovered those that it leads. */
@@ -101,6 +105,7 @@ public final class IngestNode implements IngestService {
                         && nowNanos - progress.advancedAtNanos() > STORAGE_TIMEOUT.toNanos());
         return NodeReport.newBuilder()
                 .setReady(isReady())
+                .addAllUnreachableNodes(probes.listUnreachableLeaders())
                 .setStorageUnreachable(storageUnreachable)
                 .build();
     }

@@ -1,5 +1,6 @@
 package dev.tuvalu.ingest;
 
+import com.google.protobuf.Empty;
 import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.core.runtime.RpcMethod;
 import dev.tuvalu.core.runtime.RpcMethod.TrafficClass;
@@ -14,6 +15,9 @@ final class LeaderMethods {
 
     static final RpcMethod<GetHeadsRequest, GetHeadsResponse> GET_HEADS = new RpcMethod<>(
             "GetPartitionHeads", GetHeadsRequest.parser(), GetHeadsResponse.parser(), TrafficClass.CONTROL);
+
+    static final RpcMethod<Empty, Empty> PROBE =
+            new RpcMethod<>("ProbeLeader", Empty.parser(), Empty.parser(), TrafficClass.CONTROL);
 
     private LeaderMethods() {}
 }

@@ -17,7 +17,10 @@ import java.util.function.Function;
  * to one loop.
  */
 final class LeaderRouter {
-    private static final Duration RETRY_DELAY = Duration.ofMillis(25);
+    private static final long MIN_BACKOFF_MILLIS = 20;
+
+    /** Every batch of an outage retries by itself, and a new leader does not wait for this delay. */
+    private static final long MAX_BACKOFF_MILLIS = 320;
 
     private static final class Call {
         final int partition;
@@ -26,6 +29,7 @@ final class LeaderRouter {
         final CompletableFuture<Long> result = new CompletableFuture<>();
         long attemptedEpoch;
         int attemptCount;
+        long backoffMillis = MIN_BACKOFF_MILLIS;
 
         Call(int partition, Function<String, CompletableFuture<Long>> operation, long deadlineNanos) {
             this.partition = partition;
@@ -56,6 +60,7 @@ final class LeaderRouter {
     void handlePlacementChange() {
         for (Call call : calls) {
             if (cluster.getView().getPartition(call.partition).getEpoch() != call.attemptedEpoch) {
+                call.backoffMillis = MIN_BACKOFF_MILLIS;
                 startAttempt(call);
             }
         }
@@ -87,11 +92,12 @@ final class LeaderRouter {
                     .formatted(call.partition, timeout.toMillis(), error.getMessage());
             failCall(call, new TuvaluException(ErrorCode.UNAVAILABLE, message, error));
         } else {
-            loop.schedule(RETRY_DELAY, () -> {
+            loop.schedule(Duration.ofMillis(call.backoffMillis), () -> {
                 if (isLatestAttempt(call, attempt)) {
                     startAttempt(call);
                 }
             });
+            call.backoffMillis = Math.min(2 * call.backoffMillis, MAX_BACKOFF_MILLIS);
         }
     }
 

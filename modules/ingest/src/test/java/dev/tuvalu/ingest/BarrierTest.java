@@ -92,11 +92,12 @@ final class BarrierTest {
         assertThat(cluster.awaitValue(Futures.collectValues(responses)))
                 .allMatch(barrier -> barrier.getOffsetsCount() == 16);
         int maxRoundCount = 22;
+        int maxProbeMessageCount = 10;
         assertThat(cluster.simulator
                         .getNetwork()
                         .getTraffic(cluster.nodes.get(1).process)
                         .receivedMessages())
-                .isLessThanOrEqualTo(maxRoundCount);
+                .isLessThanOrEqualTo(maxRoundCount + maxProbeMessageCount);
         assertThat(ledgerConditions.getOperationCount() - initialOperationCount)
                 .isLessThanOrEqualTo(16L * maxRoundCount);
     }

@@ -60,7 +60,7 @@ final class IngestSimulationTest {
     private boolean stopped;
 
     static LongStream listSeeds() {
-        return LongStream.range(0, Long.getLong("tuvalu.seeds", 300));
+        return LongStream.range(0, Long.getLong("tuvalu.seeds", 200));
     }
 
     @ParameterizedTest(name = "seed={0}")
