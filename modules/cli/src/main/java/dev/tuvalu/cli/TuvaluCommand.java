@@ -14,12 +14,17 @@ import picocli.CommandLine.ScopeType;
         usageHelpAutoWidth = true,
         versionProvider = TuvaluCommand.VersionProvider.class,
         subcommands = {
+            DemoCommand.class,
             UpCommand.class,
             DownCommand.class,
             StatusCommand.class,
             StartCommand.class,
             DrainCommand.class,
             InitCommand.class,
+            ReplayCommand.class,
+            EvaluateCommand.class,
+            VerifyCommand.class,
+            BenchCommand.class,
         })
 public final class TuvaluCommand {
     private TuvaluCommand() {}

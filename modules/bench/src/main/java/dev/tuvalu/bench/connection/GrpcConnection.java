@@ -18,19 +18,21 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.security.GeneralSecurityException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
 
 /** Reaches a real cluster through the Java client. */
 public final class GrpcConnection implements ClusterConnection, AutoCloseable {
     private final ClientSettings settings;
     private final TuvaluClient client;
     private final Map<String, NodeClient> nodeClientsByUrl = new ConcurrentHashMap<>();
-    private final Supplier<HttpClient> httpClient = Suppliers.memoize(
-            () -> HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build());
+    private final Supplier<HttpClient> httpClient = Suppliers.memoize(this::createHttpClient);
 
     public GrpcConnection(List<String> seedUrls, ClientSettings settings) {
         this.settings = settings;
@@ -98,6 +100,20 @@ public final class GrpcConnection implements ClusterConnection, AutoCloseable {
     public void close() {
         client.close();
         nodeClientsByUrl.values().forEach(NodeClient::close);
+    }
+
+    private HttpClient createHttpClient() {
+        TrustManagerFactory trustManagers = settings.trustManagers();
+        try {
+            SSLContext tls = SSLContext.getInstance("TLS");
+            tls.init(null, trustManagers == null ? null : trustManagers.getTrustManagers(), null);
+            return HttpClient.newBuilder()
+                    .version(HttpClient.Version.HTTP_1_1)
+                    .sslContext(tls)
+                    .build();
+        } catch (GeneralSecurityException error) {
+            throw new IllegalStateException("The JDK provides no TLS context", error);
+        }
     }
 
     private NodeClient getNodeClient(Topology.Node node) {

@@ -1,5 +1,6 @@
 package dev.tuvalu.cli.local;
 
+import dev.tuvalu.bench.connection.GrpcConnection;
 import dev.tuvalu.client.ClientSettings;
 import java.util.List;
 import javax.net.ssl.TrustManagerFactory;
@@ -14,6 +15,10 @@ public record ClusterEndpoint(
         List<String> seedUrls, String apiToken, @Nullable TrustManagerFactory trustManagers) {
     public ClientSettings.Builder createSettingsBuilder() {
         return ClientSettings.newBuilder(apiToken).setTrustManagers(trustManagers);
+    }
+
+    public GrpcConnection openConnection() {
+        return new GrpcConnection(seedUrls, createSettingsBuilder().build());
     }
 
     /** Omits the API token. */

@@ -1,0 +1,129 @@
+package dev.tuvalu.cli;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.tuvalu.bench.BenchSettings;
+import dev.tuvalu.bench.Benchmark;
+import dev.tuvalu.bench.connection.GrpcConnection;
+import dev.tuvalu.bench.report.BenchReport;
+import dev.tuvalu.bench.report.PartialReport;
+import dev.tuvalu.bench.report.ReportFiles;
+import dev.tuvalu.bench.report.ReportPrinter;
+import dev.tuvalu.cli.local.ClusterEndpoint;
+import dev.tuvalu.cli.local.ClusterSpec;
+import dev.tuvalu.cli.local.LocalCluster;
+import dev.tuvalu.cli.local.TemporaryCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "bench",
+        description = "Runs an open-loop load and audits it. Without --dir or --url it uses a temporary local cluster.",
+        showDefaultValues = true,
+        sortOptions = false)
+final class BenchCommand extends Subcommand {
+    @Mixin
+    private final ClusterOptions cluster = new ClusterOptions();
+
+    @Option(names = "--report", paramLabel = "FILE", description = "Receives the JSON report.")
+    private @Nullable Path reportFile;
+
+    @Mixin
+    private final BenchOptions options = new BenchOptions();
+
+    @Option(names = "--generator-index", paramLabel = "N", description = "This process's index among the generators.")
+    private int generatorIndex;
+
+    @Option(
+            names = "--merge",
+            paramLabel = "FILE",
+            arity = "1..*",
+            description = "Runs no load: merges and audits the partial reports of a run's generators.")
+    private List<Path> partialReportFiles = new ArrayList<>();
+
+    @Option(names = "--skip-preload", description = "Skips the preload even if rows are missing.")
+    private boolean skipPreload;
+
+    @Option(names = "--trainers", paramLabel = "N", description = "The trainers of the temporary cluster.")
+    private @Nullable Integer trainerCount;
+
+    @Option(names = "--replicas", paramLabel = "N", description = "The replicas of the temporary cluster.")
+    private @Nullable Integer replicaCount;
+
+    @Mixin
+    private final ConfigOptions config = new ConfigOptions();
+
+    private final long startNanos = System.nanoTime();
+
+    @Override
+    public Integer call() throws IOException {
+        if (!partialReportFiles.isEmpty()) {
+            var partialReports = new ArrayList<PartialReport>();
+            for (Path file : partialReportFiles) {
+                partialReports.add(ReportFiles.readPartialReport(file));
+            }
+            return publishReport(BenchReport.mergeReports(partialReports));
+        }
+        BenchSettings settings = options.createSettings();
+        checkArgument(
+                settings.generatorCount() == 1 || (reportFile != null && cluster.isSpecified()),
+                "--generator-count is %s, which requires --report and either --url or --dir",
+                settings.generatorCount());
+        if (reportFile != null) {
+            // An unwritable path fails before the run, and an earlier report cannot be mistaken for this run's.
+            Files.writeString(reportFile, "");
+        }
+        PartialReport partialReport = runOnSelectedCluster(settings);
+        if (reportFile == null || settings.generatorCount() == 1) {
+            return publishReport(BenchReport.mergeReports(List.of(partialReport)));
+        }
+        ReportFiles.writeReport(reportFile, partialReport);
+        partialReport.auditFailures().forEach(getOutput()::println);
+        printProgress("Wrote a partial report; \"tuvalu bench --merge\" completes the audit");
+        return partialReport.auditFailures().isEmpty() ? ExitCode.OK : ExitCode.SOFTWARE;
+    }
+
+    private PartialReport runOnSelectedCluster(BenchSettings settings) throws IOException {
+        var spec = new ClusterSpec(null, trainerCount, replicaCount, config.getFile(), config.getOverrides());
+        if (cluster.isSpecified()) {
+            checkArgument(
+                    spec.equals(new ClusterSpec(null, null, null, null, List.of())),
+                    "--trainers, --replicas, --config and --set cannot change the cluster that --dir or --url selects");
+            return runGenerator(cluster.resolveEndpoint(), settings);
+        }
+        printProgress("Starting a temporary cluster");
+        try (TemporaryCluster temporary = LocalCluster.startTemporaryCluster(spec)) {
+            return runGenerator(temporary.cluster().getEndpoint(), settings);
+        }
+    }
+
+    private PartialReport runGenerator(ClusterEndpoint endpoint, BenchSettings settings) {
+        try (GrpcConnection connection = endpoint.openConnection()) {
+            return new Benchmark(connection, settings, generatorIndex, this::printProgress).runGenerator(skipPreload);
+        }
+    }
+
+    private int publishReport(BenchReport report) throws IOException {
+        ReportPrinter.printReport(report, getOutput());
+        if (reportFile != null) {
+            ReportFiles.writeReport(reportFile, report);
+        }
+        return report.auditPassed() ? ExitCode.OK : ExitCode.SOFTWARE;
+    }
+
+    private void printProgress(String message) {
+        getOutput()
+                .printf(
+                        "[%4d s] %s%n",
+                        Duration.ofNanos(System.nanoTime() - startNanos).toSeconds(), message);
+    }
+}
