@@ -31,6 +31,7 @@
     <module>modules/dataset</module>
     <module>modules/bench</module>
     <module>modules/cli</module>
+    <module>modules/acceptance</module>
     <module>modules/benchmarks</module>
   </modules>
 

@@ -1,0 +1,118 @@
+package dev.tuvalu.acceptance;
+
+import static org.awaitility.Awaitility.await;
+
+import dev.tuvalu.cli.local.ClusterEndpoint;
+import dev.tuvalu.cli.local.LocalCluster;
+import dev.tuvalu.cli.local.LocalNode;
+import dev.tuvalu.cli.local.TemporaryCluster;
+import dev.tuvalu.client.NodeClient;
+import dev.tuvalu.client.TuvaluClient;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.stream.Stream;
+
+/**
+ * A real local cluster, managed through {@code bin/tuvalu}, whose processes a test can kill, pause and resume. Put it in
+ * a {@code @TempDir(cleanup = CleanupMode.ON_SUCCESS)} to keep the logs of a failed test.
+ */
+public final class TestCluster implements AutoCloseable {
+    /** The system property that fixes the ports; by default a free range is chosen. */
+    private static final String BASE_PORT_PROPERTY = "tuvalu.test.base_port";
+
+    private static final Duration EXIT_TIMEOUT = Duration.ofMinutes(1);
+
+    private final Path directory;
+
+    private TestCluster(Path directory) {
+        this.directory = directory;
+    }
+
+    /** Runs {@code tuvalu up} with the additional {@code options}, such as {@code "--replicas", 3}. */
+    public static TestCluster startCluster(Path directory, Object... options) throws IOException {
+        var cluster = new TestCluster(directory);
+        // The nodes are detached, and would outlive an interrupted test run.
+        Runtime.getRuntime().addShutdownHook(new Thread(cluster::close));
+        CommandResult result = cluster.runCommand("up", prependArguments(options, "--base-port", selectBasePort()));
+        if (result.exitStatus() != 0) {
+            cluster.close();
+        }
+        result.assertSuccess();
+        return cluster;
+    }
+
+    public static int selectBasePort() throws IOException {
+        Integer configured = Integer.getInteger(BASE_PORT_PROPERTY);
+        return configured == null ? TemporaryCluster.findFreeBasePort() : configured;
+    }
+
+    /** Runs {@code tuvalu COMMAND --dir DIRECTORY ARGUMENTS}. */
+    public CommandResult runCommand(String command, Object... arguments) throws IOException {
+        return CommandResult.runTuvalu(prependArguments(arguments, command, "--dir", directory));
+    }
+
+    /** Returns the handle that lists, starts and stops nodes, and waits for their readiness. */
+    public LocalCluster getLocalCluster() throws IOException {
+        return LocalCluster.open(directory);
+    }
+
+    public LocalNode getNode(String name) throws IOException {
+        return getLocalCluster().getNode(name);
+    }
+
+    public TuvaluClient connectClient() throws IOException {
+        ClusterEndpoint endpoint = getLocalCluster().getEndpoint();
+        return TuvaluClient.connect(
+                endpoint.seedUrls(), endpoint.createSettingsBuilder().build());
+    }
+
+    public NodeClient connectNode(String name) throws IOException {
+        return NodeClient.connect(
+                getNode(name).url(),
+                getLocalCluster().getEndpoint().createSettingsBuilder().build());
+    }
+
+    /** Sends SIGKILL and returns when the process has exited. */
+    public void killNode(String name) throws IOException {
+        LocalNode node = signalNode(name, "KILL");
+        await().atMost(EXIT_TIMEOUT).until(() -> !node.isRunning());
+    }
+
+    public void pauseNode(String name) throws IOException {
+        await().atMost(EXIT_TIMEOUT).until(signalNode(name, "STOP")::isPaused);
+    }
+
+    public void resumeNode(String name) throws IOException {
+        signalNode(name, "CONT");
+    }
+
+    @Override
+    public void close() {
+        try {
+            if (Files.exists(directory.resolve("cluster.json"))) {
+                getLocalCluster().stopCluster();
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private LocalNode signalNode(String name, String signal) throws IOException {
+        LocalNode node = getNode(name);
+        if (!node.isRunning()) {
+            throw new IllegalStateException("Cannot send SIG%s: %s is not running".formatted(signal, name));
+        }
+        // The shell's builtin is used because minimal systems have no kill program.
+        CommandResult.runProcess(new ProcessBuilder("sh", "-c", "kill -%s %d".formatted(signal, node.pid())))
+                .assertSuccess();
+        return node;
+    }
+
+    private static Object[] prependArguments(Object[] arguments, Object... prefix) {
+        return Stream.concat(Arrays.stream(prefix), Arrays.stream(arguments)).toArray();
+    }
+}

@@ -1,0 +1,48 @@
+package dev.tuvalu.cli.status;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tuvalu.api.v1.ShardStatus;
+import dev.tuvalu.api.v1.StatusResponse;
+import dev.tuvalu.cli.status.NodeStatus.State;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class StatusTableTest {
+    @Test
+    void listsOnlyTheOutliersOfALargeCluster() {
+        List<NodeStatus> nodes = new ArrayList<>();
+        nodes.add(createNode("trainer-0", "trainer", State.READY, "owner", 0));
+        nodes.add(createNode("trainer-1", "trainer", State.READY, "standby", 0));
+        for (int index = 0; index < 58; index++) {
+            nodes.add(createNode("replica-" + index, "replica", State.READY, "serving", 100));
+        }
+        nodes.add(createNode("replica-58", "replica", State.READY, "serving", 4200));
+        nodes.add(createNode("replica-59", "replica", State.NOT_READY, "loading", Long.MAX_VALUE));
+
+        assertThat(StatusTable.formatStatus(new ClusterStatus(nodes), false)).isEqualTo("""
+                61 of 62 nodes are ready. The model has 1,000 rows.
+
+                ROLE     READY  ROWS HELD  TABLES  BACKLOG  MEDIAN LAG  WORST LAG
+                trainer  2/2    2,000      -       -        -           -
+                replica  59/60  60,000     -       -        100 ms      4,200 ms
+
+                NODE        STATE      PID  SHARDS  PARTITIONS  ROWS   LAG       URL
+                replica-59  not_ready  -    1       -           1,000  -         -
+                replica-58  ready      -    1       -           1,000  4,200 ms  -
+
+                Listed 2 of 2 outliers; --all lists every node.""");
+        assertThat(StatusTable.formatStatus(new ClusterStatus(nodes), true)).contains("replica-17");
+    }
+
+    private static NodeStatus createNode(String name, String role, State state, String shardState, long lagMillis) {
+        StatusResponse response = StatusResponse.newBuilder()
+                .addShards(ShardStatus.newBuilder()
+                        .setState(shardState)
+                        .setRowCount(1000)
+                        .setLagMs(lagMillis))
+                .build();
+        return NodeStatus.summarizeResponse(name, role, state, null, null, response);
+    }
+}
