@@ -109,7 +109,7 @@ final class HttpRoutes {
 
     private static FullHttpResponse createHealthResponse(boolean isHealthy) {
         return isHealthy
-                ? HttpResponses.createJsonResponse("{\"status\":\"ok\"}".getBytes(UTF_8))
+                ? HttpResponses.createJsonResponse("{\"status\":\"ok\"}\n".getBytes(UTF_8))
                 : HttpResponses.createErrorResponse(
                         HttpResponseStatus.SERVICE_UNAVAILABLE,
                         "UNAVAILABLE",

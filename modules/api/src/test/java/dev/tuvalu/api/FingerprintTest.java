@@ -1,0 +1,67 @@
+package dev.tuvalu.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.tuvalu.api.v1.Column;
+import dev.tuvalu.api.v1.SendEventsRequest;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class FingerprintTest {
+    private static final Column USERS = createColumn("user", 1, 0);
+    private static final Column CLIPS = createColumn("clip", 2, -1);
+
+    /** The expected values come from a separate implementation of the specification. Stored logs depend on them. */
+    @Test
+    void matchesTheStoredDefinition() {
+        Fingerprint fingerprint = Fingerprint.compute(createBatch().build());
+        assertThat(fingerprint).isEqualTo(new Fingerprint(0x925385974acf7ac8L, 0x5b77f5e14a4bd8f8L));
+        assertThat(fingerprint.selectPartition(13)).isEqualTo(0);
+    }
+
+    @Test
+    void ignoresEncodingChoicesAndPreviousToken() {
+        var reencoded = createBatch()
+                .clearColumns()
+                .addAllColumns(List.of(CLIPS, USERS))
+                .clearActionNames()
+                .addAllActionNames(List.of("view", "like", "skip"))
+                .setActions(ByteString.copyFrom(new byte[] {2, 1}))
+                .setPreviousToken(Token.of(0, 1).encode());
+        assertThat(Fingerprint.compute(reencoded.build()))
+                .isEqualTo(Fingerprint.compute(createBatch().build()));
+    }
+
+    @Test
+    void distinguishesBatchIdsAndEvents() {
+        assertThat(Stream.of(
+                                createBatch(),
+                                createBatch().setBatchId("7f3d"),
+                                createBatch().setColumns(0, createColumn("user", 0, 1)),
+                                createBatch()
+                                        .setColumns(0, createColumn("user", 2, -1))
+                                        .setColumns(1, createColumn("clip", 1, 0)),
+                                createBatch().setActionNames(1, "share"),
+                                createBatch().setActions(ByteString.copyFrom(new byte[] {1, 0})))
+                        .map(batch -> Fingerprint.compute(batch.build())))
+                .doesNotHaveDuplicates();
+    }
+
+    private static SendEventsRequest.Builder createBatch() {
+        return SendEventsRequest.newBuilder()
+                .setBatchId("7f3c")
+                .addAllColumns(List.of(USERS, CLIPS))
+                .addAllActionNames(List.of("skip", "like"))
+                .setActions(ByteString.copyFrom(new byte[] {0, 1}));
+    }
+
+    private static Column createColumn(String feature, long firstId, long secondId) {
+        return Column.newBuilder()
+                .setFeature(feature)
+                .addIds(firstId)
+                .addIds(secondId)
+                .build();
+    }
+}

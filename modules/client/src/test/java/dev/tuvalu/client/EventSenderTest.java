@@ -1,0 +1,85 @@
+package dev.tuvalu.client;
+
+import static dev.tuvalu.client.FakeCluster.FEATURES;
+import static dev.tuvalu.client.FakeCluster.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.v1.SendEventsRequest;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class EventSenderTest {
+    private static final Duration LONG_LINGER = Duration.ofHours(1);
+
+    private final FakeCluster cluster = new FakeCluster();
+    private final FakeCluster.Node ingest = cluster.addNode("ingest-0", "ingest");
+    private final TuvaluClient client = cluster.connectClient(FakeCluster.createSettings());
+
+    @AfterEach
+    void stopCluster() {
+        client.close();
+        cluster.close();
+    }
+
+    @Test
+    void sendsFullBatchAndGivesEveryCallerItsToken() {
+        try (var sender = new EventSender(client, FEATURES, 2, LONG_LINGER)) {
+            var first = sender.sendEvent("view", 1, 10);
+            assertThat(ingest.batches).isEmpty();
+            var second = sender.sendEvent("view", 2, 20);
+            assertThat(first).succeedsWithin(TIMEOUT).isEqualTo(second.join());
+        }
+    }
+
+    @Test
+    void sendsPartialBatchAfterLinger() {
+        try (var sender = new EventSender(client, FEATURES, 100, Duration.ofMillis(1))) {
+            assertThat(sender.sendEvent("view", 1, 10)).succeedsWithin(TIMEOUT);
+        }
+    }
+
+    @Test
+    void sendsEveryEventOfConcurrentCallersInExactlyOneBatch() {
+        try (var sender = new EventSender(client, FEATURES, 37, Duration.ofMillis(1))) {
+            LongStream.range(0, 5_000).parallel().forEach(user -> {
+                var _ = sender.sendEvent("view", user, 0);
+            });
+        }
+        List<SendEventsRequest> batches = ingest.batches.stream().distinct().toList();
+        assertThat(batches).extracting(SendEventsRequest::getBatchId).doesNotHaveDuplicates();
+        assertThat(batches.stream()
+                        .flatMap(batch -> batch.getColumns(0).getIdsList().stream())
+                        .sorted())
+                .isEqualTo(LongStream.range(0, 5_000).boxed().toList());
+    }
+
+    @Test
+    void refusesInvalidEventWithoutFailingItsBatch() {
+        var sender = new EventSender(client, FEATURES, 100, LONG_LINGER);
+        var valid = sender.sendEvent("view", 1, 10);
+        assertThatIllegalArgumentException().isThrownBy(() -> sender.sendEvent("yawn", 1, 10));
+        assertThatIllegalArgumentException().isThrownBy(() -> sender.sendEvent("view", 1));
+        sender.close();
+        assertThat(valid).isCompleted();
+        assertThat(ingest.batches.getFirst().getActions()).hasSize(1);
+        assertThatIllegalStateException().isThrownBy(() -> sender.sendEvent("view", 1, 10));
+    }
+
+    @Test
+    void reportsFailedBatchToItsCallers() {
+        ingest.errorCode = ErrorCode.INTERNAL;
+        try (var sender = new EventSender(client, FEATURES, 1, LONG_LINGER)) {
+            assertThat(sender.sendEvent("view", 1, 10))
+                    .failsWithin(TIMEOUT)
+                    .withThrowableThat()
+                    .havingCause()
+                    .hasFieldOrPropertyWithValue("code", ErrorCode.INTERNAL);
+        }
+    }
+}

@@ -1,0 +1,201 @@
+package dev.tuvalu.client;
+
+import static dev.tuvalu.client.FakeCluster.TIMEOUT;
+import static dev.tuvalu.client.FakeCluster.createSettings;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.Fingerprint;
+import dev.tuvalu.api.v1.ScoreRequest;
+import dev.tuvalu.api.v1.SendEventsRequest;
+import dev.tuvalu.client.FakeCluster.Node;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class TuvaluClientTest {
+    private static final ScoreRequest SCORE_REQUEST = ScoreRequest.getDefaultInstance();
+    private static final SendEventsRequest BATCH = createBatch("b");
+
+    private final FakeCluster cluster = new FakeCluster();
+    private final Node firstIngest = cluster.addNode("ingest-0", "ingest");
+    private final Node secondIngest = cluster.addNode("ingest-1", "ingest");
+    private final Node firstReplica = cluster.addNode("replica-0", "replica");
+    private final Node secondReplica = cluster.addNode("replica-1", "replica");
+
+    enum Fault {
+        KILLED,
+        PAUSED,
+        UNAVAILABLE;
+
+        void injectInto(Node node) {
+            switch (this) {
+                case KILLED -> node.killServer();
+                case PAUSED -> node.pauseServer();
+                case UNAVAILABLE -> node.errorCode = ErrorCode.UNAVAILABLE;
+            }
+        }
+    }
+
+    @AfterEach
+    void stopCluster() {
+        cluster.close();
+    }
+
+    @Test
+    void routesEachBatchToThePartitionLeader() {
+        cluster.partitionLeaders = List.of("ingest-0", "ingest-1");
+        try (var client = cluster.connectClient(createSettings())) {
+            // A slow start can make the client suspect a leader and route around it for a moment.
+            await().atMost(TIMEOUT).untilAsserted(() -> {
+                for (int index = 0; index < 30; index++) {
+                    SendEventsRequest batch = createBatch(UUID.randomUUID().toString());
+                    client.sendEvents(batch).join();
+                    Node leader = cluster.nodes.get(Fingerprint.compute(batch).selectPartition(2));
+                    assertThat(leader.batches).contains(batch);
+                }
+            });
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void resendsTheSameBatchThroughAnotherNodeWhenTheLeaderFails(Fault fault) {
+        cluster.partitionLeaders = List.of("ingest-0");
+        try (var client = cluster.connectClient(createSettings())) {
+            fault.injectInto(firstIngest);
+            assertThat(client.sendEvents(BATCH)).succeedsWithin(TIMEOUT.dividedBy(2));
+            assertThat(secondIngest.batches).containsOnly(BATCH);
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void scoresOnAnotherReplicaWhenOneFails(Fault fault) {
+        try (var client = cluster.connectClient(createSettings())) {
+            fault.injectInto(firstReplica);
+            for (int index = 0; index < 30; index++) {
+                assertThat(scoreOnce(client)).isEqualTo("replica-1");
+            }
+        }
+    }
+
+    @Test
+    void returnsToRestartedReplica() {
+        try (var client = cluster.connectClient(createSettings())) {
+            firstReplica.killServer();
+            for (int index = 0; index < 30; index++) {
+                scoreOnce(client);
+            }
+            firstReplica.restartServer();
+            await().atMost(TIMEOUT).until(() -> scoreOnce(client).equals("replica-0"));
+        }
+    }
+
+    @Test
+    void discoversNewReplicaAndAvoidsDrainingOnes() {
+        firstReplica.draining = true;
+        secondReplica.draining = true;
+        try (var client = cluster.connectClient(createSettings().setHedgeDelay(TIMEOUT))) {
+            assertThat(client.scoreCandidates(SCORE_REQUEST)).succeedsWithin(TIMEOUT);
+            cluster.addNode("replica-2", "replica");
+            await().atMost(TIMEOUT).untilAsserted(() -> {
+                var replicas = new HashSet<String>();
+                for (int index = 0; index < 30; index++) {
+                    replicas.add(scoreOnce(client));
+                }
+                assertThat(replicas).containsExactly("replica-2");
+            });
+        }
+    }
+
+    @Test
+    void retriesOverloadUntilItEnds() {
+        firstIngest.errorCode = ErrorCode.OVERLOADED;
+        secondIngest.errorCode = ErrorCode.OVERLOADED;
+        try (var client = cluster.connectClient(createSettings())) {
+            var call = client.sendEvents(BATCH);
+            await().atMost(TIMEOUT).until(() -> firstIngest.batches.size() + secondIngest.batches.size() >= 3);
+            firstIngest.errorCode = null;
+            assertThat(call).succeedsWithin(TIMEOUT);
+        }
+    }
+
+    @Test
+    void doesNotRetryInvalidRequest() {
+        firstReplica.errorCode = ErrorCode.INVALID_ARGUMENT;
+        secondReplica.errorCode = ErrorCode.INVALID_ARGUMENT;
+        try (var client = cluster.connectClient(createSettings().setHedgeDelay(TIMEOUT))) {
+            assertFailure(client.scoreCandidates(SCORE_REQUEST), ErrorCode.INVALID_ARGUMENT);
+            assertThat(firstReplica.scoreCount.get() + secondReplica.scoreCount.get())
+                    .isEqualTo(1);
+        }
+    }
+
+    @Test
+    void failsWithUnavailableAtTheTimeout() {
+        try (var client = cluster.connectClient(createSettings().setIngestTimeout(Duration.ofMillis(100)))) {
+            firstIngest.pauseServer();
+            secondIngest.pauseServer();
+            assertFailure(client.sendEvents(BATCH), ErrorCode.UNAVAILABLE);
+        }
+    }
+
+    @Test
+    void boundsBatchesInFlightWithoutBlockingReads() {
+        try (var client = cluster.connectClient(createSettings().setMaxInFlightBytes(1))) {
+            firstIngest.pauseServer();
+            secondIngest.pauseServer();
+            var admitted = client.sendEvents(BATCH);
+            assertFailure(client.sendEvents(BATCH), ErrorCode.OVERLOADED);
+            assertThat(client.scoreCandidates(SCORE_REQUEST)).succeedsWithin(TIMEOUT);
+            firstIngest.resumeServer();
+            secondIngest.resumeServer();
+            assertThat(admitted.thenCompose(_ -> client.sendEvents(BATCH))).succeedsWithin(TIMEOUT);
+        }
+    }
+
+    @Test
+    void failsCallsInFlightAndLaterCallsOnClose() {
+        var client = cluster.connectClient(createSettings());
+        firstIngest.pauseServer();
+        secondIngest.pauseServer();
+        var call = client.sendEvents(BATCH);
+        client.close();
+        assertFailure(call, ErrorCode.UNAVAILABLE);
+        assertFailure(client.sendEvents(BATCH), ErrorCode.UNAVAILABLE);
+    }
+
+    @Test
+    void reportsWrongApiTokenOnConnect() {
+        cluster.nodes.forEach(node -> node.errorCode = ErrorCode.UNAUTHENTICATED);
+        assertThatThrownBy(() -> cluster.connectClient(createSettings()))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.UNAUTHENTICATED);
+    }
+
+    private static String scoreOnce(TuvaluClient client) {
+        return client.scoreCandidates(SCORE_REQUEST).join().getReplica();
+    }
+
+    private static SendEventsRequest createBatch(String batchId) {
+        return new EventBatchBuilder(FakeCluster.FEATURES)
+                .addEvent("view", 1, 2)
+                .build(batchId);
+    }
+
+    private static void assertFailure(CompletableFuture<?> call, ErrorCode expectedCode) {
+        assertThat(call)
+                .failsWithin(TIMEOUT)
+                .withThrowableThat()
+                .havingCause()
+                .hasFieldOrPropertyWithValue("code", expectedCode);
+    }
+}

@@ -1,0 +1,111 @@
+package dev.tuvalu.frontend;
+
+import dev.tuvalu.api.Token;
+import dev.tuvalu.api.v1.DigestRequest;
+import dev.tuvalu.api.v1.DigestResponse;
+import dev.tuvalu.api.v1.DrainResponse;
+import dev.tuvalu.api.v1.RowsRequest;
+import dev.tuvalu.api.v1.RowsResponse;
+import dev.tuvalu.api.v1.ScoreRequest;
+import dev.tuvalu.api.v1.ScoreResponse;
+import dev.tuvalu.api.v1.SendEventsRequest;
+import dev.tuvalu.api.v1.ShardStatus;
+import dev.tuvalu.api.v1.StatusResponse;
+import dev.tuvalu.api.v1.TokenResponse;
+import dev.tuvalu.api.v1.Topology;
+import dev.tuvalu.api.v1.VersionVector;
+import dev.tuvalu.core.service.AdminService;
+import dev.tuvalu.core.service.IngestService;
+import dev.tuvalu.core.service.RowService;
+import dev.tuvalu.core.service.ScoringService;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** Services that record their requests and return fixed responses. */
+final class FakeNode implements AdminService, IngestService, ScoringService, RowService {
+    static final String TOKEN = Token.of(1, 7).encode();
+    private static final VersionVector VERSIONS =
+            VersionVector.newBuilder().addShards(5).addVersions(799).build();
+
+    final List<Object> requests = new CopyOnWriteArrayList<>();
+    /** Responses wait for this future, and fail when it fails. */
+    volatile CompletableFuture<Void> precondition = CompletableFuture.completedFuture(null);
+
+    volatile boolean ready = true;
+
+    @Override
+    public CompletableFuture<TokenResponse> sendEvents(SendEventsRequest request) {
+        return recordRequest(request, TokenResponse.newBuilder().setToken(TOKEN).build());
+    }
+
+    @Override
+    public CompletableFuture<TokenResponse> createBarrier() {
+        return recordRequest(
+                "barrier", TokenResponse.newBuilder().setToken(TOKEN).build());
+    }
+
+    @Override
+    public CompletableFuture<ScoreResponse> scoreCandidates(ScoreRequest request) {
+        return recordRequest(
+                request,
+                ScoreResponse.newBuilder()
+                        .addScores(0.41f)
+                        .setVersions(VERSIONS)
+                        .setDenseVersion(640)
+                        .setAgeMs(180)
+                        .setTokenReflected(true)
+                        .setReplica("replica-0")
+                        .build());
+    }
+
+    @Override
+    public CompletableFuture<RowsResponse> getRows(RowsRequest request) {
+        var response = RowsResponse.newBuilder().setVersions(VERSIONS).setTokenReflected(true);
+        for (int row = 0; row < request.getIdsCount(); row++) {
+            response.addShards(5).addPresent(row == 0).addBiases(-0.02f).addEventCounts(3);
+            response.addEmbeddings(row).addEmbeddings(0.5f);
+        }
+        return recordRequest(request, response.build());
+    }
+
+    @Override
+    public boolean isReady() {
+        return ready;
+    }
+
+    @Override
+    public StatusResponse getStatus() {
+        return StatusResponse.newBuilder()
+                .setName("replica-0")
+                .setRole("replica")
+                .setReady(ready)
+                .addShards(ShardStatus.newBuilder()
+                        .setState("serving")
+                        .setVersion(812)
+                        .setLagMs(12))
+                .build();
+    }
+
+    @Override
+    public Topology getTopology() {
+        return Topology.newBuilder().putActionLabels("skip", false).build();
+    }
+
+    @Override
+    public CompletableFuture<DigestResponse> getDigest(DigestRequest request) {
+        return recordRequest(
+                request, DigestResponse.newBuilder().setRowDigest(-1).build());
+    }
+
+    @Override
+    public DrainResponse drainNode() {
+        return DrainResponse.newBuilder().setDrained(true).build();
+    }
+
+    private <R> CompletableFuture<R> recordRequest(Object request, R response) {
+        CompletableFuture<R> result = precondition.thenApply(_ -> response);
+        requests.add(request);
+        return result;
+    }
+}

@@ -1,0 +1,93 @@
+package dev.tuvalu.frontend;
+
+import static dev.tuvalu.frontend.ServerFixture.API_TOKEN;
+import static dev.tuvalu.frontend.ServerFixture.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.client.ClientSettings;
+import dev.tuvalu.client.NodeClient;
+import dev.tuvalu.core.security.SecretFiles;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Map;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SecurityTest {
+    private static final String STORE_PASSWORD = "store-password";
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void requiresTokenForMetricsAndReflectionBeyondLoopback() {
+        var access = new AccessControl(API_TOKEN, false);
+        assertThatThrownBy(() -> access.checkAccess(AccessControl.Level.OPEN_ON_LOOPBACK, null))
+                .isInstanceOf(TuvaluException.class);
+        access.checkAccess(AccessControl.Level.OPEN_ON_LOOPBACK, "bearer " + API_TOKEN);
+        access.checkAccess(AccessControl.Level.OPEN, null);
+    }
+
+    @Test
+    void servesBothProtocolsOverTlsOnlyToClientsThatTrustTheCertificate() throws Exception {
+        try (var fixture = new ServerFixture(directory, createTlsConfig())) {
+            String url = fixture.getUrl().replace("http:", "https:");
+            TrustManagerFactory trust =
+                    fixture.settings.security().tls().orElseThrow().createTrustManagerFactory();
+            var sslContext = SSLContext.getInstance("TLS");
+            sslContext.init(null, trust.getTrustManagers(), null);
+            var settings = ClientSettings.newBuilder(API_TOKEN).setReadTimeout(TIMEOUT);
+            try (var distrusting = NodeClient.connect(url, settings.build());
+                    var trusting = NodeClient.connect(
+                            url, settings.setTrustManagers(trust).build());
+                    var http = HttpClient.newBuilder().sslContext(sslContext).build()) {
+                assertThat(trusting.getStatus().join().getName()).isEqualTo("replica-0");
+                var request =
+                        HttpRequest.newBuilder(URI.create(url + "/readyz")).build();
+                assertThat(http.send(request, HttpResponse.BodyHandlers.ofString())
+                                .statusCode())
+                        .isEqualTo(200);
+                assertThat(distrusting.getStatus().handle((_, error) -> error).join())
+                        .isInstanceOf(TuvaluException.class);
+            }
+            assertThatIOException().isThrownBy(() -> fixture.getPath("/readyz"));
+        }
+    }
+
+    private Map<String, Object> createTlsConfig() throws Exception {
+        Path keyStore = directory.resolve("node.p12");
+        Path passwordFile = directory.resolve("password");
+        SecretFiles.writePrivateFile(passwordFile, STORE_PASSWORD);
+        Process keytool = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "keytool")
+                                .toString(),
+                        "-genkeypair",
+                        "-keyalg",
+                        "EC",
+                        "-dname",
+                        "CN=node",
+                        "-ext",
+                        "SAN=ip:127.0.0.1",
+                        "-keystore",
+                        keyStore.toString(),
+                        "-storepass",
+                        STORE_PASSWORD)
+                .start();
+        assertThat(keytool.waitFor()).isZero();
+        Files.setPosixFilePermissions(keyStore, PosixFilePermissions.fromString("rw-------"));
+        return Map.of(
+                "security.tls.enabled", true,
+                "security.tls.key_store", keyStore.toString(),
+                "security.tls.password_file", passwordFile.toString());
+    }
+}
