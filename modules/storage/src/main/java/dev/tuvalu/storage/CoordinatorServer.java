@@ -1,16 +1,45 @@
 package dev.tuvalu.storage;
 
 import com.typesafe.config.Config;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
-/** A server in this process. {@link #start} validates the configuration and returns without waiting for peers. */
-@SuppressWarnings("DoNotCallSuggester")
+/**
+ * The ZooKeeper server of a coordinator, in this process. With {@code storage.zookeeper_servers} it runs nothing. A
+ * failure after {@link #start} has returned ends the process with a non-zero status.
+ *
+ * <p>The server needs no JVM flags, and a heap of 128 MiB.
+ */
 public final class CoordinatorServer implements AutoCloseable {
-    private CoordinatorServer() {}
+    private final Optional<QuorumMember> member;
 
+    private CoordinatorServer(Optional<QuorumMember> member) {
+        this.member = member;
+    }
+
+    /** Validates the configuration, locks the data directory, and joins the other coordinators in the background. */
     public static CoordinatorServer start(Config config) {
-        throw new UnsupportedOperationException("CoordinatorServer is not implemented");
+        StorageSettings settings = StorageSettings.fromConfig(config);
+        if (!settings.usesBundledZooKeeper()) {
+            return new CoordinatorServer(Optional.empty());
+        }
+        ZooKeeperSecurity.configureProcess(settings);
+        try {
+            return new CoordinatorServer(Optional.of(QuorumMember.start(settings, ServerSettings.fromConfig(config))));
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot start the coordinator: " + e.getMessage(), e);
+        }
+    }
+
+    /** Returns a future that completes when this server has first led a quorum or caught up with a leader. */
+    public CompletableFuture<Void> getReadiness() {
+        return member.map(QuorumMember::getReadiness).orElseGet(() -> CompletableFuture.completedFuture(null));
     }
 
     @Override
-    public void close() {}
+    public void close() {
+        member.ifPresent(QuorumMember::close);
+    }
 }

@@ -1,27 +1,103 @@
 package dev.tuvalu.storage;
 
+import static dev.tuvalu.storage.BlockingCalls.await;
+
 import com.typesafe.config.Config;
 import dev.tuvalu.core.storage.Storage;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.apache.bookkeeper.client.BKException;
+import org.apache.bookkeeper.conf.ClientConfiguration;
+import org.apache.bookkeeper.util.BookKeeperConstants;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.ZooKeeper;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** A process's connection to the stores. {@link #connect} returns at once; calls fail until the services are up. */
-@SuppressWarnings("DoNotCallSuggester")
+/**
+ * A process's connection to the stores. It connects and reconnects in the background. A call waits up to 10 seconds for
+ * the services, and then fails with {@code UNAVAILABLE}.
+ *
+ * <p>A paused storage node can hold 96 MiB of this process's direct memory until it resumes or disconnects.
+ */
 public final class StorageClient implements AutoCloseable {
-    private StorageClient() {}
+    private static final Logger LOG = LoggerFactory.getLogger(StorageClient.class);
+    private static final Duration CONNECT_RETRY_DELAY = Duration.ofMillis(100);
 
+    private final ZooKeeper zooKeeper;
+    private final CompletableFuture<BookKeeperConnection> connection = new CompletableFuture<>();
+    private final Storage storage;
+
+    private StorageClient(ZooKeeper zooKeeper, StorageSettings settings) {
+        this.zooKeeper = zooKeeper;
+        storage = new Storage(
+                new ZooKeeperMetadataStore(zooKeeper, settings.metadataRoot()),
+                new BookKeeperLedgerStore(connection, zooKeeper, settings.metadataRoot()));
+    }
+
+    /** Validates the configuration and returns without waiting for the services. */
     public static StorageClient connect(Config config) {
-        throw new UnsupportedOperationException("StorageClient is not implemented");
+        StorageSettings settings = StorageSettings.fromConfig(config);
+        ZooKeeperSecurity.configureProcess(settings);
+        ClientConfiguration configuration = BookKeeperConfigurations.createClientConfiguration(settings);
+        StorageClient client;
+        try {
+            client = new StorageClient(FailoverZooKeeper.open(settings), settings);
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot create a ZooKeeper client for " + settings.getConnectString(), e);
+        }
+        Thread.ofPlatform()
+                .name("bookkeeper-connector")
+                .daemon()
+                .start(() -> client.connectToBookKeeper(configuration, settings.ledgerRoot()));
+        return client;
     }
 
     public Storage getStorage() {
-        throw new UnsupportedOperationException("StorageClient is not implemented");
+        return storage;
     }
 
     /** Returns the number of registered storage nodes that accept writes. */
     public CompletableFuture<Integer> countWritableStorageNodes() {
-        throw new UnsupportedOperationException("StorageClient is not implemented");
+        return BlockingCalls.startCall(
+                "list the storage nodes",
+                () -> await(connection).placement().getWritableBookies().size());
     }
 
     @Override
-    public void close() {}
+    public void close() {
+        try {
+            if (!connection.cancel(false)) {
+                connection.resultNow().close();
+            }
+            zooKeeper.close();
+        } catch (BKException e) {
+            LOG.warn("Cannot close the BookKeeper client", e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private void connectToBookKeeper(ClientConfiguration configuration, String ledgerRoot) {
+        try {
+            while (!connection.isDone()) {
+                try {
+                    // The first storage node creates this znode last.
+                    if (zooKeeper.exists(ledgerRoot + "/" + BookKeeperConstants.LAYOUT_ZNODE, false) != null) {
+                        BookKeeperConnection opened = BookKeeperConnection.open(configuration, zooKeeper);
+                        if (!connection.complete(opened)) {
+                            opened.close();
+                        }
+                    }
+                } catch (BKException | IOException | KeeperException | IllegalArgumentException e) {
+                    LOG.info("Waiting for ZooKeeper: {}", e.toString());
+                }
+                Thread.sleep(CONNECT_RETRY_DELAY);
+            }
+        } catch (InterruptedException | RuntimeException e) {
+            connection.completeExceptionally(e);
+        }
+    }
 }

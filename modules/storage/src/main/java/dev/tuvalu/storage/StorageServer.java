@@ -1,16 +1,184 @@
 package dev.tuvalu.storage;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import com.typesafe.config.Config;
+import dev.tuvalu.api.TuvaluException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.apache.bookkeeper.bookie.Bookie;
+import org.apache.bookkeeper.bookie.BookieException;
+import org.apache.bookkeeper.common.component.LifecycleComponentStack;
+import org.apache.bookkeeper.conf.ServerConfiguration;
+import org.apache.bookkeeper.server.EmbeddedServer;
+import org.apache.bookkeeper.server.conf.BookieConfiguration;
+import org.apache.zookeeper.KeeperException;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.NativeLibraryLoader;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** A server in this process. {@link #start} validates the configuration and returns without waiting for peers. */
-@SuppressWarnings("DoNotCallSuggester")
+/**
+ * A storage node: a bookie with auto-recovery, in this process. It waits for ZooKeeper, checks its disk ({@link
+ * BookieDisk}), and then listens. A failure after {@link #start} has returned ends the process with status 1.
+ *
+ * <p>The JVM needs {@code -Xmx256m}, and {@code -XX:MaxDirectMemorySize} of {@code storage.write_cache} plus 640 MiB.
+ * {@code --add-opens=java.base/java.io=ALL-UNNAMED} lets the journal release its page cache.
+ */
 public final class StorageServer implements AutoCloseable {
-    private StorageServer() {}
+    /**
+     * A restarted bookie may have forgotten a fence. Writers check their ledger's state after any second without an
+     * acknowledgement, which is sufficient only because no restart is shorter than that.
+     */
+    static final Duration MIN_RESTART_DURATION = Duration.ofMillis(1_200);
 
-    public static StorageServer start(Config config) {
-        throw new UnsupportedOperationException("StorageServer is not implemented");
+    private static final Logger LOG = LoggerFactory.getLogger(StorageServer.class);
+    private static final String DESCRIPTION = "storage node";
+
+    private final StorageSettings storageSettings;
+    private final ServerSettings settings;
+    private final ServerConfiguration configuration;
+    private final FileChannel directoryLock;
+    /** Taken after the lock, so the previous process had ended by then. */
+    private final long lockedAtNanos;
+
+    private final CompletableFuture<Void> ready = new CompletableFuture<>();
+    private volatile @Nullable RunningBookie running;
+    private volatile boolean closed;
+
+    private record RunningBookie(
+            BookieRegistry registry,
+            LifecycleComponentStack components,
+            DiskCounter counter,
+            PeriodicTask counterTask) {}
+
+    private StorageServer(Config config) throws IOException {
+        storageSettings = StorageSettings.fromConfig(config);
+        settings = ServerSettings.fromConfig(config);
+        ZooKeeperSecurity.configureProcess(storageSettings);
+        directoryLock = DurableFiles.lockDirectory(settings.dataDirectory());
+        lockedAtNanos = System.nanoTime();
+        configuration = BookKeeperConfigurations.createBookieConfiguration(storageSettings, settings);
     }
 
+    /** Validates the configuration, locks the data directory, and starts the bookie in the background. */
+    public static StorageServer start(Config config) {
+        StorageServer server;
+        try {
+            server = new StorageServer(config);
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot start the " + DESCRIPTION + ": " + e.getMessage(), e);
+        }
+        Thread.ofPlatform().name("bookie-launcher").start(() -> {
+            try {
+                server.launchBookie();
+            } catch (Exception | Error e) {
+                server.handleFailure(e);
+            }
+        });
+        return server;
+    }
+
+    /** Returns a future that completes when the bookie is registered and answers requests. */
+    public CompletableFuture<Void> getReadiness() {
+        return ready.copy();
+    }
+
+    /** Flushes and stops the bookie. The process is expected to exit, which ends the remaining daemon threads. */
     @Override
-    public void close() {}
+    public void close() {
+        closed = true;
+        RunningBookie bookie = running;
+        if (bookie == null) {
+            return;
+        }
+        bookie.counterTask().close();
+        bookie.components().close();
+        try (directoryLock) {
+            bookie.counter().markStopped();
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot record the shutdown in " + settings.dataDirectory(), e);
+        } finally {
+            bookie.registry().close();
+        }
+    }
+
+    private void launchBookie() throws Exception {
+        loadRocksDbLibrary();
+        BookieRegistry registry = BookieRegistry.connect(configuration);
+        BookieDisk disk = new BookieDisk(
+                settings,
+                registry,
+                new ZooKeeperMetadataStore(registry.getZooKeeper(), storageSettings.metadataRoot()));
+        DiskCounter counter = prepareDiskWithRetries(disk, registry);
+        // The constructor of the server binds the port, but requests are refused until it starts.
+        EmbeddedServer server = EmbeddedServer.builder(new BookieConfiguration(configuration))
+                .metadataDriver(registry)
+                .build();
+        Thread.sleep(MIN_RESTART_DURATION.minusNanos(System.nanoTime() - lockedAtNanos));
+
+        LifecycleComponentStack components = server.getLifecycleComponentStack();
+        components.setExceptionHandler((_, error) -> handleFailure(error));
+        components.start();
+        Bookie bookie = server.getBookieService().getServer().getBookie();
+        if (!bookie.isRunning()) {
+            throw new IOException("The bookie stopped during its start with exitCode=" + bookie.getExitCode());
+        }
+        running = new RunningBookie(
+                registry,
+                components,
+                counter,
+                PeriodicTask.start("disk-counter", DiskCounter.INTERVAL, () -> advanceCounter(counter)));
+        LOG.info("Bookie {} is listening on {}", configuration.getBookieId(), settings.address());
+        ready.complete(null);
+
+        // The delay leaves the processors to the other nodes of a cluster that is starting.
+        Thread.sleep(BookieMaintenance.INTERVAL);
+        BookieMaintenance maintenance = new BookieMaintenance(configuration, registry.getZooKeeper(), bookie, disk);
+        PeriodicTask.start("bookie-maintenance", BookieMaintenance.INTERVAL, () -> {
+            if (!closed) {
+                maintenance.runMaintenance();
+            }
+        });
+    }
+
+    /** Every step is idempotent, so an outage of ZooKeeper only delays the start. */
+    private DiskCounter prepareDiskWithRetries(BookieDisk disk, BookieRegistry registry) throws Exception {
+        while (true) {
+            try {
+                DiskCounter counter = disk.prepareDisk(configuration);
+                registry.waitUntilAddressIsFree(configuration.getBookieId(), settings.address());
+                return counter;
+            } catch (TuvaluException | KeeperException | BookieException e) {
+                LOG.info("Waiting for ZooKeeper: {}", e.getMessage());
+                Thread.sleep(Duration.ofMillis(500));
+            }
+        }
+    }
+
+    /** Under metadata that was replaced or rolled back, the bookie would delete ledgers that are still needed. */
+    private void advanceCounter(DiskCounter counter) throws Exception {
+        DiskVerdict verdict = counter.verifyAndIncrement();
+        if (verdict != DiskVerdict.CURRENT) {
+            handleFailure(new IOException("The coordinators' record of this running node has changed: " + verdict));
+        }
+    }
+
+    /** RocksDB would extract its library to a temporary file that every killed process leaves behind. */
+    private static void loadRocksDbLibrary() throws IOException {
+        Path directory = Files.createTempDirectory("rocksdb");
+        NativeLibraryLoader.getInstance().loadLibrary(directory.toString());
+        MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+
+    private void handleFailure(Throwable error) {
+        if (!closed) {
+            FatalErrors.haltProcess(DESCRIPTION, error);
+        }
+    }
 }

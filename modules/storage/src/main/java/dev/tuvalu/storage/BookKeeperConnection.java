@@ -1,0 +1,55 @@
+package dev.tuvalu.storage;
+
+import static dev.tuvalu.storage.BlockingCalls.await;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.apache.bookkeeper.client.BKException;
+import org.apache.bookkeeper.client.BookKeeper;
+import org.apache.bookkeeper.client.api.LedgerMetadata;
+import org.apache.bookkeeper.client.api.ListLedgersResult;
+import org.apache.bookkeeper.conf.ClientConfiguration;
+import org.apache.bookkeeper.proto.BookieClient;
+import org.apache.zookeeper.ZooKeeper;
+
+/** A BookKeeper client with its placement policy and health monitor. Its methods block. */
+record BookKeeperConnection(BookKeeper client, MachineAwarePlacement placement, BookieHealthMonitor health) {
+    static BookKeeperConnection open(ClientConfiguration configuration, ZooKeeper zooKeeper)
+            throws BKException, IOException, InterruptedException {
+        BookKeeper client = new BookKeeper(configuration, zooKeeper);
+        var placement = (MachineAwarePlacement) client.getClientCtx().getPlacementPolicy();
+        BookieClient bookieClient = client.getClientCtx().getBookieClient();
+        return new BookKeeperConnection(client, placement, new BookieHealthMonitor(bookieClient, placement));
+    }
+
+    List<Long> listLedgerIds() throws Exception {
+        List<Long> ledgerIds = new ArrayList<>();
+        try (ListLedgersResult result = await(client.newListLedgersOp().execute())) {
+            for (var iterator = result.iterator(); iterator.hasNext(); ) {
+                ledgerIds.add(iterator.next());
+            }
+        }
+        return ledgerIds;
+    }
+
+    /** Returns empty when the ledger does not exist. */
+    Optional<LedgerMetadata> readMetadata(long ledgerId) throws Exception {
+        try {
+            return Optional.of(await(client.getLedgerMetadata(ledgerId)));
+        } catch (BKException.BKNoSuchLedgerExistsOnMetadataServerException e) {
+            return Optional.empty();
+        }
+    }
+
+    /** The client forgets the bookies' addresses when its ZooKeeper session is replaced, and reloads them late. */
+    void reloadBookieAddresses() throws Exception {
+        await(client.getMetadataClientDriver().getRegistrationClient().getWritableBookies());
+    }
+
+    void close() throws BKException, InterruptedException {
+        health.close();
+        client.close();
+    }
+}

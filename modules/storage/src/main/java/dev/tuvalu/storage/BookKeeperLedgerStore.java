@@ -1,0 +1,207 @@
+package dev.tuvalu.storage;
+
+import static dev.tuvalu.storage.BlockingCalls.await;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.RemovalListener;
+import com.google.protobuf.ByteString;
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.core.storage.LedgerStore;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.bookkeeper.client.BKException;
+import org.apache.bookkeeper.client.LedgerHandle;
+import org.apache.bookkeeper.client.api.DigestType;
+import org.apache.bookkeeper.client.api.LedgerEntries;
+import org.apache.bookkeeper.client.api.LedgerEntry;
+import org.apache.bookkeeper.client.api.LedgerMetadata;
+import org.apache.bookkeeper.client.api.ReadHandle;
+import org.apache.zookeeper.ZooKeeper;
+
+/** Ledgers in BookKeeper: every entry is sent to three bookies, and is committed once two have fsynced it. */
+final class BookKeeperLedgerStore implements LedgerStore {
+    static final int COPY_COUNT = 3;
+
+    private static final int ACK_QUORUM = 2;
+    /** Connections are authenticated, and BookKeeper would store a password beside the ledger in clear text. */
+    private static final byte[] NO_PASSWORD = {};
+
+    private static final int MAX_ENTRIES_PER_READ = 1024;
+    private static final int MAX_ATTEMPTS = 4;
+    private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+
+    private final CompletableFuture<BookKeeperConnection> connection;
+    private final ZooKeeper zooKeeper;
+    private final String cluster;
+    /** Each handle follows its ledger's metadata, so it finds the copies that move. */
+    private final Cache<Long, ReadHandle> readHandles = CacheBuilder.newBuilder()
+            .expireAfterWrite(Duration.ofSeconds(30))
+            .removalListener((RemovalListener<Long, ReadHandle>) removal -> releaseHandle(removal.getValue()))
+            .build();
+
+    private interface Operation<T> {
+        T run(BookKeeperConnection bookKeeper) throws Exception;
+    }
+
+    BookKeeperLedgerStore(CompletableFuture<BookKeeperConnection> connection, ZooKeeper zooKeeper, String cluster) {
+        this.connection = connection;
+        this.zooKeeper = zooKeeper;
+        this.cluster = cluster;
+    }
+
+    @Override
+    public CompletableFuture<LedgerWriter> create(LedgerLabel label) {
+        return startOperation("create a ledger for " + label.path(), bookKeeper -> {
+            LedgerHandle handle;
+            try {
+                handle = (LedgerHandle) await(bookKeeper
+                        .client()
+                        .newCreateLedgerOp()
+                        .withEnsembleSize(COPY_COUNT)
+                        .withWriteQuorumSize(COPY_COUNT)
+                        .withAckQuorumSize(ACK_QUORUM)
+                        .withDigestType(DigestType.CRC32C)
+                        .withPassword(NO_PASSWORD)
+                        .withCustomMetadata(LedgerLabels.encodeLabel(cluster, label))
+                        .execute());
+            } catch (BKException.BKNotEnoughBookiesException e) {
+                throw createPlacementFailure(bookKeeper.placement(), e);
+            }
+            bookKeeper.reloadBookieAddresses();
+            return new BookKeeperLedgerWriter(handle, bookKeeper.health());
+        });
+    }
+
+    @Override
+    public CompletableFuture<Long> recover(long ledgerId) {
+        return startOperation("recover ledger " + ledgerId, bookKeeper -> {
+            ReadHandle handle = openLedger(bookKeeper, ledgerId, /* fence= */ true);
+            releaseHandle(handle);
+            // When recoveries race, only the metadata tells which result was committed.
+            return handle.getLedgerMetadata().getLastEntryId() + 1;
+        });
+    }
+
+    @Override
+    public CompletableFuture<Boolean> isOpen(long ledgerId) {
+        return startOperation("read the state of ledger " + ledgerId, bookKeeper -> {
+            ZooKeeperMetadataStore.awaitCompletedWrites(zooKeeper);
+            return bookKeeper
+                    .readMetadata(ledgerId)
+                    .filter(metadata -> metadata.getState() == LedgerMetadata.State.OPEN)
+                    .isPresent();
+        });
+    }
+
+    @Override
+    public CompletableFuture<List<ByteString>> read(long ledgerId, long firstEntry, int maxCount, int maxBytes) {
+        return startOperation("read entry %d of ledger %d".formatted(firstEntry, ledgerId), bookKeeper -> {
+            ReadHandle handle = readHandles.getIfPresent(ledgerId);
+            if (handle == null) {
+                handle = openLedger(bookKeeper, ledgerId, /* fence= */ false);
+                readHandles.put(ledgerId, handle);
+            }
+            try {
+                return readBatch((LedgerHandle) handle, firstEntry, maxCount, maxBytes);
+            } catch (BKException e) {
+                readHandles.invalidate(ledgerId);
+                throw e;
+            }
+        });
+    }
+
+    @Override
+    public CompletableFuture<Void> delete(long ledgerId) {
+        return startOperation("delete ledger " + ledgerId, bookKeeper -> {
+            readHandles.invalidate(ledgerId);
+            return await(bookKeeper
+                    .client()
+                    .newDeleteLedgerOp()
+                    .withLedgerId(ledgerId)
+                    .execute());
+        });
+    }
+
+    @Override
+    public CompletableFuture<List<LabeledLedger>> listLedgers() {
+        return startOperation("list the ledgers", bookKeeper -> {
+            List<LabeledLedger> ledgers = new ArrayList<>();
+            for (long ledgerId : bookKeeper.listLedgerIds()) {
+                bookKeeper
+                        .readMetadata(ledgerId)
+                        .flatMap(metadata -> LedgerLabels.decodeLabel(cluster, metadata.getCustomMetadata()))
+                        .ifPresent(label -> ledgers.add(new LabeledLedger(ledgerId, label)));
+            }
+            return ledgers;
+        });
+    }
+
+    /** Every operation is safe to repeat: a repeated creation only leaves a labeled ledger for garbage collection. */
+    private <T> CompletableFuture<T> startOperation(String description, Operation<T> operation) {
+        return BlockingCalls.startCall(description, () -> {
+            BookKeeperConnection bookKeeper = await(connection);
+            for (int attempt = 1; ; attempt++) {
+                try {
+                    return operation.run(bookKeeper);
+                } catch (BKException e) {
+                    if (attempt == MAX_ATTEMPTS
+                            || e instanceof BKException.BKNoSuchLedgerExistsOnMetadataServerException) {
+                        throw e;
+                    }
+                    bookKeeper.reloadBookieAddresses();
+                    Thread.sleep(RETRY_DELAY.multipliedBy(attempt - 1));
+                }
+            }
+        });
+    }
+
+    private ReadHandle openLedger(BookKeeperConnection bookKeeper, long ledgerId, boolean fence) throws Exception {
+        // The ID may have come from a node whose ZooKeeper server is ahead of this client's.
+        if (bookKeeper.readMetadata(ledgerId).isEmpty()) {
+            ZooKeeperMetadataStore.awaitCompletedWrites(zooKeeper);
+        }
+        return await(bookKeeper
+                .client()
+                .newOpenLedgerOp()
+                .withLedgerId(ledgerId)
+                .withRecovery(fence)
+                .withDigestType(DigestType.CRC32C)
+                .withPassword(NO_PASSWORD)
+                .execute());
+    }
+
+    private static List<ByteString> readBatch(LedgerHandle handle, long firstEntry, int maxCount, int maxBytes)
+            throws Exception {
+        List<ByteString> batch = new ArrayList<>();
+        long batchBytes = 0;
+        try (LedgerEntries entries = await(handle.batchReadUnconfirmedAsync(
+                firstEntry, Math.min(maxCount, MAX_ENTRIES_PER_READ), Math.clamp(maxBytes, 1, MAX_ENTRY_BYTES)))) {
+            for (LedgerEntry entry : entries) {
+                batchBytes += entry.getEntryBuffer().readableBytes();
+                if (!batch.isEmpty() && batchBytes > maxBytes) {
+                    break;
+                }
+                batch.add(ByteString.copyFrom(entry.getEntryNioBuffer()));
+            }
+        }
+        return batch;
+    }
+
+    /** Closing a read handle only removes its metadata listener; reads in flight continue. */
+    private static void releaseHandle(ReadHandle handle) {
+        var _ = handle.closeAsync();
+    }
+
+    private static TuvaluException createPlacementFailure(MachineAwarePlacement placement, BKException cause) {
+        return new TuvaluException(
+                ErrorCode.UNAVAILABLE,
+                ("Cannot create a ledger: it needs %d writable storage nodes with different values of node.machine."
+                                + " Writable: %s. Read-only, below storage.min_free_space: %s")
+                        .formatted(COPY_COUNT, placement.getWritableBookies(), placement.getReadOnlyBookies()),
+                cause);
+    }
+}

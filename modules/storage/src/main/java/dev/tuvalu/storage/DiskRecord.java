@@ -1,0 +1,79 @@
+package dev.tuvalu.storage;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Identifies a data directory and dates its contents. It is stored as one {@code key=value} line per field:
+ *
+ * <pre>
+ * format=1
+ * node=     the bookie ID, or coordinator-N
+ * cluster=  BookKeeper's instance ID; empty for a coordinator
+ * counter=  see {@link DiskCounter}
+ * stopped=  true when the server shut down after writing this counter
+ * file=     the inode number and creation time of this very file, which a copy of the file does not share
+ * </pre>
+ *
+ * @param copied whether the file that was read is a copy of the one that the server wrote
+ */
+record DiskRecord(String node, String cluster, long counter, boolean stopped, boolean copied) {
+    private static final String FILE_NAME = "disk-record";
+    private static final String FORMAT = "1";
+
+    /** Returns empty when {@code directory} has no record. */
+    static Optional<DiskRecord> read(Path directory) throws IOException {
+        Path file = directory.resolve(FILE_NAME);
+        if (!Files.exists(file)) {
+            return Optional.empty();
+        }
+        List<String> lines = Files.readAllLines(file, StandardCharsets.ISO_8859_1);
+        String format = getField(file, lines, "format", "\\d+");
+        if (!format.equals(FORMAT)) {
+            throw new IOException(
+                    "%s has format %s, but this release reads only format %s".formatted(file, format, FORMAT));
+        }
+        return Optional.of(new DiskRecord(
+                getField(file, lines, "node", ".+"),
+                getField(file, lines, "cluster", ".*"),
+                Long.parseLong(getField(file, lines, "counter", "-?\\d{1,18}")),
+                Boolean.parseBoolean(getField(file, lines, "stopped", "true|false")),
+                !getField(file, lines, "file", ".+").equals(identifyFile(file))));
+    }
+
+    /** Durably and atomically replaces the record in {@code directory}. */
+    void write(Path directory) throws IOException {
+        DurableFiles.replaceFile(directory.resolve(FILE_NAME), file -> {
+            FileTime modifiedAt = Files.getLastModifiedTime(file);
+            Files.writeString(
+                    file,
+                    "format=%s\nnode=%s\ncluster=%s\ncounter=%s\nstopped=%s\nfile=%s\n"
+                            .formatted(FORMAT, node, cluster, counter, stopped, identifyFile(file)));
+            // A file system without creation times reports the modification time instead, so that must not change.
+            Files.setLastModifiedTime(file, modifiedAt);
+        });
+    }
+
+    DiskRecord withProgress(long newCounter, boolean nowStopped) {
+        return new DiskRecord(node, cluster, newCounter, nowStopped, false);
+    }
+
+    /** File systems reuse inode numbers, so the creation time is needed too. */
+    private static String identifyFile(Path file) throws IOException {
+        return Files.getAttribute(file, "unix:ino") + "/" + Files.getAttribute(file, "creationTime");
+    }
+
+    private static String getField(Path file, List<String> lines, String key, String pattern) throws IOException {
+        return lines.stream()
+                .filter(line -> line.startsWith(key + "="))
+                .map(line -> line.substring(key.length() + 1))
+                .filter(value -> value.matches(pattern))
+                .findFirst()
+                .orElseThrow(() -> new IOException("%s is corrupt: it has no valid field %s".formatted(file, key)));
+    }
+}

@@ -1,0 +1,135 @@
+package dev.tuvalu.storage;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
+import org.apache.bookkeeper.stats.NullStatsLogger;
+import org.apache.bookkeeper.zookeeper.BoundExponentialBackoffRetryPolicy;
+import org.apache.bookkeeper.zookeeper.ExponentialBackOffWithDeadlinePolicy;
+import org.apache.bookkeeper.zookeeper.ZooKeeperClient;
+import org.apache.bookkeeper.zookeeper.ZooKeeperWatcherBase;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.Testable;
+import org.apache.zookeeper.WatchedEvent;
+import org.apache.zookeeper.Watcher.Event.EventType;
+import org.apache.zookeeper.Watcher.Event.KeeperState;
+import org.apache.zookeeper.ZooKeeper;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A ZooKeeper handle that replaces its session as soon as its server disconnects or stalls, and retries calls on the
+ * new one. ZooKeeper's own client needs two thirds of the session timeout to notice a paused server, and sleeps up to
+ * a second before each reconnection.
+ *
+ * <p>Sessions are disposable because clients own no ephemeral znodes. Reads stay monotonic across a replacement:
+ * creating a session is a write, which its server applies after every earlier write.
+ */
+final class FailoverZooKeeper extends ZooKeeperClient {
+    private static final Duration RETRY_DEADLINE = Duration.ofSeconds(5);
+    private static final Duration PROBE_INTERVAL = Duration.ofMillis(200);
+    private static final Duration PROBE_TIMEOUT = Duration.ofMillis(200);
+
+    private final List<String> servers;
+    private final ZooKeeperWatcherBase watchers;
+    private final PeriodicTask stallDetector;
+    /** The current session; null during a replacement. */
+    private final AtomicReference<@Nullable Testable> session = new AtomicReference<>();
+
+    private final CompletableFuture<Void> closed = new CompletableFuture<>();
+
+    /** Returns without waiting for a connection. */
+    static FailoverZooKeeper open(StorageSettings settings) throws IOException {
+        return new FailoverZooKeeper(settings, new ZooKeeperWatcherBase(SessionRace.SESSION_TIMEOUT_MILLIS, false));
+    }
+
+    private FailoverZooKeeper(StorageSettings settings, ZooKeeperWatcherBase watchers) throws IOException {
+        super(
+                settings.getConnectString(),
+                SessionRace.SESSION_TIMEOUT_MILLIS,
+                watchers,
+                new BoundExponentialBackoffRetryPolicy(0, 0, Integer.MAX_VALUE),
+                // The backoff reaches 100 times its base.
+                new ExponentialBackOffWithDeadlinePolicy(1, RETRY_DEADLINE.toMillis(), Integer.MAX_VALUE),
+                NullStatsLogger.INSTANCE,
+                /* retryExecThreadCount= */ 1,
+                /* rate= */ 0,
+                /* allowReadOnlyMode= */ false);
+        this.servers = settings.zooKeeperServers();
+        this.watchers = watchers;
+        session.set(getTestable());
+        watchers.addChildWatcher(event -> {
+            if (event.getState() == KeeperState.Disconnected) {
+                expireSession(session.get());
+            }
+        });
+        stallDetector = PeriodicTask.start("zookeeper-stall-detector", PROBE_INTERVAL, this::replaceStalledSession);
+    }
+
+    /** Called by the superclass, on a thread of its own, after a session has expired. */
+    @Override
+    protected ZooKeeper createZooKeeper() throws IOException {
+        session.set(null);
+        ZooKeeper winner;
+        try {
+            winner = SessionRace.connectToAny(servers, closed)
+                    .orElseThrow(() -> new InterruptedIOException("The client is closed"));
+        } catch (InterruptedException e) {
+            throw new InterruptedIOException("The client is closed");
+        }
+        watchers.process(new WatchedEvent(EventType.None, KeeperState.SyncConnected, null));
+        session.set(winner.getTestable());
+        winner.register(watchers);
+        return winner;
+    }
+
+    @Override
+    @SuppressWarnings("UnsynchronizedOverridesSynchronized") // The superclass closes under its own lock.
+    public void close() throws InterruptedException {
+        closed.complete(null);
+        stallDetector.close();
+        super.close();
+    }
+
+    /**
+     * A late probe alone could mean a slow disk or a pause of this process. The server is the cause only when a
+     * session that was requested after the probe is created before the probe's answer.
+     */
+    private void replaceStalledSession() throws InterruptedException, ExecutionException {
+        Testable probedSession = session.get();
+        if (probedSession == null) {
+            return;
+        }
+        CompletableFuture<Void> answered = new CompletableFuture<>();
+        exists(
+                "/",
+                false,
+                (code, _, _, _) -> {
+                    if (code == KeeperException.Code.OK.intValue()) {
+                        answered.complete(null);
+                    }
+                },
+                null);
+        try {
+            answered.get(PROBE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+        } catch (TimeoutException e) {
+            var fasterSession = SessionRace.connectToAny(servers, answered);
+            if (fasterSession.isPresent()) {
+                expireSession(probedSession);
+                fasterSession.get().close();
+            }
+        }
+    }
+
+    private void expireSession(@Nullable Testable expected) {
+        if (expected != null && session.compareAndSet(expected, null)) {
+            // Unlike close(), this fails the pending calls without waiting for the server.
+            expected.injectSessionExpiration();
+        }
+    }
+}

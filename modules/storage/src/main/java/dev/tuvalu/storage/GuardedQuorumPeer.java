@@ -1,0 +1,170 @@
+package dev.tuvalu.storage;
+
+import dev.tuvalu.core.storage.MetadataStore;
+import dev.tuvalu.storage.VotingGuard.PeerReport;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import javax.security.sasl.SaslException;
+import org.apache.commons.lang3.reflect.FieldUtils;
+import org.apache.zookeeper.server.DataNode;
+import org.apache.zookeeper.server.ZKDatabase;
+import org.apache.zookeeper.server.quorum.QuorumCnxManager;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.server.quorum.auth.QuorumAuth;
+import org.apache.zookeeper.server.quorum.auth.SaslQuorumAuthLearner;
+import org.apache.zookeeper.server.quorum.auth.SaslQuorumAuthServer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A ZooKeeper server under a {@link VotingGuard}. It abstains by reporting the last transaction ID -1: peers then
+ * ignore its votes, a prospective leader does not count it toward its quorum, and an established leader sends it a full
+ * snapshot.
+ *
+ * <p>Coordinators must compare disks before they have a quorum, so reports travel as a trailer of the election
+ * messages, which are authenticated and whose parser ignores trailing bytes. The trailer is big-endian:
+ *
+ * <pre>int32 senderId, int8 hasData, int8 isCopy, int64 recipientCounter, int32 magic number and version</pre>
+ */
+final class GuardedQuorumPeer extends QuorumPeer {
+    private static final long ABSTAINING_ZXID = -1;
+    private static final int TRAILER_BYTES = 18;
+    private static final int TRAILER_MAGIC_V1 = 0x54564701;
+    private static final int HANDSHAKE_TIMEOUT_MILLIS = 5_000;
+
+    private final VotingGuard guard;
+    private final String metadataRoot;
+    private final Runnable onSynchronized;
+
+    @SuppressWarnings("NullAway.Init") // ZooKeeper sets it before the peer starts.
+    private volatile ZKDatabase database;
+
+    /** {@code onSynchronized} runs on the peer's thread each time that it has caught up with a leader, or leads. */
+    GuardedQuorumPeer(VotingGuard guard, String metadataRoot, Runnable onSynchronized) throws SaslException {
+        this.guard = guard;
+        this.metadataRoot = metadataRoot;
+        this.onSynchronized = onSynchronized;
+    }
+
+    static String getNodeName(long serverId) {
+        return "coordinator-" + serverId;
+    }
+
+    @Override
+    public void setZKDatabase(ZKDatabase database) {
+        this.database = database;
+        super.setZKDatabase(database);
+    }
+
+    @Override
+    public long getLastLoggedZxid() {
+        return guard.mayVote() ? super.getLastLoggedZxid() : ABSTAINING_ZXID;
+    }
+
+    @Override
+    public void setZabState(ZabState state) {
+        if (state == ZabState.BROADCAST) {
+            guard.markSynchronized();
+            onSynchronized.run();
+        }
+        super.setZabState(state);
+    }
+
+    /** Withdraws this server's current proposal, and proposes again with its real transaction ID. */
+    void restartElection() {
+        restartLeaderElection(null, getQuorumVerifier());
+    }
+
+    @Override
+    public QuorumCnxManager createCnxnManager() {
+        try {
+            return new ReportingConnectionManager();
+        } catch (SaslException e) {
+            throw new UncheckedIOException("Cannot configure the authentication of elections", e);
+        }
+    }
+
+    /** Returns a coordinator's {@link DiskCounter} in this server's own copy of the metadata. */
+    long getRecordedCounter(long serverId) {
+        String path = DiskCounter.getMetadataPath(getNodeName(serverId));
+        DataNode znode = database.getNode(ZooKeeperMetadataStore.getZnodePath(metadataRoot, path));
+        return znode == null ? MetadataStore.ABSENT_VERSION : znode.stat.getVersion();
+    }
+
+    private PeerReport createReport(long recipientId) {
+        try {
+            return new PeerReport(
+                    (int) getMyId(),
+                    getCurrentEpoch() > 0,
+                    guard.getState() == VotingGuard.State.COPY,
+                    getRecordedCounter(recipientId));
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot read the current epoch", e);
+        }
+    }
+
+    private final class ReportingConnectionManager extends QuorumCnxManager {
+        ReportingConnectionManager() throws SaslException {
+            super(
+                    GuardedQuorumPeer.this,
+                    getMyId(),
+                    getView(),
+                    new SaslQuorumAuthServer(true, QuorumAuth.QUORUM_SERVER_SASL_LOGIN_CONTEXT_DFAULT_VALUE, Set.of()),
+                    new SaslQuorumAuthLearner(
+                            true,
+                            QuorumAuth.QUORUM_KERBEROS_SERVICE_PRINCIPAL_DEFAULT_VALUE,
+                            QuorumAuth.QUORUM_LEARNER_SASL_LOGIN_CONTEXT_DFAULT_VALUE),
+                    HANDSHAKE_TIMEOUT_MILLIS,
+                    /* listenOnAllIPs= */ false,
+                    quorumCnxnThreadsSize,
+                    /* quorumSaslAuthEnabled= */ true);
+        }
+
+        @Override
+        public void toSend(Long recipientId, ByteBuffer message) {
+            PeerReport report = createReport(recipientId);
+            super.toSend(
+                    recipientId,
+                    ByteBuffer.allocate(message.capacity() + TRAILER_BYTES)
+                            .put(message.duplicate().clear())
+                            .putInt(report.senderId())
+                            .put((byte) (report.hasData() ? 1 : 0))
+                            .put((byte) (report.isCopy() ? 1 : 0))
+                            .putLong(report.recipientCounter())
+                            .putInt(TRAILER_MAGIC_V1));
+        }
+
+        /** The guard sees each report before the election sees its vote. */
+        @Override
+        public @Nullable Message pollRecvQueue(long timeout, TimeUnit unit) throws InterruptedException {
+            Message message = super.pollRecvQueue(timeout, unit);
+            if (message != null) {
+                recordTrailer(getContent(message));
+            }
+            return message;
+        }
+
+        private void recordTrailer(ByteBuffer content) {
+            int length = content.capacity();
+            if (length < TRAILER_BYTES || content.getInt(length - Integer.BYTES) != TRAILER_MAGIC_V1) {
+                return;
+            }
+            ByteBuffer trailer = content.slice(length - TRAILER_BYTES, TRAILER_BYTES);
+            PeerReport report =
+                    new PeerReport(trailer.getInt(), trailer.get() != 0, trailer.get() != 0, trailer.getLong());
+            if (report.senderId() != getMyId()) {
+                guard.recordReport(report);
+            }
+        }
+
+        private static ByteBuffer getContent(Message message) {
+            try {
+                return (ByteBuffer) FieldUtils.readDeclaredField(message, "buffer", true);
+            } catch (IllegalAccessException e) {
+                throw new LinkageError("ZooKeeper's election message has no accessible field buffer", e);
+            }
+        }
+    }
+}

@@ -1,0 +1,143 @@
+package dev.tuvalu.storage;
+
+import com.google.common.collect.Sets;
+import io.netty.util.HashedWheelTimer;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import org.apache.bookkeeper.client.BKException.BKNotEnoughBookiesException;
+import org.apache.bookkeeper.client.BookiesHealthInfo;
+import org.apache.bookkeeper.client.DistributionSchedule.WriteSet;
+import org.apache.bookkeeper.client.EnsemblePlacementPolicy;
+import org.apache.bookkeeper.conf.ClientConfiguration;
+import org.apache.bookkeeper.feature.FeatureProvider;
+import org.apache.bookkeeper.net.BookieId;
+import org.apache.bookkeeper.net.DNSToSwitchMapping;
+import org.apache.bookkeeper.proto.BookieAddressResolver;
+import org.apache.bookkeeper.stats.StatsLogger;
+
+/**
+ * Puts a ledger's copies on random bookies of different machines, and uses suspected bookies last, for both placement
+ * and reads. A bookie's machine is the part of its ID before the last colon, which also fits BookKeeper's default IDs
+ * of the form {@code host:port}. Public only because BookKeeper instantiates it by reflection.
+ */
+public final class MachineAwarePlacement implements EnsemblePlacementPolicy {
+    private volatile Set<BookieId> writableBookies = Set.of();
+    private volatile Set<BookieId> readOnlyBookies = Set.of();
+    private volatile Set<BookieId> suspectedBookies = Set.of();
+
+    static String generateBookieId(String machine) {
+        return "%s:%016x"
+                .formatted(
+                        machine.replaceAll("[^a-zA-Z0-9.-]", "_"),
+                        ThreadLocalRandom.current().nextLong());
+    }
+
+    Set<BookieId> getWritableBookies() {
+        return writableBookies;
+    }
+
+    Set<BookieId> getReadOnlyBookies() {
+        return readOnlyBookies;
+    }
+
+    void setSuspectedBookies(Set<BookieId> bookies) {
+        suspectedBookies = Set.copyOf(bookies);
+    }
+
+    @Override
+    public Set<BookieId> onClusterChanged(Set<BookieId> writable, Set<BookieId> readOnly) {
+        Set<BookieId> departed =
+                Sets.difference(writableBookies, Sets.union(writable, readOnly)).immutableCopy();
+        writableBookies = Set.copyOf(writable);
+        readOnlyBookies = Set.copyOf(readOnly);
+        return departed;
+    }
+
+    @Override
+    public PlacementResult<List<BookieId>> newEnsemble(
+            int ensembleSize, int writeQuorum, int ackQuorum, Map<String, byte[]> metadata, Set<BookieId> excluded)
+            throws BKNotEnoughBookiesException {
+        return PlacementResult.of(
+                chooseBookies(ensembleSize, List.of(), excluded), PlacementPolicyAdherence.MEETS_STRICT);
+    }
+
+    @Override
+    public PlacementResult<BookieId> replaceBookie(
+            int ensembleSize,
+            int writeQuorum,
+            int ackQuorum,
+            Map<String, byte[]> metadata,
+            List<BookieId> ensemble,
+            BookieId replaced,
+            Set<BookieId> excluded)
+            throws BKNotEnoughBookiesException {
+        List<BookieId> retained =
+                ensemble.stream().filter(member -> !member.equals(replaced)).toList();
+        List<BookieId> chosen = chooseBookies(1, retained, Sets.union(excluded, Set.of(replaced)));
+        return PlacementResult.of(chosen.getFirst(), PlacementPolicyAdherence.MEETS_STRICT);
+    }
+
+    @Override
+    public WriteSet reorderReadSequence(List<BookieId> ensemble, BookiesHealthInfo health, WriteSet sequence) {
+        for (int index = sequence.size() - 2; index >= 0; index--) {
+            if (suspectedBookies.contains(ensemble.get(sequence.get(index)))) {
+                sequence.moveAndShift(index, sequence.size() - 1);
+            }
+        }
+        return sequence;
+    }
+
+    @Override
+    public WriteSet reorderReadLACSequence(List<BookieId> ensemble, BookiesHealthInfo health, WriteSet sequence) {
+        return reorderReadSequence(ensemble, health, sequence);
+    }
+
+    @Override
+    public EnsemblePlacementPolicy initialize(
+            ClientConfiguration configuration,
+            Optional<DNSToSwitchMapping> dnsResolver,
+            HashedWheelTimer timer,
+            FeatureProvider features,
+            StatsLogger stats,
+            BookieAddressResolver addressResolver) {
+        return this;
+    }
+
+    @Override
+    public void uninitalize() {}
+
+    @Override
+    public void registerSlowBookie(BookieId bookie, long entryId) {}
+
+    private List<BookieId> chooseBookies(int count, Collection<BookieId> retained, Set<BookieId> excluded)
+            throws BKNotEnoughBookiesException {
+        List<BookieId> candidates = new ArrayList<>(Sets.difference(writableBookies, excluded));
+        Collections.shuffle(candidates, ThreadLocalRandom.current());
+        candidates.sort(Comparator.comparing(suspectedBookies::contains));
+        Set<String> usedMachines = new HashSet<>();
+        retained.forEach(member -> usedMachines.add(getMachine(member)));
+        List<BookieId> chosen = new ArrayList<>();
+        for (BookieId candidate : candidates) {
+            if (chosen.size() < count && usedMachines.add(getMachine(candidate))) {
+                chosen.add(candidate);
+            }
+        }
+        if (chosen.size() < count) {
+            throw new BKNotEnoughBookiesException();
+        }
+        return chosen;
+    }
+
+    private static String getMachine(BookieId bookie) {
+        int colonIndex = bookie.getId().lastIndexOf(':');
+        return colonIndex < 0 ? bookie.getId() : bookie.getId().substring(0, colonIndex);
+    }
+}

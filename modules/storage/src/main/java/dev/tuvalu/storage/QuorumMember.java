@@ -1,0 +1,179 @@
+package dev.tuvalu.storage;
+
+import com.typesafe.config.ConfigException;
+import dev.tuvalu.core.storage.MetadataStore;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.apache.zookeeper.server.DatadirCleanupManager;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
+import org.apache.zookeeper.server.quorum.QuorumPeerMain;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs a {@link GuardedQuorumPeer} and maintains its {@link DiskRecord}. The server's ID is its index in {@code
+ * cluster.coordinators}, and its files are in the subdirectory {@code zookeeper}.
+ */
+final class QuorumMember {
+    private static final Logger LOG = LoggerFactory.getLogger(QuorumMember.class);
+    private static final String DESCRIPTION = "coordinator";
+    private static final Duration GUARD_INTERVAL = Duration.ofMillis(20);
+    /** Long enough for every peer to receive a report that this server is a copy. */
+    private static final Duration COPY_REPORT_DURATION = Duration.ofSeconds(2);
+
+    private static final int RETAINED_SNAPSHOT_COUNT = 3;
+    private static final int PURGE_INTERVAL_HOURS = 1;
+
+    private final StorageSettings storage;
+    private final Path directory;
+    private final FileChannel directoryLock;
+    private final DiskRecord record;
+    private final QuorumPeerConfig configuration;
+    private final VotingGuard guard;
+    private final GuardedQuorumPeer peer;
+    private final CompletableFuture<Void> ready = new CompletableFuture<>();
+    private volatile @Nullable PeriodicTask counterTask;
+    private volatile boolean closed;
+
+    private QuorumMember(StorageSettings storage, ServerSettings settings) throws IOException {
+        this.storage = storage;
+        int serverId = storage.coordinators().indexOf(settings.address());
+        if (serverId < 0) {
+            throw new ConfigException.BadValue(
+                    "cluster.coordinators",
+                    "%s lacks this node's node.host:node.port, %s"
+                            .formatted(storage.coordinators(), settings.address()));
+        }
+        directoryLock = DurableFiles.lockDirectory(settings.dataDirectory());
+        directory = settings.dataDirectory().resolve("zookeeper");
+        DurableFiles.createDirectories(directory);
+        String node = GuardedQuorumPeer.getNodeName(serverId);
+        Optional<DiskRecord> stored = DiskRecord.read(directory);
+        record = stored.orElse(new DiskRecord(node, "", MetadataStore.ABSENT_VERSION, false, false));
+        if (!record.node().equals(node)) {
+            throw new IOException("%s belongs to %s, but this node is %s in cluster.coordinators"
+                    .formatted(directory, record.node(), node));
+        }
+        int peerCount = storage.coordinators().size() - 1;
+        guard = new VotingGuard(peerCount, stored, hasData(), settings.createCluster(), settings.trustDisk());
+        if (peerCount == 0 && !guard.mayVote() && !guard.startVotingIfReady()) {
+            throw new IOException(directory + " is empty; set node.create_cluster=true to create a new cluster");
+        }
+        configuration = ZooKeeperConfigurations.createServerConfiguration(storage, settings, serverId, directory);
+        peer = new GuardedQuorumPeer(guard, storage.metadataRoot(), this::handleSynchronization);
+    }
+
+    static QuorumMember start(StorageSettings storage, ServerSettings settings) throws IOException {
+        QuorumMember member = new QuorumMember(storage, settings);
+        startThread("zookeeper-server", member::runPeer);
+        startThread("voting-guard", member::superviseGuard);
+        return member;
+    }
+
+    CompletableFuture<Void> getReadiness() {
+        return ready.copy();
+    }
+
+    void close() {
+        closed = true;
+        Optional.ofNullable(counterTask).ifPresent(PeriodicTask::close);
+        if (peer.isAlive()) {
+            peer.shutdown();
+        }
+        try {
+            directoryLock.close();
+        } catch (IOException e) {
+            LOG.warn("Cannot unlock {}", directory, e);
+        }
+    }
+
+    private static void startThread(String name, PeriodicTask.Step body) {
+        Thread.ofPlatform().name(name).daemon().start(() -> {
+            try {
+                body.run();
+            } catch (Exception | Error e) {
+                FatalErrors.haltProcess(DESCRIPTION, e);
+            }
+        });
+    }
+
+    /** A server's epoch is 0 until it has been part of a quorum. */
+    private boolean hasData() throws IOException {
+        Path epochFile = directory.resolve("version-2").resolve(QuorumPeer.CURRENT_EPOCH_FILENAME);
+        return Files.exists(epochFile) && !Files.readString(epochFile).strip().equals("0");
+    }
+
+    private void runPeer() throws Exception {
+        new DatadirCleanupManager(directory.toFile(), directory.toFile(), RETAINED_SNAPSHOT_COUNT, PURGE_INTERVAL_HOURS)
+                .start();
+        new QuorumPeerMain() {
+            @Override
+            protected QuorumPeer getQuorumPeer() {
+                return peer;
+            }
+        }.runFromConfig(configuration);
+        if (!closed) {
+            throw new IOException("The ZooKeeper server has stopped");
+        }
+    }
+
+    private void superviseGuard() throws Exception {
+        logAbstention();
+        while (!ready.isDone() && !closed) {
+            Thread.sleep(GUARD_INTERVAL);
+            if (peer.isAlive() && guard.isReadyToVote()) {
+                if (guard.getState() == VotingGuard.State.COPY) {
+                    Thread.sleep(COPY_REPORT_DURATION);
+                }
+                if (guard.startVotingIfReady()) {
+                    peer.restartElection();
+                }
+            }
+        }
+        if (!closed) {
+            DiskCounter counter = new DiskCounter(
+                    directory,
+                    record,
+                    new ZooKeeperMetadataStore(FailoverZooKeeper.open(storage), storage.metadataRoot()));
+            counterTask = PeriodicTask.start("disk-counter", DiskCounter.INTERVAL, counter::increment);
+        }
+    }
+
+    private void logAbstention() {
+        switch (guard.getState()) {
+            case EMPTY ->
+                LOG.info(
+                        "{} is empty. This coordinator votes once it has caught up with a quorum of the others, or"
+                                + " when node.create_cluster=true and all coordinators are running and empty",
+                        directory);
+            case COPY ->
+                LOG.warn(
+                        "{} is a copy, which may be old. This coordinator votes once it has caught up with a quorum of"
+                                + " the others, or when all coordinators are running and are copies",
+                        directory);
+            case VOTING, OUTDATED, SYNCHRONIZED -> {}
+        }
+    }
+
+    /** The record is written before this server acknowledges any proposal, so a power loss leaves it a voter. */
+    private void handleSynchronization() {
+        if (ready.isDone()) {
+            return;
+        }
+        try {
+            record.withProgress(Math.max(record.counter(), peer.getRecordedCounter(peer.getMyId())), false)
+                    .write(directory);
+        } catch (IOException e) {
+            FatalErrors.haltProcess(DESCRIPTION, e);
+        }
+        LOG.info("Joined the coordinators' quorum as {}", peer.getServerState());
+        ready.complete(null);
+    }
+}

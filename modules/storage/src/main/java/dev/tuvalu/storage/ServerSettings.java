@@ -1,0 +1,57 @@
+package dev.tuvalu.storage;
+
+import com.google.common.net.HostAndPort;
+import com.typesafe.config.Config;
+import com.typesafe.config.ConfigException;
+import java.nio.file.Path;
+import java.time.Duration;
+
+/** What a coordinator or a storage node needs besides {@link StorageSettings}; reference.conf describes each value. */
+record ServerSettings(
+        HostAndPort address,
+        String machine,
+        Path dataDirectory,
+        boolean createCluster,
+        boolean trustDisk,
+        long minFreeBytes,
+        long writeCacheBytes,
+        Duration repairDelay,
+        Duration electionTimeout) {
+    private static final long MIN_WRITE_CACHE_BYTES = 2L * BookKeeperConfigurations.MAX_FRAME_BYTES;
+
+    static ServerSettings fromConfig(Config config) {
+        String host = config.getString("node.host");
+        String machine = config.getString("node.machine");
+        String dataDirectory = config.getString("node.data_directory");
+        if (dataDirectory.isEmpty()) {
+            throw new ConfigException.BadValue("node.data_directory", "coordinators and storage nodes require it");
+        }
+        return new ServerSettings(
+                HostAndPort.fromParts(host, config.getInt("node.port")),
+                machine.isEmpty() ? host : machine,
+                Path.of(dataDirectory).toAbsolutePath(),
+                config.getBoolean("node.create_cluster"),
+                config.getBoolean("storage.trust_disk"),
+                getBytes(config, "storage.min_free_space", 1 << 20),
+                getBytes(config, "storage.write_cache", MIN_WRITE_CACHE_BYTES),
+                getDuration(config, "storage.repair_delay", Duration.ofSeconds(1)),
+                getDuration(config, "storage.election_timeout", Duration.ofMillis(200)));
+    }
+
+    private static long getBytes(Config config, String key, long minBytes) {
+        long bytes = config.getBytes(key);
+        if (bytes < minBytes) {
+            throw new ConfigException.BadValue(key, "%d bytes is below the minimum of %d".formatted(bytes, minBytes));
+        }
+        return bytes;
+    }
+
+    private static Duration getDuration(Config config, String key, Duration minimum) {
+        Duration duration = config.getDuration(key);
+        if (duration.compareTo(minimum) < 0) {
+            throw new ConfigException.BadValue(
+                    key, "%d ms is below the minimum of %d ms".formatted(duration.toMillis(), minimum.toMillis()));
+        }
+        return duration;
+    }
+}

@@ -1,0 +1,72 @@
+package dev.tuvalu.storage;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.ZooKeeper;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Connects to every ZooKeeper server at once and keeps the first session that works. */
+final class SessionRace {
+    static final int SESSION_TIMEOUT_MILLIS = 5_000;
+
+    private static final Logger LOG = LoggerFactory.getLogger(SessionRace.class);
+    /** Frequent attempts cover the duration of an election; a longer outage gets one attempt per second. */
+    private static final int FREQUENT_ATTEMPT_COUNT = 30;
+
+    private static final Duration SHORT_RETRY_DELAY = Duration.ofMillis(50);
+    private static final Duration LONG_RETRY_DELAY = Duration.ofSeconds(1);
+
+    private SessionRace() {}
+
+    /** Blocks until a session works, or returns empty once {@code cancellation} completes. */
+    static Optional<ZooKeeper> connectToAny(List<String> servers, CompletableFuture<?> cancellation)
+            throws InterruptedException {
+        CompletableFuture<Optional<ZooKeeper>> winner = new CompletableFuture<>();
+        var _ = winner.applyToEither(cancellation.thenApply(_ -> Optional.<ZooKeeper>empty()), winner::complete);
+        servers.forEach(server -> Thread.startVirtualThread(() -> connectUntilDecided(server, winner)));
+        try {
+            return winner.get();
+        } catch (ExecutionException e) {
+            throw new IllegalStateException("Cannot create a ZooKeeper client for " + servers, e);
+        } finally {
+            winner.complete(Optional.empty());
+        }
+    }
+
+    private static void connectUntilDecided(String server, CompletableFuture<Optional<ZooKeeper>> winner) {
+        try {
+            for (int attempt = 0; !winner.isDone() && !offerSession(server, winner); attempt++) {
+                Thread.sleep(attempt < FREQUENT_ATTEMPT_COUNT ? SHORT_RETRY_DELAY : LONG_RETRY_DELAY);
+            }
+        } catch (IOException | InterruptedException e) {
+            winner.completeExceptionally(e);
+        }
+    }
+
+    /** Returns whether {@code server} created a session. */
+    private static boolean offerSession(String server, CompletableFuture<Optional<ZooKeeper>> winner)
+            throws IOException, InterruptedException {
+        ZooKeeper candidate = new ZooKeeper(server, SESSION_TIMEOUT_MILLIS, _ -> {});
+        try {
+            candidate.exists("/", false);
+        } catch (KeeperException e) {
+            if (e.code() == KeeperException.Code.AUTHFAILED
+                    || e.code() == KeeperException.Code.SESSIONCLOSEDREQUIRESASLAUTH) {
+                LOG.error("ZooKeeper at {} refused this node's credentials; check security.secret_file", server);
+                Thread.sleep(LONG_RETRY_DELAY);
+            }
+            candidate.getTestable().injectSessionExpiration();
+            return false;
+        }
+        if (!winner.complete(Optional.of(candidate))) {
+            candidate.close();
+        }
+        return true;
+    }
+}

@@ -1,0 +1,91 @@
+package dev.tuvalu.storage;
+
+import static dev.tuvalu.storage.BlockingCalls.startCall;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.core.storage.MetadataStore;
+import java.net.URLEncoder;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.bookkeeper.util.ZkUtils;
+import org.apache.zookeeper.CreateMode;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.Op;
+import org.apache.zookeeper.ZooDefs;
+import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.data.Stat;
+
+/**
+ * Stores each path in one child znode of the root, named by the URL-encoded path, so that writing {@code /a/b} does
+ * not create {@code /a}. A value's version is its znode's version.
+ */
+final class ZooKeeperMetadataStore implements MetadataStore {
+    /** ZooKeeper closes a connection that sends a request of 1 MiB. */
+    static final int MAX_VALUE_BYTES = 1_000_000;
+
+    private final ZooKeeper zooKeeper;
+    private final String root;
+
+    ZooKeeperMetadataStore(ZooKeeper zooKeeper, String root) {
+        this.zooKeeper = zooKeeper;
+        this.root = root;
+    }
+
+    static String getZnodePath(String root, String path) {
+        return root + "/" + URLEncoder.encode(path, UTF_8);
+    }
+
+    /**
+     * Makes later reads on {@code zooKeeper} include every write that has completed. It commits an empty transaction,
+     * because a deposed leader would answer {@code sync} without consulting a quorum.
+     */
+    static void awaitCompletedWrites(ZooKeeper zooKeeper) throws InterruptedException, KeeperException {
+        zooKeeper.multi(List.of(Op.check("/", -1)));
+    }
+
+    @Override
+    public CompletableFuture<VersionedValue> read(String path) {
+        return startCall("read " + path, () -> readZnode(path));
+    }
+
+    @Override
+    public CompletableFuture<VersionedValue> readLinearizable(String path) {
+        return startCall("read " + path, () -> {
+            awaitCompletedWrites(zooKeeper);
+            return readZnode(path);
+        });
+    }
+
+    @Override
+    public CompletableFuture<Long> compareAndSet(String path, long expectedVersion, ByteString value) {
+        return startCall("write %s at expectedVersion=%d".formatted(path, expectedVersion), () -> {
+            if (value.size() > MAX_VALUE_BYTES) {
+                throw new TuvaluException(
+                        ErrorCode.TOO_LARGE,
+                        "The value of %s has %d bytes; the limit is %d".formatted(path, value.size(), MAX_VALUE_BYTES));
+            }
+            String znode = getZnodePath(root, path);
+            if (expectedVersion == ABSENT_VERSION) {
+                ZkUtils.createFullPathOptimistic(
+                        zooKeeper, znode, value.toByteArray(), ZooDefs.Ids.OPEN_ACL_UNSAFE, CreateMode.PERSISTENT);
+            } else {
+                zooKeeper.setData(znode, value.toByteArray(), Math.toIntExact(expectedVersion));
+            }
+            return expectedVersion + 1;
+        });
+    }
+
+    private VersionedValue readZnode(String path) throws InterruptedException, KeeperException {
+        Stat stat = new Stat();
+        try {
+            byte[] data = zooKeeper.getData(getZnodePath(root, path), false, stat);
+            return new VersionedValue(UnsafeByteOperations.unsafeWrap(data), stat.getVersion());
+        } catch (KeeperException.NoNodeException e) {
+            return new VersionedValue(ByteString.EMPTY, ABSENT_VERSION);
+        }
+    }
+}

@@ -1,0 +1,72 @@
+package dev.tuvalu.storage;
+
+import dev.tuvalu.core.security.TlsSettings;
+import java.util.List;
+import java.util.Map;
+import javax.security.auth.login.AppConfigurationEntry;
+import javax.security.auth.login.AppConfigurationEntry.LoginModuleControlFlag;
+import javax.security.auth.login.Configuration;
+import org.apache.zookeeper.ClientCnxnSocketNetty;
+import org.apache.zookeeper.server.auth.DigestLoginModule;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Configures SASL and TLS for every ZooKeeper client and server of this process. The settings are global because
+ * BookKeeper opens ZooKeeper connections that accept no others. The password stays in memory; system properties hold
+ * only paths.
+ */
+final class ZooKeeperSecurity {
+    private static final String USER = "tuvalu";
+
+    private ZooKeeperSecurity() {}
+
+    /** With an existing ensemble, authentication is left to the JVM's own JAAS file. */
+    static void configureProcess(StorageSettings settings) {
+        // FIPS mode disables the DIGEST mechanism.
+        System.setProperty("zookeeper.fips-mode", "false");
+        if (settings.usesBundledZooKeeper()) {
+            configureSasl(new ClusterKey(settings.security().readClusterSecret()));
+        }
+        settings.security().tls().ifPresent(ZooKeeperSecurity::configureTls);
+    }
+
+    private static void configureSasl(ClusterKey key) {
+        String password = key.sign("zookeeper", new byte[0]).toString();
+        Configuration.setConfiguration(new Configuration() {
+            @Override
+            public AppConfigurationEntry @Nullable [] getAppConfigurationEntry(String section) {
+                return switch (section) {
+                    case "Client", "QuorumLearner" -> createLogin(Map.of("username", USER, "password", password));
+                    case "Server", "QuorumServer" -> createLogin(Map.of("user_" + USER, password));
+                    default -> null;
+                };
+            }
+        });
+        // Without a fixed principal, each connection begins with a reverse DNS lookup.
+        System.setProperty("zookeeper.server.principal", "zookeeper/" + USER);
+    }
+
+    private static AppConfigurationEntry[] createLogin(Map<String, String> options) {
+        return new AppConfigurationEntry[] {
+            new AppConfigurationEntry(DigestLoginModule.class.getName(), LoginModuleControlFlag.REQUIRED, options)
+        };
+    }
+
+    private static void configureTls(TlsSettings tls) {
+        // ZooKeeper would report an unreadable store only as a failed connection.
+        tls.createKeyManagerFactory();
+        tls.createTrustManagerFactory();
+        System.setProperty("zookeeper.client.secure", "true");
+        System.setProperty("zookeeper.clientCnxnSocket", ClientCnxnSocketNetty.class.getName());
+        for (String prefix : List.of("zookeeper.ssl.", "zookeeper.ssl.quorum.")) {
+            Map.of("keyStore", tls.keyStore(), "trustStore", tls.trustStore()).forEach((store, file) -> {
+                System.setProperty(prefix + store + ".location", file.toString());
+                System.setProperty(prefix + store + ".type", TlsSettings.STORE_TYPE);
+                System.setProperty(
+                        prefix + store + ".passwordPath", tls.passwordFile().toString());
+            });
+            // The trust store and the cluster secret identify a peer, so one certificate can serve every node.
+            System.setProperty(prefix + "hostnameVerification", "false");
+        }
+    }
+}

@@ -1,0 +1,31 @@
+package dev.tuvalu.storage;
+
+import com.typesafe.config.Config;
+import com.typesafe.config.ConfigFactory;
+import java.io.File;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+
+/** Runs the server that the configuration file in the first argument describes, until standard input closes. */
+final class NodeMain {
+    static final String READY_LINE = "node is ready";
+
+    private NodeMain() {}
+
+    static void main(String[] arguments) throws IOException {
+        Config config = ConfigFactory.load(ConfigFactory.parseFile(new File(arguments[0])));
+        CompletableFuture<Void> readiness;
+        if (config.getString("node.role").equals("coordinator")) {
+            CoordinatorServer server = CoordinatorServer.start(config);
+            Runtime.getRuntime().addShutdownHook(new Thread(server::close));
+            readiness = server.getReadiness();
+        } else {
+            StorageServer server = StorageServer.start(config);
+            Runtime.getRuntime().addShutdownHook(new Thread(server::close));
+            readiness = server.getReadiness();
+        }
+        var _ = readiness.thenRun(() -> System.out.println(READY_LINE));
+        var _ = System.in.readAllBytes();
+        Runtime.getRuntime().halt(0);
+    }
+}

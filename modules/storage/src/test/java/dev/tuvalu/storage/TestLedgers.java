@@ -1,0 +1,56 @@
+package dev.tuvalu.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.tuvalu.core.storage.LedgerStore;
+import dev.tuvalu.core.storage.LedgerStore.LedgerLabel;
+import dev.tuvalu.core.storage.LedgerStore.LedgerWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** Writes and verifies ledgers whose entries are a function of their number. */
+final class TestLedgers {
+    static final LedgerLabel LABEL = new LedgerLabel("/logs/test", 7);
+
+    private TestLedgers() {}
+
+    static ByteString createEntry(int entryNumber) {
+        return ByteString.copyFromUtf8("entry %05d".formatted(entryNumber));
+    }
+
+    static LedgerWriter createLedger(LedgerStore ledgers, int entryCount) {
+        LedgerWriter writer = TestCluster.retryUntilSuccess(() -> ledgers.create(LABEL));
+        appendEntries(writer, 0, entryCount);
+        return writer;
+    }
+
+    static void appendEntries(LedgerWriter writer, int firstEntry, int endEntry) {
+        List<CompletableFuture<Long>> appends = IntStream.range(firstEntry, endEntry)
+                .mapToObj(entryNumber -> writer.append(createEntry(entryNumber)))
+                .toList();
+        for (int index = 0; index < appends.size(); index++) {
+            assertThat(appends.get(index).join()).isEqualTo(firstEntry + index);
+        }
+    }
+
+    static void assertRecoversEntries(LedgerStore ledgers, long ledgerId, int expectedCount) {
+        assertThat(TestCluster.retryUntilSuccess(() -> ledgers.recover(ledgerId)))
+                .isEqualTo(expectedCount);
+        assertHasEntries(ledgers, ledgerId, expectedCount);
+    }
+
+    static void assertHasEntries(LedgerStore ledgers, long ledgerId, int expectedCount) {
+        List<ByteString> entries = new ArrayList<>();
+        while (entries.size() < expectedCount) {
+            entries.addAll(ledgers.read(ledgerId, entries.size(), expectedCount - entries.size(), 1 << 20)
+                    .join());
+        }
+        assertThat(entries)
+                .isEqualTo(IntStream.range(0, expectedCount)
+                        .mapToObj(TestLedgers::createEntry)
+                        .toList());
+    }
+}
