@@ -16,8 +16,8 @@ interface RecordReader {
     /** Returns the line and column of the field in the current record, for an error message. */
     String describeLocation(int field);
 
-    /** Names of columns and actions are compared without regard to letter case and surrounding whitespace. */
+    /** Column and action names match in any letter case, and with spaces in place of underscores. */
     static String normalizeName(String name) {
-        return name.strip().toLowerCase(Locale.ROOT);
+        return name.strip().toLowerCase(Locale.ROOT).replace(' ', '_');
     }
 }

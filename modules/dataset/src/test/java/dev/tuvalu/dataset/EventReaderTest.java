@@ -85,7 +85,7 @@ class EventReaderTest {
 
     @Test
     void validatesTimestampOnlyWhenRequested() throws IOException {
-        byte[] content = "timestamp_ms,user,clip,action\n5,1,2,skip\n1.6E+12,1,2,skip".getBytes(UTF_8);
+        byte[] content = "Timestamp Ms,user,clip,action\n5,1,2,skip\n1.6E+12,1,2,skip".getBytes(UTF_8);
         try (EventReader reader = createFile(content).openReader("test")) {
             assertThat(reader.readEvent()).isTrue();
             assertThat(reader.parseTimestampMillis()).isEqualTo(OptionalLong.of(5));
