@@ -1,5 +1,6 @@
 package dev.tuvalu.core.cluster;
 
+import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
@@ -13,12 +14,17 @@ import java.util.concurrent.CopyOnWriteArrayList;
 
 /** One node's latest view of the placement, and calls to other nodes by name. Thread-safe. */
 public final class Cluster {
+    /** Answered by every node at once, so a failure means that the node is unreachable. */
+    public static final RpcMethod<Empty, Empty> PING =
+            new RpcMethod<>("Ping", Empty.parser(), Empty.parser(), RpcMethod.TrafficClass.STREAM);
+
     private final Transport transport;
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private volatile ClusterView view = ClusterView.EMPTY;
 
     public Cluster(Transport transport) {
         this.transport = transport;
+        transport.register(PING, CompletableFuture::completedFuture);
     }
 
     public ClusterView getView() {

@@ -26,6 +26,11 @@ public interface EventLoop extends Executor {
 
     Timer schedule(Duration delay, Runnable task);
 
+    /** Schedules {@code task} for a time of {@link #getNanos}, which may be in the past. */
+    default Timer scheduleAt(long dueNanos, Runnable task) {
+        return schedule(Duration.ofNanos(Math.max(0, dueNanos - getNanos())), task);
+    }
+
     /**
      * Runs one of the callbacks on this loop when {@code future} completes. Unlike the chaining methods of {@link
      * CompletableFuture}, this does not swallow an exception that a callback throws.

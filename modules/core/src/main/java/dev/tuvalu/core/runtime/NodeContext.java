@@ -22,4 +22,14 @@ public record NodeContext(
     public long getNanos() {
         return controlLoop.getNanos();
     }
+
+    /** Returns the first half of the data loops, which keep shard copies current. */
+    public List<EventLoop> getShardLoops() {
+        return dataLoops.subList(0, (dataLoops.size() + 1) / 2);
+    }
+
+    /** Returns the second half of the data loops, which run the model without delaying steps. */
+    public List<EventLoop> getModelLoops() {
+        return dataLoops.subList(dataLoops.size() / 2, dataLoops.size());
+    }
 }

@@ -1,0 +1,36 @@
+package dev.tuvalu.core.runtime;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import java.util.Locale;
+
+/** The consecutive stages between the arrival of an event and its effect on a replica. */
+public enum FreshnessStage {
+    /** From the arrival at the partition's leader to the commit in the event log, which is the acknowledgement. */
+    LOG,
+    /** From the arrival at the worker to the start of the event's training batch. */
+    WORKER,
+    /** Deduplicating the batch's keys and reading its rows. */
+    PULL,
+    /** The forward and backward passes, and encoding the gradients. */
+    COMPUTE,
+    /** From the computed gradients to the response of an owner that accepted them. */
+    PUSH,
+    /** From the acceptance to the append of the step. */
+    STEP,
+    /** The append to the delta log. */
+    COMMIT,
+    /** From the commit to the arrival at a follower. It compares wall clocks, so it includes their offset. */
+    RELAY,
+    /** Applying the step to the follower's table. */
+    APPLY;
+
+    public Timer createTimer(MeterRegistry registry) {
+        return registry.timer("tuvalu.freshness.stage", "stage", name().toLowerCase(Locale.ROOT));
+    }
+
+    /** Returns the wall clock for {@link #RELAY}. No decision may depend on it. */
+    public static long getEpochMillis(MeterRegistry registry) {
+        return registry.config().clock().wallTime();
+    }
+}

@@ -1,0 +1,33 @@
+package dev.tuvalu.shard;
+
+import dev.tuvalu.api.Token;
+import dev.tuvalu.core.data.Schema;
+import java.time.Duration;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a read treats copies that are behind.
+ *
+ * @param maxWait how long to wait for the copies to reflect {@code minToken}
+ * @param allowStale whether a lagging copy may be read when no fresh one is available
+ */
+public record ReadOptions(Token minToken, Duration maxWait, boolean allowStale, boolean withEventCounts) {
+    public static final ReadOptions DEFAULT = new ReadOptions(Token.EMPTY, Duration.ZERO, false, false);
+
+    /** The wait of a public request that has a token but no {@code max_wait_ms}; it fits the 50 ms scoring bound. */
+    private static final int DEFAULT_WAIT_MILLIS = 40;
+
+    /** Returns the options of a public request, whose {@code max_wait_ms} is null when it is not set. */
+    public static ReadOptions parseOptions(
+            Schema schema,
+            String minToken,
+            @Nullable Integer maxWaitMillis,
+            boolean allowStale,
+            boolean withEventCounts) {
+        Token token = Token.parse(minToken, "min_token");
+        token.validatePartitions(schema.partitionCount(), "min_token");
+        int waitMillis = token.isEmpty() ? 0 : Objects.requireNonNullElse(maxWaitMillis, DEFAULT_WAIT_MILLIS);
+        return new ReadOptions(token, Duration.ofMillis(waitMillis), allowStale, withEventCounts);
+    }
+}

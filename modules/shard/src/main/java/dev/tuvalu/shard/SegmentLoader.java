@@ -1,0 +1,86 @@
+package dev.tuvalu.shard;
+
+import dev.tuvalu.core.cluster.Cluster;
+import dev.tuvalu.shard.proto.FetchSegmentsRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+
+/**
+ * Fills a loading copy from donors while its follower applies live steps, so no backlog builds up however long the
+ * transfer takes. The segments are split into lanes; each lane has one request in flight and keeps its donor until
+ * that donor fails. Confined to the copy's loop.
+ */
+final class SegmentLoader {
+    private static final int LANE_COUNT = 3;
+    private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+
+    private final ShardCopy copy;
+    private final Cluster cluster;
+    private final String receiver;
+    private final Supplier<FollowRoute> route;
+    private final PeerPenalties penalties;
+    private boolean stopped;
+
+    SegmentLoader(ShardCopy copy, Cluster cluster, String receiver, Supplier<FollowRoute> route) {
+        this.copy = copy;
+        this.cluster = cluster;
+        this.receiver = receiver;
+        this.route = route;
+        this.penalties = new PeerPenalties(copy.getLoop()::getNanos, Duration.ofSeconds(1));
+    }
+
+    void start() {
+        int segmentCount = copy.getState().getSegmentCount();
+        for (int lane = 0; lane < LANE_COUNT; lane++) {
+            fetchSegments(segmentCount * lane / LANE_COUNT, segmentCount * (lane + 1) / LANE_COUNT, selectDonor());
+        }
+    }
+
+    void stop() {
+        stopped = true;
+    }
+
+    private void fetchSegments(int firstSegment, int endSegment, String donor) {
+        if (stopped || firstSegment == endSegment) {
+            return;
+        }
+        var request = FetchSegmentsRequest.newBuilder()
+                .setShard(copy.getShard())
+                .setFirstSegment(firstSegment)
+                .setEndSegment(endSegment)
+                .setWithOptimizer(copy.hasOptimizerState())
+                .setReceiver(receiver)
+                .build();
+        Runnable retry = () -> {
+            penalties.penalizePeer(donor);
+            copy.getLoop().schedule(RETRY_DELAY, () -> fetchSegments(firstSegment, endSegment, selectDonor()));
+        };
+        copy.getLoop()
+                .onComplete(
+                        cluster.call(donor, ShardMethods.FETCH_SEGMENTS, request, FETCH_TIMEOUT),
+                        chunk -> {
+                            if (!stopped && copy.importChunk(chunk)) {
+                                fetchSegments(firstSegment + chunk.getSegmentsCount(), endSegment, donor);
+                            } else {
+                                retry.run();
+                            }
+                        },
+                        error -> retry.run());
+    }
+
+    /** Picks at random within the best tier that has a donor without a penalty; the empty name when none exists. */
+    private String selectDonor() {
+        var ordered = new ArrayList<String>();
+        for (List<String> tier : route.get().donors()) {
+            var shuffled = new ArrayList<>(tier);
+            Collections.shuffle(shuffled, copy.getLoop().getRandom());
+            ordered.addAll(shuffled);
+        }
+        return Objects.requireNonNullElse(penalties.selectPeer(ordered), "");
+    }
+}

@@ -1,0 +1,224 @@
+package dev.tuvalu.shard;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.log.EntryWindow;
+import dev.tuvalu.shard.proto.SegmentChunk;
+import dev.tuvalu.shard.proto.Step;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node's copy of one shard: its state and a window of recent steps.
+ *
+ * <p>States: <em>unset</em> (no stream position), then <em>loading</em> after {@link #beginLoading}, then
+ * <em>complete</em> once every segment is at the stream's version. {@link #discardState} returns to unset. Only a
+ * complete copy publishes a snapshot, and only committed steps are ever added, so a copy never rolls a step back.
+ *
+ * <p>Confined to its loop, except for {@link #getSnapshot} and {@link #awaitSnapshot}.
+ */
+public final class ShardCopy {
+    private static final int CHUNK_BYTES = 512 << 10;
+    private static final int MAX_WINDOW_STEPS = 4096;
+
+    /** A step and the wall-clock time of its commit, which only metrics use. */
+    record TimedStep(Step step, long commitEpochMillis) {}
+
+    private record Waiter(
+            Predicate<ShardSnapshot> condition, CompletableFuture<Boolean> result, EventLoop.Timer timer) {}
+
+    private final int shard;
+    private final EventLoop loop;
+    private final ShardStateFactory stateFactory;
+    private final EntryWindow<TimedStep> window;
+    private final List<Waiter> waiters = new ArrayList<>();
+    private final List<DigestJob> digestJobs = new ArrayList<>();
+    private @Nullable ShardState state;
+    private Step lastStep = Step.getDefaultInstance();
+    private volatile @Nullable ShardSnapshot snapshot;
+
+    ShardCopy(int shard, EventLoop loop, ShardStateFactory stateFactory, long windowBytes) {
+        this.shard = shard;
+        this.loop = loop;
+        this.stateFactory = stateFactory;
+        this.window = new EntryWindow<>(
+                loop, windowBytes, MAX_WINDOW_STEPS, timed -> timed.step().getSerializedSize());
+    }
+
+    public int getShard() {
+        return shard;
+    }
+
+    public EventLoop getLoop() {
+        return loop;
+    }
+
+    public boolean hasOptimizerState() {
+        return stateFactory.hasOptimizerState();
+    }
+
+    /** Returns the latest snapshot, or null unless the copy is complete. */
+    public @Nullable ShardSnapshot getSnapshot() {
+        return snapshot;
+    }
+
+    public boolean isComplete() {
+        return snapshot != null;
+    }
+
+    public boolean isUnset() {
+        return state == null;
+    }
+
+    public ShardState getState() {
+        return requireNonNull(state, "The copy is unset");
+    }
+
+    /** Returns the last step that was added; only its version is set before the first one. */
+    public Step getLastStep() {
+        return lastStep;
+    }
+
+    public long getVersion() {
+        return lastStep.getVersion();
+    }
+
+    /** Replaces the state by one without segments, whose next step follows {@code version}. */
+    public void beginLoading(long version) {
+        replaceState(stateFactory.createUnloaded(shard), version);
+    }
+
+    /** Replaces the state by that of a new shard. The copy is complete after its first step. */
+    public void beginEmpty() {
+        replaceState(stateFactory.createEmpty(shard), 0);
+    }
+
+    public void discardState() {
+        replaceState(null, 0);
+    }
+
+    /** Adds the next committed step. Followers that wait for it are answered before it is applied. */
+    public void addStep(Step step, long commitEpochMillis) {
+        checkState(
+                step.getVersion() == getVersion() + 1,
+                "Out-of-order step: shard=%s, stepVersion=%s, copyVersion=%s",
+                shard,
+                step.getVersion(),
+                getVersion());
+        window.add(new TimedStep(step, commitEpochMillis));
+        getState().applyStep(step);
+        lastStep = step;
+        publishIfComplete();
+        digestJobs.removeIf(job -> job.processVersion(getState(), getVersion()));
+    }
+
+    /** Exports segments from {@code firstSegment}, up to {@code endSegment} or until the chunk is full. */
+    public SegmentChunk exportChunk(int firstSegment, int endSegment, boolean withOptimizer) {
+        var chunk =
+                SegmentChunk.newBuilder().setFormatVersion(ShardFormat.VERSION).setFirstSegment(firstSegment);
+        long sizeBytes = 0;
+        for (int segment = firstSegment; segment < endSegment && sizeBytes < CHUNK_BYTES; segment++) {
+            ByteString bytes = getState().exportSegment(segment, withOptimizer);
+            chunk.addSegments(bytes);
+            sizeBytes += bytes.size();
+        }
+        return chunk.build();
+    }
+
+    /**
+     * Installs segments and brings those behind the stream forward from the window. Returns false when one is older
+     * than the window, in which case the chunk must be imported again from a newer source.
+     */
+    public boolean importChunk(SegmentChunk chunk) {
+        ShardState target = getState();
+        long oldestVersion = Long.MAX_VALUE;
+        for (int index = 0; index < chunk.getSegmentsCount(); index++) {
+            target.importSegment(chunk.getSegments(index));
+            oldestVersion = Math.min(oldestVersion, target.getSegmentVersion(chunk.getFirstSegment() + index));
+        }
+        if (oldestVersion < window.getStartOffset()) {
+            return false;
+        }
+        if (oldestVersion < getVersion()) {
+            window.readEntries(oldestVersion, Integer.MAX_VALUE).forEach(timed -> target.applyStep(timed.step()));
+        }
+        publishIfComplete();
+        return true;
+    }
+
+    /** Completes with true once a snapshot meets {@code condition}, or with false after {@code timeout}. */
+    public CompletableFuture<Boolean> awaitSnapshot(Predicate<ShardSnapshot> condition, Duration timeout) {
+        var result = new CompletableFuture<Boolean>();
+        loop.execute(() -> {
+            ShardSnapshot current = snapshot;
+            if (current != null && condition.test(current)) {
+                result.complete(true);
+            } else {
+                waiters.add(new Waiter(condition, result, loop.schedule(timeout, () -> result.complete(false))));
+                if (Integer.bitCount(waiters.size()) == 1) {
+                    // Bounds the list while no step arrives, at an amortized constant cost.
+                    waiters.removeIf(waiter -> waiter.result().isDone());
+                }
+            }
+        });
+        return result;
+    }
+
+    EntryWindow<TimedStep> getWindow() {
+        return window;
+    }
+
+    void addDigestJob(DigestJob job) {
+        digestJobs.removeIf(DigestJob::isDone);
+        digestJobs.add(job);
+    }
+
+    private void replaceState(@Nullable ShardState newState, long version) {
+        snapshot = null;
+        if (state != null) {
+            state.close();
+        }
+        state = newState;
+        lastStep = Step.newBuilder().setVersion(version).build();
+        window.reset(version);
+        digestJobs.forEach(job -> job.fail("the copy was discarded"));
+        digestJobs.clear();
+    }
+
+    private void publishIfComplete() {
+        ShardState current = getState();
+        long version = getVersion();
+        boolean hasWatermarks = lastStep.getWatermarksCount() > 0;
+        if (snapshot == null
+                && !(hasWatermarks && current.getMinVersion() == version && current.getMaxVersion() == version)) {
+            return;
+        }
+        var watermarks = new long[lastStep.getWatermarksCount()];
+        Arrays.setAll(watermarks, lastStep::getWatermarks);
+        var published = new ShardSnapshot(
+                version,
+                watermarks,
+                loop.getNanos(),
+                current.getRowCount(),
+                hasOptimizerState() ? current.listEventCounts() : List.of(),
+                current instanceof SparseState sparse ? sparse.table() : null,
+                current instanceof DenseState dense ? dense.getNetwork() : null,
+                current instanceof DenseState dense ? dense.getEncodedNetwork() : ByteString.EMPTY);
+        snapshot = published;
+        waiters.removeIf(waiter -> {
+            if (waiter.condition().test(published)) {
+                waiter.timer().cancel();
+                waiter.result().complete(true);
+            }
+            return waiter.result().isDone();
+        });
+    }
+}

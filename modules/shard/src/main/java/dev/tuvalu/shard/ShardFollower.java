@@ -1,0 +1,195 @@
+package dev.tuvalu.shard;
+
+import com.google.common.collect.Comparators;
+import dev.tuvalu.core.cluster.Cluster;
+import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.core.runtime.FreshnessStage;
+import dev.tuvalu.core.runtime.NodeContext;
+import dev.tuvalu.core.runtime.RpcMethod;
+import dev.tuvalu.shard.proto.FetchStepsRequest;
+import dev.tuvalu.shard.proto.FetchStepsResponse;
+import dev.tuvalu.shard.proto.FetchStepsResponse.Outcome;
+import dev.tuvalu.shard.proto.Step;
+import io.micrometer.core.instrument.Timer;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a copy current from other nodes' committed steps.
+ *
+ * <p>An unset copy joins the live stream first and loads its segments afterwards. A source that fails, stalls or is
+ * reported slow is penalized, and the next source of the route takes over. Steps that no source holds in memory are
+ * read from the delta log through the owner; when they are too old for that, the copy is loaded again.
+ *
+ * <p>Only the latest request drives the next one, but steps from any response are used, so a slow link still makes
+ * progress. Confined to the copy's loop.
+ */
+public final class ShardFollower {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ShardFollower.class);
+    private static final Duration MIN_STALL_TIMEOUT = StepServer.MAX_WAIT.plusMillis(150);
+    private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(8);
+    private static final Duration RETRY_DELAY = Duration.ofMillis(50);
+
+    private final NodeContext context;
+    private final Cluster cluster;
+    private final ShardCopy copy;
+    private final EventLoop loop;
+    private final PeerPenalties penalties;
+    private final Timer relayTimer;
+    private final Timer applyTimer;
+    private FollowRoute route = FollowRoute.NONE;
+    private String source = "";
+    private long requestNumber;
+    private Duration stallTimeout = MIN_STALL_TIMEOUT;
+    private @Nullable SegmentLoader loader;
+    private boolean stopped;
+
+    public ShardFollower(NodeContext context, Cluster cluster, ShardCopy copy) {
+        this.context = context;
+        this.cluster = cluster;
+        this.copy = copy;
+        this.loop = copy.getLoop();
+        this.penalties = new PeerPenalties(loop::getNanos, Duration.ofSeconds(3));
+        this.relayTimer = FreshnessStage.RELAY.createTimer(context.metrics());
+        this.applyTimer = FreshnessStage.APPLY.createTimer(context.metrics());
+    }
+
+    /** Starts following, or continues under a new placement. */
+    public void updateRoute(FollowRoute newRoute) {
+        route = newRoute;
+        if (!source.equals(penalties.selectPeer(route.sources()))) {
+            fetchSteps();
+        }
+    }
+
+    /** Leaves the current source, which delivers steps late, if the route has a better one. */
+    public void reportSlowSource() {
+        if (!source.equals(route.owner())) {
+            abandonSource();
+        }
+    }
+
+    /** Stops for good. A copy that is still loading is discarded. */
+    public void stop() {
+        stopped = true;
+        if (!copy.isComplete()) {
+            discardCopy();
+        }
+    }
+
+    private void fetchSteps() {
+        requestNumber++;
+        source = Objects.requireNonNullElse(penalties.selectPeer(route.sources()), "");
+        if (!stopped && !source.isEmpty()) {
+            sendRequest(ShardMethods.FETCH_STEPS, stallTimeout);
+        }
+    }
+
+    private void sendRequest(RpcMethod<FetchStepsRequest, FetchStepsResponse> method, Duration timeout) {
+        var request =
+                FetchStepsRequest.newBuilder().setShard(copy.getShard()).setWithOptimizer(copy.hasOptimizerState());
+        if (!copy.isUnset()) {
+            request.setAfterVersion(copy.getVersion());
+        }
+        long number = ++requestNumber;
+        long sentNanos = loop.getNanos();
+        EventLoop.Timer stallTimer = loop.schedule(timeout, () -> {
+            if (number == requestNumber) {
+                // A large response on a slow link looks like a stall; repeating it at once would slow it further.
+                stallTimeout = Comparators.min(stallTimeout.multipliedBy(2), FETCH_TIMEOUT);
+                abandonSource();
+            }
+        });
+        loop.onComplete(
+                cluster.call(source, method, request.build(), FETCH_TIMEOUT),
+                response -> {
+                    stallTimer.cancel();
+                    if (loop.getNanos() - sentNanos < MIN_STALL_TIMEOUT.toNanos()) {
+                        stallTimeout = MIN_STALL_TIMEOUT;
+                    }
+                    if (!stopped) {
+                        handleResponse(method, response, number == requestNumber);
+                    }
+                },
+                error -> {
+                    stallTimer.cancel();
+                    if (number == requestNumber) {
+                        abandonSource();
+                    }
+                });
+    }
+
+    private void handleResponse(RpcMethod<?, ?> method, FetchStepsResponse response, boolean isLatest) {
+        if (isLatest && copy.isUnset() && response.getStepsCount() > 0) {
+            beginLoading(response.getSteps(0));
+        }
+        if (!copy.isUnset()) {
+            addSteps(response);
+        }
+        if (!isLatest) {
+            return;
+        }
+        boolean isFromLog = method.equals(ShardMethods.READ_STEPS);
+        if (response.getOutcome() == Outcome.SNAPSHOT_REQUIRED) {
+            LOGGER.warn(
+                    "Too far behind to replay; loading a snapshot: shard={}, version={}",
+                    copy.getShard(),
+                    copy.getVersion());
+            context.metrics().counter("tuvalu.catch.up.reloads").increment();
+            discardCopy();
+            fetchSteps();
+        } else if (response.getOutcome() == Outcome.NOT_IN_MEMORY && source.equals(route.owner()) && !copy.isUnset()) {
+            sendRequest(ShardMethods.READ_STEPS, FETCH_TIMEOUT);
+        } else if (response.getOutcome() == Outcome.NOT_IN_MEMORY || (isFromLog && response.getStepsCount() == 0)) {
+            abandonSource();
+        } else {
+            penalties.clearPenalty(source);
+            fetchSteps();
+        }
+    }
+
+    private void addSteps(FetchStepsResponse response) {
+        long startNanos = loop.getNanos();
+        long arrivalEpochMillis = FreshnessStage.getEpochMillis(context.metrics());
+        boolean hasRows = false;
+        for (Step step : response.getStepsList()) {
+            if (step.getVersion() == copy.getVersion() + 1) {
+                ShardFormat.checkVersion("step", step.getFormatVersion());
+                copy.addStep(step, response.getCommitEpochMillis());
+                hasRows |= !step.getRows().isEmpty();
+            }
+        }
+        if (hasRows && copy.isComplete() && response.getCommitEpochMillis() > 0) {
+            relayTimer.record(Math.max(0, arrivalEpochMillis - response.getCommitEpochMillis()), TimeUnit.MILLISECONDS);
+            applyTimer.record(loop.getNanos() - startNanos, TimeUnit.NANOSECONDS);
+        }
+    }
+
+    private void beginLoading(Step firstStep) {
+        copy.beginLoading(firstStep.getVersion() - 1);
+        loader = new SegmentLoader(copy, cluster, context.name(), () -> route);
+        loader.start();
+    }
+
+    private void discardCopy() {
+        if (loader != null) {
+            loader.stop();
+        }
+        copy.discardState();
+    }
+
+    private void abandonSource() {
+        penalties.penalizePeer(source);
+        long number = ++requestNumber;
+        boolean hasAlternative = route.sources().stream().anyMatch(node -> !penalties.isPenalized(node));
+        loop.schedule(hasAlternative ? Duration.ZERO : RETRY_DELAY, () -> {
+            if (number == requestNumber) {
+                fetchSteps();
+            }
+        });
+    }
+}

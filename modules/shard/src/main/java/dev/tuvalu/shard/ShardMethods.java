@@ -1,0 +1,38 @@
+package dev.tuvalu.shard;
+
+import dev.tuvalu.core.runtime.RpcMethod;
+import dev.tuvalu.core.runtime.RpcMethod.TrafficClass;
+import dev.tuvalu.shard.proto.FetchSegmentsRequest;
+import dev.tuvalu.shard.proto.FetchStepsRequest;
+import dev.tuvalu.shard.proto.FetchStepsResponse;
+import dev.tuvalu.shard.proto.GetShardHeadsRequest;
+import dev.tuvalu.shard.proto.GetShardHeadsResponse;
+import dev.tuvalu.shard.proto.ReadRowsRequest;
+import dev.tuvalu.shard.proto.ReadRowsResponse;
+import dev.tuvalu.shard.proto.SegmentChunk;
+
+/** The calls between the holders of a shard. */
+public final class ShardMethods {
+    /** The most step bytes in one response, unless a single step is larger. */
+    public static final int MAX_FETCH_BYTES = 1 << 20;
+
+    /** Served from memory by every holder. */
+    public static final RpcMethod<FetchStepsRequest, FetchStepsResponse> FETCH_STEPS =
+            new RpcMethod<>("FetchSteps", FetchStepsRequest.parser(), FetchStepsResponse.parser(), TrafficClass.STREAM);
+
+    /** Served from the delta log by the owner, without waiting for new steps. */
+    public static final RpcMethod<FetchStepsRequest, FetchStepsResponse> READ_STEPS =
+            new RpcMethod<>("ReadSteps", FetchStepsRequest.parser(), FetchStepsResponse.parser(), TrafficClass.BULK);
+
+    public static final RpcMethod<FetchSegmentsRequest, SegmentChunk> FETCH_SEGMENTS =
+            new RpcMethod<>("FetchSegments", FetchSegmentsRequest.parser(), SegmentChunk.parser(), TrafficClass.BULK);
+
+    /** Served by the owner. */
+    public static final RpcMethod<GetShardHeadsRequest, GetShardHeadsResponse> GET_HEADS = new RpcMethod<>(
+            "GetShardHeads", GetShardHeadsRequest.parser(), GetShardHeadsResponse.parser(), TrafficClass.CONTROL);
+
+    public static final RpcMethod<ReadRowsRequest, ReadRowsResponse> READ_ROWS =
+            new RpcMethod<>("ReadRows", ReadRowsRequest.parser(), ReadRowsResponse.parser(), TrafficClass.CONTROL);
+
+    private ShardMethods() {}
+}

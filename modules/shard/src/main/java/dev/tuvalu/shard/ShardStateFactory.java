@@ -1,0 +1,28 @@
+package dev.tuvalu.shard;
+
+import com.google.protobuf.ByteString;
+import dev.tuvalu.model.DenseNetwork;
+import dev.tuvalu.table.ShardTable;
+import dev.tuvalu.table.TableLayout;
+import dev.tuvalu.table.TableMemory;
+import java.util.function.Function;
+
+/** Creates the states of one node's copies. */
+record ShardStateFactory(
+        int denseShard, TableLayout layout, TableMemory memory, Function<ByteString, DenseNetwork> networkDecoder) {
+    boolean hasOptimizerState() {
+        return layout.hasOptimizerState();
+    }
+
+    ShardState createEmpty(int shard) {
+        return shard == denseShard
+                ? new DenseState(0, networkDecoder)
+                : new SparseState(ShardTable.createEmpty(layout, memory));
+    }
+
+    ShardState createUnloaded(int shard) {
+        return shard == denseShard
+                ? new DenseState(ShardState.ABSENT_VERSION, networkDecoder)
+                : new SparseState(ShardTable.createUnloaded(layout, memory));
+    }
+}

@@ -1,0 +1,148 @@
+package dev.tuvalu.shard;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.api.v1.DigestRequest;
+import dev.tuvalu.api.v1.DigestResponse;
+import dev.tuvalu.api.v1.ShardStatus;
+import dev.tuvalu.api.v1.StatusResponse;
+import dev.tuvalu.core.data.Schema;
+import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.core.runtime.LoopBalancer;
+import dev.tuvalu.core.runtime.NodeContext;
+import dev.tuvalu.model.DenseNetwork;
+import dev.tuvalu.model.ModelSettings;
+import dev.tuvalu.table.TableMemory;
+import dev.tuvalu.table.TableSettings;
+import io.micrometer.core.instrument.Gauge;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The copies that one node holds, by shard number. Changed on the control loop and read from any thread. */
+public final class ShardStore {
+    private static final Duration DIGEST_TIMEOUT = Duration.ofSeconds(60);
+
+    private final NodeContext context;
+    private final ShardStateFactory stateFactory;
+    private final long windowBytesPerShard;
+    private final AtomicReferenceArray<ShardCopy> copies;
+
+    /** Creates a store whose copies keep optimizer state (a trainer's) or do not (a replica's). */
+    public ShardStore(NodeContext context, TableMemory memory, boolean hasOptimizerState) {
+        Schema schema = context.schema();
+        var settings = ShardSettings.fromConfig(context.config());
+        var modelSettings = ModelSettings.fromConfig(context.config());
+        var layout = TableSettings.fromConfig(context.config()).createLayout(schema, hasOptimizerState);
+        this.context = context;
+        this.stateFactory = new ShardStateFactory(
+                schema.getDenseShard(), layout, memory, encoded -> DenseNetwork.decode(schema, modelSettings, encoded));
+        this.windowBytesPerShard = Math.max(1, settings.windowBytes() / schema.shardCount());
+        this.copies = new AtomicReferenceArray<>(schema.shardCount() + 1);
+        Gauge.builder("tuvalu.table.rows", this, ShardStore::countRows).register(context.metrics());
+        Gauge.builder("tuvalu.table.memory", memory, TableMemory::getUsedBytes)
+                .baseUnit("bytes")
+                .register(context.metrics());
+    }
+
+    /** Adds an unset copy on the least used shard loop. */
+    public ShardCopy addCopy(int shard) {
+        EventLoop loop = LoopBalancer.selectLoop(
+                context.getShardLoops(), streamCopies().map(ShardCopy::getLoop).toList());
+        var copy = new ShardCopy(shard, loop, stateFactory, windowBytesPerShard);
+        copies.set(shard, copy);
+        return copy;
+    }
+
+    /** Makes the copy unreachable for new requests. The caller stops its writers, then discards its state. */
+    public void removeCopy(int shard) {
+        copies.set(shard, null);
+    }
+
+    public @Nullable ShardCopy findCopy(int shard) {
+        return shard >= 0 && shard < copies.length() ? copies.get(shard) : null;
+    }
+
+    public @Nullable ShardSnapshot findSnapshot(int shard) {
+        ShardCopy copy = copies.get(shard);
+        return copy == null ? null : copy.getSnapshot();
+    }
+
+    public List<Integer> listCompleteShards() {
+        return streamCopies()
+                .filter(ShardCopy::isComplete)
+                .map(ShardCopy::getShard)
+                .toList();
+    }
+
+    /** Returns the status of every copy; {@code completeStatus} adds the fields that depend on the node's role. */
+    public StatusResponse.Builder buildStatus(BiConsumer<Integer, ShardStatus.Builder> completeStatus) {
+        var status =
+                StatusResponse.newBuilder().setTableBytes(stateFactory.memory().getUsedBytes());
+        streamCopies().forEach(copy -> {
+            var shardStatus = ShardStatus.newBuilder().setShard(copy.getShard());
+            ShardSnapshot snapshot = copy.getSnapshot();
+            if (snapshot != null) {
+                shardStatus
+                        .setVersion(snapshot.version())
+                        .setRowCount(snapshot.rowCount())
+                        .addAllEventCounts(snapshot.eventCounts())
+                        .setLagMs(TimeUnit.NANOSECONDS.toMillis(context.getNanos() - snapshot.publishedNanos()));
+            }
+            completeStatus.accept(copy.getShard(), shardStatus);
+            if (copy.getShard() == stateFactory.denseShard()) {
+                status.setDense(shardStatus);
+            } else {
+                status.addShards(shardStatus);
+            }
+        });
+        return status;
+    }
+
+    public CompletableFuture<DigestResponse> getDigest(DigestRequest request) {
+        return runOnCopy(request.getShard(), (copy, result) -> {
+            var job = new DigestJob(request.getStartVersion(), copy.hasOptimizerState(), result);
+            if (!copy.isComplete()) {
+                job.fail("the copy is loading");
+            } else if (copy.getVersion() >= request.getStartVersion()) {
+                job.fail("the copy is already at version " + copy.getVersion());
+            } else {
+                copy.addDigestJob(job);
+                copy.getLoop().schedule(DIGEST_TIMEOUT, () -> job.fail("timeout at version " + copy.getVersion()));
+            }
+        });
+    }
+
+    /** Runs {@code operation} on the loop of the shard's copy; fails with {@code UNAVAILABLE} when there is none. */
+    <T> CompletableFuture<T> runOnCopy(int shard, BiConsumer<ShardCopy, CompletableFuture<T>> operation) {
+        ShardCopy copy = findCopy(shard);
+        if (copy == null) {
+            return failedFuture(new TuvaluException(
+                    ErrorCode.UNAVAILABLE, "Node %s does not hold shard %d".formatted(context.name(), shard)));
+        }
+        var result = new CompletableFuture<T>();
+        copy.getLoop().execute(() -> operation.accept(copy, result));
+        return result;
+    }
+
+    private long countRows() {
+        return streamCopies()
+                .map(ShardCopy::getSnapshot)
+                .filter(Objects::nonNull)
+                .mapToLong(ShardSnapshot::rowCount)
+                .sum();
+    }
+
+    private Stream<ShardCopy> streamCopies() {
+        return IntStream.range(0, copies.length()).mapToObj(copies::get).filter(Objects::nonNull);
+    }
+}

@@ -1,0 +1,70 @@
+package dev.tuvalu.shard;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Lists;
+import dev.tuvalu.core.runtime.Transport;
+import dev.tuvalu.log.EntryWindow;
+import dev.tuvalu.shard.ShardCopy.TimedStep;
+import dev.tuvalu.shard.proto.FetchStepsRequest;
+import dev.tuvalu.shard.proto.FetchStepsResponse;
+import dev.tuvalu.shard.proto.FetchStepsResponse.Outcome;
+import dev.tuvalu.shard.proto.Step;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Serves steps from the windows of a node's copies. Each follower pulls at its own pace with one request at a time, so
+ * a slow follower holds no memory here and delays no other.
+ */
+public final class StepServer {
+    /** Longer than the owner's heartbeat interval, so that an empty response means that the stream has stalled. */
+    static final Duration MAX_WAIT = Duration.ofMillis(250);
+
+    private static final FetchStepsResponse NOT_IN_MEMORY =
+            FetchStepsResponse.newBuilder().setOutcome(Outcome.NOT_IN_MEMORY).build();
+
+    private StepServer() {}
+
+    public static void registerHandler(Transport transport, ShardStore store) {
+        transport.register(
+                ShardMethods.FETCH_STEPS,
+                request -> store.findCopy(request.getShard()) == null
+                        ? completedFuture(NOT_IN_MEMORY)
+                        : store.runOnCopy(request.getShard(), (copy, result) -> fetchSteps(copy, request, result)));
+    }
+
+    /** Returns the response that carries {@code steps}, without optimizer state unless it was requested. */
+    public static FetchStepsResponse.Builder buildResponse(FetchStepsRequest request, List<Step> steps) {
+        var response = FetchStepsResponse.newBuilder();
+        for (Step step : steps) {
+            boolean isUnchanged =
+                    request.getWithOptimizer() || step.getOptimizer().isEmpty();
+            response.addSteps(
+                    isUnchanged ? step : step.toBuilder().clearOptimizer().build());
+        }
+        return response;
+    }
+
+    // The response is completed without a hop through the loop, so that it leaves before the step is applied.
+    @SuppressWarnings("FutureReturnValueIgnored")
+    private static void fetchSteps(
+            ShardCopy copy, FetchStepsRequest request, CompletableFuture<FetchStepsResponse> result) {
+        EntryWindow<TimedStep> window = copy.getWindow();
+        long fromOffset = request.hasAfterVersion() ? request.getAfterVersion() : window.getEndOffset() - 1;
+        if (copy.isUnset() || fromOffset < window.getStartOffset()) {
+            result.complete(NOT_IN_MEMORY);
+            return;
+        }
+        window.awaitEntries(fromOffset, ShardMethods.MAX_FETCH_BYTES, MAX_WAIT).whenComplete((steps, error) -> {
+            if (error != null) {
+                result.complete(NOT_IN_MEMORY);
+                return;
+            }
+            result.complete(buildResponse(request, Lists.transform(steps, TimedStep::step))
+                    .setCommitEpochMillis(steps.isEmpty() ? 0 : steps.getLast().commitEpochMillis())
+                    .build());
+        });
+    }
+}
