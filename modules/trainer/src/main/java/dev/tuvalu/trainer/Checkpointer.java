@@ -1,0 +1,119 @@
+package dev.tuvalu.trainer;
+
+import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.log.CheckpointStore;
+import dev.tuvalu.log.CheckpointWriter;
+import dev.tuvalu.log.LogWriter;
+import dev.tuvalu.shard.ShardCopy;
+import dev.tuvalu.shard.proto.SegmentChunk;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Writes an owner's checkpoints and truncates its delta log. Segments are copied between steps, one chunk at a time and
+ * at a limited rate, so training never pauses. Confined to the copy's loop.
+ */
+final class Checkpointer {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Checkpointer.class);
+    private static final long MIN_TRIGGER_BYTES = 256L << 20;
+    private static final long BYTES_PER_SECOND = 16L << 20;
+    private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
+
+    private final TrainerContext context;
+    private final ShardCopy copy;
+    private final EventLoop loop;
+    private final LogWriter logWriter;
+    private final CheckpointStore store;
+    private final long intervalNanos;
+    private long dueNanos;
+    private long logBytes;
+    private long triggerBytes = MIN_TRIGGER_BYTES;
+    private boolean running;
+    private boolean stopped;
+
+    Checkpointer(TrainerContext context, ShardCopy copy, LogWriter logWriter) {
+        this.context = context;
+        this.copy = copy;
+        this.loop = copy.getLoop();
+        this.logWriter = logWriter;
+        this.store = createStore(context, copy);
+        this.intervalNanos = context.settings().checkpointInterval().toNanos();
+        // A random first delay keeps the shards' checkpoints apart.
+        this.dueNanos = loop.getNanos() + loop.getRandom().nextLong(intervalNanos);
+        this.logBytes = logWriter.getRetainedBytes(logWriter.getStartOffset());
+    }
+
+    static CheckpointStore createStore(TrainerContext context, ShardCopy copy) {
+        return new CheckpointStore("shard-" + copy.getShard(), context.storage(), copy.getLoop());
+    }
+
+    /** Counts a committed step, and starts a checkpoint if one is due. */
+    void recordStep(int sizeBytes) {
+        logBytes += sizeBytes;
+        if (!running && (loop.getNanos() - dueNanos >= 0 || logBytes >= triggerBytes)) {
+            running = true;
+            logBytes = 0;
+            dueNanos = loop.getNanos() + intervalNanos;
+            loop.onComplete(store.begin(), writer -> writeChunk(writer, 0, copy.getVersion(), 0), this::handleFailure);
+        }
+    }
+
+    void stop() {
+        stopped = true;
+    }
+
+    private void writeChunk(CheckpointWriter writer, int firstSegment, long oldestVersion, long writtenBytes) {
+        if (stopped) {
+            writer.abort();
+            return;
+        }
+        int segmentCount = copy.getState().getSegmentCount();
+        SegmentChunk chunk = copy.exportChunk(firstSegment, segmentCount, true);
+        long newestVersion = copy.getVersion();
+        int nextSegment = firstSegment + chunk.getSegmentsCount();
+        long totalBytes = writtenBytes + chunk.getSerializedSize();
+        // A very large shard exceeds the rate limit, so that it still finishes within half of the interval.
+        long nextChunkNanos = loop.getNanos()
+                + Math.min(
+                        TimeUnit.SECONDS.toNanos(chunk.getSerializedSize()) / BYTES_PER_SECOND,
+                        intervalNanos / 2 / segmentCount * chunk.getSegmentsCount());
+        loop.onComplete(
+                writer.append(chunk.toByteString()),
+                stored -> {
+                    if (nextSegment == segmentCount) {
+                        commitCheckpoint(writer, oldestVersion, newestVersion, totalBytes);
+                    } else {
+                        loop.scheduleAt(
+                                nextChunkNanos, () -> writeChunk(writer, nextSegment, oldestVersion, totalBytes));
+                    }
+                },
+                error -> {
+                    writer.abort();
+                    handleFailure(error);
+                });
+    }
+
+    private void commitCheckpoint(CheckpointWriter writer, long oldestVersion, long newestVersion, long sizeBytes) {
+        loop.onComplete(
+                writer.commit(oldestVersion, newestVersion),
+                committed -> {
+                    // The step of oldestVersion stays, because a restore takes the watermarks from it.
+                    logWriter.truncate(oldestVersion - 1);
+                    triggerBytes = Math.max(MIN_TRIGGER_BYTES, 2 * sizeBytes);
+                    running = false;
+                    context.getMetrics()
+                            .counter("tuvalu.checkpoints", "result", "committed")
+                            .increment();
+                },
+                this::handleFailure);
+    }
+
+    private void handleFailure(Throwable error) {
+        LOGGER.warn("Checkpoint failed: shard={}: {}", copy.getShard(), error.getMessage());
+        context.getMetrics().counter("tuvalu.checkpoints", "result", "failed").increment();
+        dueNanos = loop.getNanos() + Math.min(intervalNanos, RETRY_DELAY.toNanos());
+        running = false;
+    }
+}

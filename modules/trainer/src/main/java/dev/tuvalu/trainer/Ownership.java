@@ -1,0 +1,136 @@
+package dev.tuvalu.trainer;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import dev.tuvalu.log.LogWriter;
+import dev.tuvalu.shard.ShardCopy;
+import java.time.Duration;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One assignment of a shard to this trainer, for one epoch.
+ *
+ * <p>A complete copy takes the log over, replays the steps that it lacks and starts a {@link ShardOwner}. Any other copy
+ * first seals the log, so that replicas can prove their lag meanwhile, and restores itself from the checkpoint. After a
+ * failure the sequence starts again. Confined to the copy's loop, except for the two state queries.
+ */
+final class Ownership {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Ownership.class);
+    private static final long MIN_RETRY_MILLIS = 25;
+    private static final long MAX_RETRY_MILLIS = 400;
+    private static final long STORAGE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private final TrainerContext context;
+    private final ShardCopy copy;
+    private final DeltaLog deltaLog;
+    private final long epoch;
+    private final ShardRestorer restorer;
+    private @Nullable LogWriter writer;
+    private long retryMillis = MIN_RETRY_MILLIS;
+    private boolean stopped;
+    private volatile boolean active;
+    private volatile OptionalLong failingSinceNanos = OptionalLong.empty();
+
+    Ownership(TrainerContext context, ShardCopy copy, long epoch) {
+        this.context = context;
+        this.copy = copy;
+        this.deltaLog = new DeltaLog(context.node(), context.storage(), copy.getShard(), copy.getLoop());
+        this.epoch = epoch;
+        this.restorer = new ShardRestorer(context, copy, deltaLog.getLog(), () -> stopped, this::handleFailure);
+    }
+
+    DeltaLog getDeltaLog() {
+        return deltaLog;
+    }
+
+    long getEpoch() {
+        return epoch;
+    }
+
+    boolean isActive() {
+        return active;
+    }
+
+    boolean isStorageUnreachable() {
+        OptionalLong since = failingSinceNanos;
+        return since.isPresent() && copy.getLoop().getNanos() - since.getAsLong() > STORAGE_TIMEOUT_NANOS;
+    }
+
+    void start() {
+        if (stopped) {
+            return;
+        }
+        if (copy.isComplete()) {
+            takeOverLog();
+        } else {
+            restorer.awaitResult(deltaLog.getLog().seal(epoch), head -> {
+                failingSinceNanos = OptionalLong.empty();
+                restorer.restoreCopy(head, this::takeOverLog);
+            });
+        }
+    }
+
+    /** Stops for good. A copy that is still being restored is discarded. */
+    void stop() {
+        stopped = true;
+        stopWriting();
+        if (!copy.isComplete()) {
+            copy.discardState();
+        }
+    }
+
+    private void takeOverLog() {
+        restorer.awaitResult(deltaLog.getLog().takeOver(epoch), newWriter -> {
+            writer = newWriter;
+            restorer.replaySteps(newWriter.getNextOffset(), () -> startOwner(newWriter));
+        });
+    }
+
+    private void startOwner(LogWriter logWriter) {
+        checkState(
+                copy.isComplete() || copy.getVersion() == 0,
+                "The checkpoint is incomplete or ahead of the delta log: shard=%s, head=%s",
+                copy.getShard(),
+                copy.getVersion());
+        LOGGER.info("Owning shard {}: epoch={}, version={}", copy.getShard(), epoch, copy.getVersion());
+        var owner = new ShardOwner(context, copy, logWriter, this::handleFailure);
+        deltaLog.setOwner(owner);
+        copy.getLoop().onComplete(owner.readHead(), head -> markActive(owner), error -> {});
+        owner.start();
+    }
+
+    private void markActive(ShardOwner owner) {
+        if (owner.equals(deltaLog.getOwner())) {
+            active = true;
+            failingSinceNanos = OptionalLong.empty();
+            retryMillis = MIN_RETRY_MILLIS;
+        }
+    }
+
+    private void stopWriting() {
+        active = false;
+        ShardOwner owner = deltaLog.getOwner();
+        if (owner != null) {
+            owner.stop();
+            deltaLog.setOwner(null);
+        }
+        if (writer != null) {
+            writer.close();
+            writer = null;
+        }
+    }
+
+    private void handleFailure(Throwable error) {
+        stopWriting();
+        if (failingSinceNanos.isEmpty()) {
+            LOGGER.warn("Cannot write shard {}; retrying: epoch={}: {}", copy.getShard(), epoch, error.getMessage());
+            failingSinceNanos = OptionalLong.of(copy.getLoop().getNanos());
+        }
+        copy.getLoop().schedule(Duration.ofMillis(retryMillis), this::start);
+        retryMillis = Math.min(retryMillis * 2, MAX_RETRY_MILLIS);
+    }
+}

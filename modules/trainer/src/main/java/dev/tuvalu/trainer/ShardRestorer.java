@@ -1,0 +1,115 @@
+package dev.tuvalu.trainer;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.protobuf.ByteString;
+import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.log.CheckpointReader;
+import dev.tuvalu.log.CheckpointStore;
+import dev.tuvalu.log.Log;
+import dev.tuvalu.log.LogTruncatedException;
+import dev.tuvalu.shard.ShardCopy;
+import dev.tuvalu.shard.ShardFormat;
+import dev.tuvalu.shard.ShardMethods;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/**
+ * Brings a copy to the end of its delta log from storage: from the checkpoint unless the copy is complete, and then by
+ * replay. A truncated log without a checkpoint is a failure, never an empty table. Confined to the copy's loop.
+ */
+final class ShardRestorer {
+    private final ShardCopy copy;
+    private final EventLoop loop;
+    private final Log log;
+    private final CheckpointStore checkpoints;
+    private final BooleanSupplier isCancelled;
+    private final Consumer<Throwable> onFailure;
+
+    /** Creates a restorer that stops touching the copy, and calls nothing, once {@code isCancelled} is true. */
+    ShardRestorer(
+            TrainerContext context,
+            ShardCopy copy,
+            Log log,
+            BooleanSupplier isCancelled,
+            Consumer<Throwable> onFailure) {
+        this.copy = copy;
+        this.loop = copy.getLoop();
+        this.log = log;
+        this.checkpoints = Checkpointer.createStore(context, copy);
+        this.isCancelled = isCancelled;
+        this.onFailure = onFailure;
+    }
+
+    /** Replaces the copy's state by the checkpoint, or by an empty one when there is none, and replays to the head. */
+    void restoreCopy(long head, Runnable onRestored) {
+        awaitResult(checkpoints.readLatest(), checkpoint -> {
+            if (checkpoint.isEmpty()) {
+                copy.beginEmpty();
+                replaySteps(head, onRestored);
+            } else {
+                copy.beginLoading(checkpoint.get().getOldestVersion() - 1);
+                importChunks(checkpoint.get(), () -> replaySteps(head, onRestored));
+            }
+        });
+    }
+
+    /** Adds the log's steps up to version {@code head}. A copy that is older than the log is discarded. */
+    void replaySteps(long head, Runnable onReplayed) {
+        if (copy.getVersion() >= head) {
+            onReplayed.run();
+        } else {
+            addEntries(log.readEntries(copy.getVersion(), head, ShardMethods.MAX_FETCH_BYTES), head, onReplayed);
+        }
+    }
+
+    /** Passes the result of {@code future} on, on the loop, unless the restorer has been cancelled meanwhile. */
+    <T> void awaitResult(CompletableFuture<T> future, Consumer<T> onSuccess) {
+        loop.onComplete(
+                future,
+                value -> {
+                    if (!isCancelled.getAsBoolean()) {
+                        onSuccess.accept(value);
+                    }
+                },
+                error -> {
+                    if (!isCancelled.getAsBoolean()) {
+                        if (error instanceof LogTruncatedException) {
+                            copy.discardState();
+                        }
+                        onFailure.accept(error);
+                    }
+                });
+    }
+
+    private void importChunks(CheckpointReader reader, Runnable onImported) {
+        if (!reader.hasNextChunk()) {
+            onImported.run();
+            return;
+        }
+        awaitResult(reader.readNextChunk(), bytes -> {
+            checkState(
+                    copy.importChunk(ShardFormat.parseChunk(bytes)),
+                    "A segment is older than its checkpoint: shard=%s, oldestVersion=%s",
+                    copy.getShard(),
+                    reader.getOldestVersion());
+            importChunks(reader, onImported);
+        });
+    }
+
+    private void addEntries(CompletableFuture<List<ByteString>> read, long head, Runnable onReplayed) {
+        awaitResult(read, entries -> {
+            long nextOffset = copy.getVersion() + entries.size();
+            if (nextOffset < head) {
+                // The next read runs while these entries are applied.
+                addEntries(log.readEntries(nextOffset, head, ShardMethods.MAX_FETCH_BYTES), head, onReplayed);
+            }
+            entries.forEach(entry -> copy.addStep(ShardFormat.parseStep(entry), 0));
+            if (nextOffset == head) {
+                onReplayed.run();
+            }
+        });
+    }
+}

@@ -1,0 +1,71 @@
+package dev.tuvalu.trainer;
+
+import com.google.common.collect.ImmutableList;
+import com.google.protobuf.ByteString;
+import dev.tuvalu.core.data.Schema;
+import dev.tuvalu.learning.GradientAccumulator;
+import dev.tuvalu.shard.SparseState;
+import dev.tuvalu.shard.proto.Step;
+import dev.tuvalu.table.EncodedStep;
+import dev.tuvalu.table.StepEncoder;
+import dev.tuvalu.table.TableSettings;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.random.RandomGenerator;
+
+/** Builds the steps of a sparse shard: one optimizer update per changed row, and the tombstones that are due. */
+final class SparseStepBuilder implements StepBuilder {
+    /** Keeps a step to a few megabytes, and the time to build and apply it to a few milliseconds. */
+    private static final int MAX_ROWS = 65_536;
+
+    private final SparseState state;
+    private final RandomGenerator random;
+    private final GradientAccumulator accumulator;
+    private final StepEncoder encoder;
+    private final MeterRegistry metrics;
+
+    SparseStepBuilder(TrainerContext context, SparseState state, RandomGenerator random) {
+        this.state = state;
+        this.random = random;
+        this.accumulator = new GradientAccumulator(context.getSchema(), context.modelSettings());
+        this.encoder = new StepEncoder(
+                extendTtls(context.getSchema()),
+                TableSettings.fromConfig(context.node().config()));
+        this.metrics = context.getMetrics();
+    }
+
+    @Override
+    public void addGradients(ByteString gradients) {
+        accumulator.addGradients(gradients);
+    }
+
+    @Override
+    public boolean isFull() {
+        return accumulator.getRowCount() >= MAX_ROWS;
+    }
+
+    @Override
+    public void buildStep(Step.Builder step) {
+        EncodedStep encoded = encoder.encodeStep(state.table(), accumulator, step.getClockMillis(), random);
+        accumulator.clear();
+        step.setRows(encoded.rows()).setOptimizer(encoded.optimizer());
+        countRows("inserted", encoded.insertedCount());
+        countRows("updated", encoded.updatedCount());
+        countRows("expired", encoded.expiredCount());
+        countRows("evicted", encoded.evictedCount());
+        metrics.counter("tuvalu.step.row.bytes").increment(encoded.rows().size());
+    }
+
+    /** A row's update time is the clock's last value, which may be one advance behind; this keeps expiry from being early. */
+    private static Schema extendTtls(Schema schema) {
+        ImmutableList<Schema.Feature> features = schema.features().stream()
+                .map(feature -> new Schema.Feature(
+                        feature.name(), feature.side(), feature.ttl().plus(ShardClock.MAX_ADVANCE)))
+                .collect(ImmutableList.toImmutableList());
+        return new Schema(
+                features, schema.actionLabels(), schema.dimension(), schema.shardCount(), schema.partitionCount());
+    }
+
+    private void countRows(String change, int rowCount) {
+        metrics.counter("tuvalu.step.rows", "change", change).increment(rowCount);
+    }
+}

@@ -1,0 +1,176 @@
+package dev.tuvalu.trainer;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tuvalu.api.v1.PartitionStatus;
+import dev.tuvalu.api.v1.StatusResponse;
+import dev.tuvalu.core.cluster.Cluster;
+import dev.tuvalu.core.cluster.ClusterView;
+import dev.tuvalu.core.proto.NodeReport;
+import dev.tuvalu.core.proto.ShardAssignment;
+import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.core.runtime.LoopBalancer;
+import dev.tuvalu.core.runtime.NodeContext;
+import dev.tuvalu.core.service.RowService;
+import dev.tuvalu.core.storage.Storage;
+import dev.tuvalu.learning.QualityMonitor;
+import dev.tuvalu.model.ModelSettings;
+import dev.tuvalu.shard.FreshnessProof;
+import dev.tuvalu.shard.LocalRowReader;
+import dev.tuvalu.shard.RowServer;
+import dev.tuvalu.shard.SegmentDonor;
+import dev.tuvalu.shard.ShardStore;
+import dev.tuvalu.shard.StepServer;
+import dev.tuvalu.table.TableMemory;
+import io.micrometer.core.instrument.Gauge;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+
+/**
+ * A trainer: runs the workers, owners and standbys that the placement assigns to it. Placement changes and reports run
+ * on the control loop; the other methods are thread-safe.
+ */
+public final class TrainerNode {
+    private static final long QUALITY_WINDOW_EVENTS = 200_000;
+
+    private final TrainerContext context;
+    private final NodeContext node;
+    private final ShardStore store;
+    private final DeltaLogServer logServer;
+    private final Reachability reachability;
+    private final TrainerRows rows;
+    private final QualityMonitor quality = new QualityMonitor(QUALITY_WINDOW_EVENTS);
+    private final Map<Integer, TrainerShard> shards = new ConcurrentSkipListMap<>();
+    private final Map<Integer, Worker> workers = new ConcurrentSkipListMap<>();
+
+    public TrainerNode(NodeContext node, Cluster cluster, Storage storage, TableMemory memory) {
+        this.node = node;
+        this.context = new TrainerContext(
+                node,
+                cluster,
+                storage,
+                TrainerSettings.fromConfig(node.config()),
+                ModelSettings.fromConfig(node.config()));
+        this.store = new ShardStore(node, memory, true);
+        this.logServer = new DeltaLogServer(node.transport());
+        this.reachability = new Reachability(node.controlLoop(), cluster);
+        this.rows = new TrainerRows(context, node.getModelLoops().getLast());
+    }
+
+    public void start() {
+        // The freshness gate belongs to replicas; a trainer answers from any complete copy.
+        IntFunction<FreshnessProof> proofs = shard -> new FreshnessProof(0, node.getNanos(), node.getNanos());
+        var reader = new LocalRowReader(node, store, proofs, Duration.ofDays(1));
+        RowServer.registerHandler(node, reader, node.getModelLoops().getLast());
+        StepServer.registerHandler(node.transport(), store);
+        SegmentDonor.registerHandler(node, store);
+        Gauge.builder("tuvalu.model.auc", () -> quality.getQuality().auc()).register(node.metrics());
+        Gauge.builder("tuvalu.model.log.loss", () -> quality.getQuality().logLoss())
+                .register(node.metrics());
+        context.cluster().addListener(this::applyPlacement);
+    }
+
+    public RowService getRowService() {
+        return rows;
+    }
+
+    public ShardStore getStore() {
+        return store;
+    }
+
+    /** Returns whether every assigned copy is complete and every owned shard is being written. */
+    public boolean isReady() {
+        return context.cluster().getView().findMember(node.name()) != null
+                && shards.values().stream().noneMatch(shard -> getState(shard).equals("loading"));
+    }
+
+    public NodeReport createReport() {
+        return NodeReport.newBuilder()
+                .setReady(isReady())
+                .addAllLoadedShards(store.listCompleteShards())
+                .addAllUnreachableNodes(reachability.listUnreachableNodes())
+                .setStorageUnreachable(shards.values().stream()
+                        .map(TrainerShard::getOwnership)
+                        .anyMatch(ownership -> ownership != null && ownership.isStorageUnreachable()))
+                .build();
+    }
+
+    public StatusResponse.Builder buildStatus() {
+        StatusResponse.Builder status = store.buildStatus((shard, shardStatus) -> {
+            TrainerShard trainerShard = shards.get(shard);
+            shardStatus.setState(trainerShard == null ? "loading" : getState(trainerShard));
+        });
+        workers.forEach((partition, worker) -> status.addPartitions(PartitionStatus.newBuilder()
+                .setPartition(partition)
+                .setState("training")
+                .setOffset(worker.getTrainedOffset())));
+        return status;
+    }
+
+    private static String getState(TrainerShard shard) {
+        Ownership ownership = shard.getOwnership();
+        if (!shard.getCopy().isComplete() || (ownership != null && !ownership.isActive())) {
+            return "loading";
+        }
+        return ownership == null ? "standby" : "owner";
+    }
+
+    private void applyPlacement() {
+        ClusterView view = context.cluster().getView();
+        for (int shard = 0; shard <= node.schema().getDenseShard(); shard++) {
+            applyAssignment(shard, view.getShard(shard), view.findMember(node.name()) != null);
+        }
+        for (int partition = 0; partition < node.schema().partitionCount(); partition++) {
+            Worker worker = workers.get(partition);
+            if (!view.getPartition(partition).getWorker().equals(node.name())) {
+                stopWorker(partition);
+            } else if (worker == null) {
+                startWorker(partition);
+            } else {
+                worker.getLoop().execute(worker::applyPlacement);
+            }
+        }
+    }
+
+    private void applyAssignment(int shard, ShardAssignment assignment, boolean isMember) {
+        boolean isAssigned = assignment.getOwner().equals(node.name())
+                || assignment.getStandbysList().contains(node.name());
+        // A trainer that was dropped for a pause keeps its copies, because it is likely to be assigned them again.
+        if (isAssigned || (!isMember && shards.containsKey(shard))) {
+            TrainerShard held = shards.computeIfAbsent(shard, this::createShard);
+            held.getCopy().getLoop().execute(() -> held.updateAssignment(assignment));
+        } else if (shards.containsKey(shard)) {
+            TrainerShard removed = requireNonNull(shards.remove(shard));
+            store.removeCopy(shard);
+            removed.getCopy().getLoop().execute(removed::stop);
+        }
+    }
+
+    private TrainerShard createShard(int shard) {
+        return new TrainerShard(context, store.addCopy(shard), logServer);
+    }
+
+    private void startWorker(int partition) {
+        EventLoop loop = LoopBalancer.selectLoop(
+                node.getModelLoops(),
+                workers.values().stream().map(Worker::getLoop).toList());
+        Consumer<Worker> replaceWorker = stopped -> node.controlLoop().execute(() -> {
+            if (workers.remove(partition, stopped)) {
+                startWorker(partition);
+            }
+        });
+        var worker = new Worker(context, partition, loop, reachability, quality, replaceWorker);
+        workers.put(partition, worker);
+        loop.execute(worker::applyPlacement);
+    }
+
+    private void stopWorker(int partition) {
+        Worker worker = workers.remove(partition);
+        if (worker != null) {
+            worker.getLoop().execute(worker::stop);
+        }
+    }
+}
