@@ -1,0 +1,131 @@
+package dev.tuvalu.serving;
+
+import com.google.common.primitives.Longs;
+import dev.tuvalu.api.Token;
+import dev.tuvalu.core.cluster.Cluster;
+import dev.tuvalu.core.cluster.IngestMethods;
+import dev.tuvalu.core.proto.GetBarrierRequest;
+import dev.tuvalu.core.proto.Member;
+import dev.tuvalu.core.proto.Role;
+import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.core.runtime.NodeContext;
+import dev.tuvalu.shard.FreshnessProof;
+import dev.tuvalu.shard.ShardMethods;
+import dev.tuvalu.shard.ShardSnapshot;
+import dev.tuvalu.shard.ShardStore;
+import dev.tuvalu.shard.proto.GetShardHeadsRequest;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.stream.Stream;
+
+/**
+ * Requests barriers from ingest and heads from the owners, and turns them into the proofs of the local copies and the
+ * initial version floors. Runs on the control loop; {@link #getProof} is thread-safe.
+ */
+final class FreshnessMonitor {
+    private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
+    private static final Duration MAX_REQUEST_INTERVAL = Duration.ofMillis(500);
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(3);
+
+    private final EventLoop loop;
+    private final Cluster cluster;
+    private final ShardStore store;
+    private final VersionFloors floors;
+    private final IntConsumer onSlowSource;
+    private final long requestIntervalNanos;
+    private final List<ShardProofs> proofs;
+    private long nextRequestNanos;
+
+    FreshnessMonitor(
+            NodeContext context,
+            Cluster cluster,
+            ShardStore store,
+            VersionFloors floors,
+            Duration maxLag,
+            IntConsumer onSlowSource) {
+        this.loop = context.controlLoop();
+        this.cluster = cluster;
+        this.store = store;
+        this.floors = floors;
+        this.onSlowSource = onSlowSource;
+        this.requestIntervalNanos = Math.min(MAX_REQUEST_INTERVAL.toNanos(), maxLag.toNanos() / 8);
+        this.proofs = Stream.generate(() -> new ShardProofs(loop.getNanos()))
+                .limit(context.schema().getDenseShard() + 1)
+                .toList();
+        this.nextRequestNanos = loop.getNanos();
+    }
+
+    void start() {
+        loop.execute(this::checkShards);
+    }
+
+    FreshnessProof getProof(int shard) {
+        return proofs.get(shard).getProof();
+    }
+
+    private void checkShards() {
+        loop.schedule(CHECK_INTERVAL, this::checkShards);
+        for (int shard = 0; shard < proofs.size(); shard++) {
+            checkShard(shard);
+        }
+        if (loop.getNanos() - nextRequestNanos >= 0) {
+            nextRequestNanos = loop.getNanos() + requestIntervalNanos;
+            requestBarrier();
+            requestHeads();
+        }
+    }
+
+    private void checkShard(int shard) {
+        ShardSnapshot snapshot = store.findSnapshot(shard);
+        if (snapshot != null && proofs.get(shard).checkSnapshot(snapshot, loop.getNanos())) {
+            onSlowSource.accept(shard);
+        }
+    }
+
+    private void requestBarrier() {
+        List<Member> ingestNodes = cluster.getView().listMembers(Role.INGEST);
+        if (ingestNodes.isEmpty()) {
+            return;
+        }
+        String node =
+                ingestNodes.get(loop.getRandom().nextInt(ingestNodes.size())).getName();
+        long requestedNanos = loop.getNanos();
+        loop.onComplete(
+                cluster.call(node, IngestMethods.GET_BARRIER, GetBarrierRequest.getDefaultInstance(), REQUEST_TIMEOUT),
+                response -> {
+                    Token barrier = Token.ofOffsets(Longs.toArray(response.getOffsetsList()));
+                    for (int shard = 0; shard < proofs.size(); shard++) {
+                        if (store.findCopy(shard) != null) {
+                            proofs.get(shard).addBarrier(barrier, requestedNanos, loop.getNanos());
+                        }
+                    }
+                },
+                FreshnessMonitor::ignoreFailure);
+    }
+
+    private void requestHeads() {
+        var requests = new LinkedHashMap<String, GetShardHeadsRequest.Builder>();
+        for (int shard = 0; shard < proofs.size(); shard++) {
+            if (store.findCopy(shard) != null || floors.getFloor(shard) == VersionFloors.UNKNOWN) {
+                requests.computeIfAbsent(
+                                cluster.getView().getShard(shard).getOwner(),
+                                owner -> GetShardHeadsRequest.newBuilder())
+                        .addShards(shard);
+            }
+        }
+        long requestedNanos = loop.getNanos();
+        requests.forEach((owner, request) -> loop.onComplete(
+                cluster.call(owner, ShardMethods.GET_HEADS, request.build(), REQUEST_TIMEOUT),
+                response -> response.getVersionsMap().forEach((shard, head) -> {
+                    floors.initializeFloor(shard, head);
+                    proofs.get(shard).addHead(head, requestedNanos, loop.getNanos());
+                    checkShard(shard);
+                }),
+                FreshnessMonitor::ignoreFailure));
+    }
+
+    /** A failed request proves nothing, so lag or age grows until a later one succeeds. */
+    private static void ignoreFailure(Throwable unused) {}
+}

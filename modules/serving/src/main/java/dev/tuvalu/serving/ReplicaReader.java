@@ -1,0 +1,125 @@
+package dev.tuvalu.serving;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.core.cluster.Cluster;
+import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.core.runtime.NodeContext;
+import dev.tuvalu.shard.LocalRowReader;
+import dev.tuvalu.shard.PeerRowReader;
+import dev.tuvalu.shard.PeerRowReader.Mode;
+import dev.tuvalu.shard.RowRead;
+import io.micrometer.core.instrument.Counter;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+
+/**
+ * Completes a replica's reads. Each shard comes from the first of these that can supply it at or above its version
+ * floor: the fresh local copy, a fresh peer and, only with {@code allow_stale}, the lagging local copy or a lagging
+ * peer. A read that is entirely local and does not wait finishes on the calling thread. Thread-safe.
+ */
+final class ReplicaReader {
+    private static final Duration PEER_TIMEOUT = Duration.ofMillis(500);
+
+    private record PeerLoop(EventLoop loop, PeerRowReader reader) {}
+
+    private final NodeContext context;
+    private final LocalRowReader localReader;
+    private final VersionFloors floors;
+    private final Duration maxLag;
+    private final List<PeerLoop> peerLoops;
+    private final Counter peerReads;
+
+    ReplicaReader(
+            NodeContext context,
+            Cluster cluster,
+            ServingSettings settings,
+            LocalRowReader localReader,
+            VersionFloors floors,
+            IntFunction<List<String>> peersByShard) {
+        this.context = context;
+        this.localReader = localReader;
+        this.floors = floors;
+        this.maxLag = settings.maxLag();
+        this.peerLoops = context.getModelLoops().stream()
+                .map(loop -> new PeerLoop(
+                        loop, new PeerRowReader(loop, cluster, peersByShard, settings.hedgeDelay(), PEER_TIMEOUT)))
+                .toList();
+        this.peerReads = context.metrics().counter("tuvalu.serving.peer.reads");
+    }
+
+    /** Performs a read that has begun, and returns the response that {@code buildResponse} makes of it. */
+    <T> CompletableFuture<T> readRows(RowRead read, Supplier<T> buildResponse) {
+        BitSet shards = read.getSelectedShards();
+        for (int shard = shards.nextSetBit(0); shard >= 0; shard = shards.nextSetBit(shard + 1)) {
+            long floor = floors.getFloor(shard);
+            if (floor == VersionFloors.UNKNOWN) {
+                return failedFuture(new TuvaluException(
+                        ErrorCode.UNAVAILABLE,
+                        "Replica %s is starting and has not read the head of shard %d"
+                                .formatted(context.name(), shard)));
+            }
+            read.setMinVersion(shard, floor);
+        }
+        var result = new CompletableFuture<T>();
+        Runnable respond = () -> {
+            for (int shard = shards.nextSetBit(0); shard >= 0; shard = shards.nextSetBit(shard + 1)) {
+                floors.raiseFloor(shard, read.getVersion(shard));
+            }
+            result.complete(buildResponse.get());
+        };
+        PeerLoop peers = peerLoops.get(Math.floorMod(read.getStartNanos() >> 10, peerLoops.size()));
+        localReader.awaitCopies(read, peers.loop(), result, () -> {
+            localReader.readShards(read, false);
+            if (read.isComplete()) {
+                respond.run();
+            } else {
+                peerReads.increment();
+                peers.loop().execute(() -> readFromPeers(peers.reader(), read, respond, result));
+            }
+        });
+        return result;
+    }
+
+    boolean isStale(RowRead read) {
+        return read.getAgeNanos() > maxLag.toNanos();
+    }
+
+    private void readFromPeers(PeerRowReader peers, RowRead read, Runnable respond, CompletableFuture<?> result) {
+        Consumer<Boolean> finishRead = sawLaggingCopy -> {
+            if (read.isComplete()) {
+                respond.run();
+            } else {
+                result.completeExceptionally(
+                        createFailure(read.getPendingShards().nextSetBit(0), sawLaggingCopy));
+            }
+        };
+        if (!read.getOptions().allowStale()) {
+            peers.readShards(read, Mode.FRESH, finishRead);
+            return;
+        }
+        peers.readShards(read, Mode.FRESH_IF_HEALTHY, sawLaggingCopy -> {
+            localReader.readShards(read, true);
+            peers.readShards(read, Mode.ANY, finishRead);
+        });
+    }
+
+    private TuvaluException createFailure(int shard, boolean sawLaggingCopy) {
+        if (sawLaggingCopy || localReader.hasLaggingCopy(shard)) {
+            return new TuvaluException(
+                    ErrorCode.STALE,
+                    "No reachable copy of shard %d is proved to be within serving.max_lag (%d ms); set allow_stale to read a lagging one"
+                            .formatted(shard, maxLag.toMillis()));
+        }
+        return new TuvaluException(
+                ErrorCode.UNAVAILABLE,
+                "No reachable replica has shard %d at version %d or later".formatted(shard, floors.getFloor(shard)));
+    }
+}

@@ -1,0 +1,117 @@
+package dev.tuvalu.serving;
+
+import dev.tuvalu.api.v1.Column;
+import dev.tuvalu.api.v1.RowsRequest;
+import dev.tuvalu.api.v1.RowsResponse;
+import dev.tuvalu.api.v1.ScoreRequest;
+import dev.tuvalu.api.v1.ScoreResponse;
+import dev.tuvalu.core.data.KeyBatch;
+import dev.tuvalu.core.data.Schema;
+import dev.tuvalu.core.runtime.NodeContext;
+import dev.tuvalu.core.service.RowService;
+import dev.tuvalu.core.service.ScoringService;
+import dev.tuvalu.model.ModelSettings;
+import dev.tuvalu.model.Scorer;
+import dev.tuvalu.shard.PublicRows;
+import dev.tuvalu.shard.ReadOptions;
+import dev.tuvalu.shard.RowRead;
+import dev.tuvalu.shard.RowReadPool;
+import io.micrometer.core.instrument.Counter;
+import java.util.concurrent.CompletableFuture;
+
+/** The public calls of a replica: scoring and row reads. */
+public final class ReplicaService implements ScoringService, RowService {
+    /** One thread's reusable model buffers. */
+    private final class Scratch {
+        final Scorer scorer = new Scorer(schema, modelSettings);
+        float[] scores = new float[0];
+    }
+
+    private final NodeContext context;
+    private final Schema schema;
+    private final ModelSettings modelSettings;
+    private final ReplicaReader reader;
+    private final RowReadPool pool;
+    private final Counter staleResponses;
+
+    @SuppressWarnings("ThreadLocalUsage") // The buffers depend on this node's schema.
+    private final ThreadLocal<Scratch> scratches = ThreadLocal.withInitial(() -> new Scratch());
+
+    ReplicaService(NodeContext context, ReplicaReader reader) {
+        this.context = context;
+        this.schema = context.schema();
+        this.modelSettings = ModelSettings.fromConfig(context.config());
+        this.reader = reader;
+        this.pool = new RowReadPool(schema);
+        this.staleResponses = context.metrics().counter("tuvalu.serving.stale.responses");
+    }
+
+    @Override
+    public CompletableFuture<ScoreResponse> scoreCandidates(ScoreRequest request) {
+        ReadOptions options = ReadOptions.parseOptions(
+                schema,
+                request.getMinToken(),
+                request.hasMaxWaitMs() ? request.getMaxWaitMs() : null,
+                request.getAllowStale(),
+                false);
+        RowRead read = pool.acquireRead();
+        int candidateCount = addKeys(request, read.getKeys());
+        read.begin(options, true, context.getNanos());
+        return reader.readRows(read, () -> {
+            ScoreResponse response = buildScores(read, candidateCount);
+            pool.releaseRead(read);
+            return response;
+        });
+    }
+
+    @Override
+    public CompletableFuture<RowsResponse> getRows(RowsRequest request) {
+        var read = new RowRead(schema);
+        PublicRows.beginRead(read, request, context, false);
+        return reader.readRows(
+                read,
+                () -> PublicRows.buildResponse(read, schema)
+                        .setStale(reader.isStale(read))
+                        .build());
+    }
+
+    /** Adds the request's keys in schema order, and returns the number of candidates. */
+    private int addKeys(ScoreRequest request, KeyBatch keys) {
+        int candidateCount = 0;
+        for (int feature = 0; feature < schema.getFeatureCount(); feature++) {
+            Schema.Feature definition = schema.features().get(feature);
+            for (Column column : request.getColumnsList()) {
+                if (column.getFeature().equals(definition.name())) {
+                    for (int index = 0; index < column.getIdsCount(); index++) {
+                        keys.add(feature, column.getIds(index));
+                    }
+                    candidateCount = definition.side() == Schema.Side.CANDIDATE ? column.getIdsCount() : candidateCount;
+                }
+            }
+        }
+        return candidateCount;
+    }
+
+    private ScoreResponse buildScores(RowRead read, int candidateCount) {
+        Scratch scratch = scratches.get();
+        if (scratch.scores.length < candidateCount) {
+            scratch.scores = new float[candidateCount];
+        }
+        scratch.scorer.scoreCandidates(read.getNetwork(modelSettings), read.getRows(), candidateCount, scratch.scores);
+        boolean isStale = reader.isStale(read);
+        if (isStale) {
+            staleResponses.increment();
+        }
+        var response = ScoreResponse.newBuilder()
+                .setVersions(PublicRows.buildVersionVector(read, schema))
+                .setDenseVersion(read.getVersion(schema.getDenseShard()))
+                .setAgeMs(ShardProofs.convertToMillis(read.getAgeNanos()))
+                .setStale(isStale)
+                .setTokenReflected(read.isTokenReflected())
+                .setReplica(context.name());
+        for (int index = 0; index < candidateCount; index++) {
+            response.addScores(scratch.scores[index]);
+        }
+        return response.build();
+    }
+}

@@ -1,0 +1,95 @@
+package dev.tuvalu.serving;
+
+import dev.tuvalu.core.cluster.ClusterView;
+import dev.tuvalu.core.proto.Member;
+import dev.tuvalu.core.proto.ShardAssignment;
+import dev.tuvalu.shard.FollowRoute;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+
+/** Derives from a placement where one replica gets steps, segments and rows. Every replica derives the same trees. */
+final class Routes {
+    private final ClusterView view;
+    private final String self;
+    private final int relayFanout;
+
+    Routes(ClusterView view, String self, int relayFanout) {
+        this.view = view;
+        this.self = self;
+        this.relayFanout = relayFanout;
+    }
+
+    FollowRoute findRoute(int shard) {
+        ShardAssignment assignment = view.getShard(shard);
+        List<String> holders = listHolders(shard);
+        List<String> peers =
+                holders.stream().filter(holder -> !holder.equals(self)).toList();
+        return new FollowRoute(
+                assignment.getOwner(),
+                listSources(shard, assignment.getOwner(), holders),
+                List.of(peers, assignment.getStandbysList(), List.of(assignment.getOwner())));
+    }
+
+    /** Lists the other replicas with a complete copy: ready ones first, and those of the nearest serving group first. */
+    List<String> listPeers(int shard) {
+        Member member = view.findMember(self);
+        int ownGroup = member == null ? 0 : member.getServingGroup();
+        return listHolders(shard).stream()
+                .filter(holder -> !holder.equals(self))
+                .map(view::findMember)
+                .filter(Objects::nonNull)
+                .sorted(Comparator.comparing((Member peer) -> !peer.getReady())
+                        .thenComparingLong(peer -> Integer.toUnsignedLong(peer.getServingGroup() - ownGroup)))
+                .map(Member::getName)
+                .toList();
+    }
+
+    /**
+     * Lists the parent in the shard's relay tree, and then the fallbacks. The owner is the last resort of all but its
+     * own children, because it could not serve every replica.
+     */
+    private List<String> listSources(int shard, String owner, List<String> holders) {
+        // Each shard starts its tree at another replica, which spreads the relay work evenly.
+        var tree = new ArrayList<>(holders);
+        Collections.rotate(tree, -shard * tree.size() / view.getPlacement().getShardsCount());
+        int fanout = relayFanout == 0 ? Math.max(1, tree.size()) : relayFanout;
+        int position = tree.indexOf(self);
+        var firstLevel = new ArrayList<>(tree.subList(0, Math.min(fanout, tree.size())));
+        Collections.rotate(firstLevel, -(position < 0 ? Math.floorMod(self.hashCode(), fanout) : position));
+        var sources = new LinkedHashSet<String>();
+        if (position >= fanout) {
+            sources.add(tree.get(findParent(position, fanout)));
+        } else if (position >= 0 || relayFanout == 0) {
+            sources.add(owner);
+        }
+        sources.addAll(firstLevel);
+        sources.add(owner);
+        sources.remove(self);
+        return List.copyOf(sources);
+    }
+
+    /** Returns the position of the parent of a position below the first level; each level is dealt out in turn. */
+    private static int findParent(int position, int fanout) {
+        int parentLevelStart = 0;
+        int parentLevelSize = fanout;
+        while (position >= parentLevelStart + parentLevelSize * (1 + fanout)) {
+            parentLevelStart += parentLevelSize;
+            parentLevelSize *= fanout;
+        }
+        return parentLevelStart + (position - parentLevelStart) % parentLevelSize;
+    }
+
+    private List<String> listHolders(int shard) {
+        ShardAssignment assignment = view.getShard(shard);
+        Set<String> loaded = new HashSet<>(assignment.getLoadedList());
+        return assignment.getReplicasList().stream()
+                .filter(replica -> loaded.contains(replica) && view.findMember(replica) != null)
+                .toList();
+    }
+}
