@@ -1,0 +1,95 @@
+package dev.tuvalu.node;
+
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.api.v1.DigestRequest;
+import dev.tuvalu.api.v1.DigestResponse;
+import dev.tuvalu.api.v1.DrainResponse;
+import dev.tuvalu.api.v1.StatusResponse;
+import dev.tuvalu.api.v1.Topology;
+import dev.tuvalu.controller.MembershipClient;
+import dev.tuvalu.core.cluster.Cluster;
+import dev.tuvalu.core.cluster.ClusterView;
+import dev.tuvalu.core.data.Schema;
+import dev.tuvalu.core.proto.Member;
+import dev.tuvalu.core.proto.Role;
+import dev.tuvalu.core.runtime.NodeContext;
+import dev.tuvalu.core.service.AdminService;
+import dev.tuvalu.shard.ShardStore;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The administrative calls of an ingest node, a trainer or a replica. */
+record NodeAdmin(
+        NodeContext context,
+        Role role,
+        Cluster cluster,
+        MembershipClient membership,
+        BooleanSupplier readiness,
+        Supplier<StatusResponse.Builder> status,
+        @Nullable ShardStore store)
+        implements AdminService {
+    @Override
+    public boolean isReady() {
+        return readiness.getAsBoolean();
+    }
+
+    @Override
+    public StatusResponse getStatus() {
+        return status.get()
+                .setName(context.name())
+                .setRole(formatRole(role))
+                .setReady(isReady())
+                .build();
+    }
+
+    @Override
+    public Topology getTopology() {
+        ClusterView view = cluster.getView();
+        Schema schema = context.schema();
+        var topology = Topology.newBuilder()
+                .setShardCount(schema.shardCount())
+                .setDimension(schema.dimension())
+                .putAllActionLabels(schema.actionLabels());
+        for (Member member : view.getPlacement().getMembersList()) {
+            topology.addNodes(Topology.Node.newBuilder()
+                    .setName(member.getName())
+                    .setRole(formatRole(member.getRole()))
+                    .setUrl(member.getUrl())
+                    .setReady(member.getReady())
+                    .setDraining(member.getDraining()));
+        }
+        for (int partition = 0; partition < schema.partitionCount(); partition++) {
+            topology.addPartitionLeaders(view.getPartition(partition).getLeader());
+        }
+        for (Schema.Feature feature : schema.features()) {
+            topology.addFeatures(Topology.Feature.newBuilder()
+                    .setName(feature.name())
+                    .setRequestSide(feature.side() == Schema.Side.REQUEST));
+        }
+        return topology.build();
+    }
+
+    @Override
+    public CompletableFuture<DigestResponse> getDigest(DigestRequest request) {
+        if (store == null) {
+            throw new TuvaluException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "Node %s is an ingest node and holds no shard".formatted(context.name()));
+        }
+        return store.getDigest(request);
+    }
+
+    @Override
+    public DrainResponse drainNode() {
+        membership.requestDrain();
+        return DrainResponse.newBuilder().setDrained(membership.isDrained()).build();
+    }
+
+    static String formatRole(Role role) {
+        return role.name().toLowerCase(Locale.ROOT);
+    }
+}

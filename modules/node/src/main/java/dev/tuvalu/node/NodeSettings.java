@@ -1,0 +1,59 @@
+package dev.tuvalu.node;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Lists;
+import com.google.common.net.HostAndPort;
+import com.typesafe.config.Config;
+import dev.tuvalu.core.proto.Member;
+import dev.tuvalu.core.proto.Role;
+import java.util.List;
+
+/** The {@code node} section of the configuration, and {@code cluster.coordinators}. */
+record NodeSettings(Role role, String name, String host, int port, String machine, List<String> coordinators) {
+    private static final ImmutableList<Role> ROLES =
+            ImmutableList.of(Role.COORDINATOR, Role.STORAGE, Role.INGEST, Role.TRAINER, Role.REPLICA);
+
+    NodeSettings {
+        checkArgument(
+                name.matches("[A-Za-z0-9._-]{1,64}"),
+                "node.name is \"%s\"; expected 1 to 64 letters, digits, dots, hyphens or underscores",
+                name);
+        checkArgument(
+                !coordinators.isEmpty(), "cluster.coordinators is empty; expected the host:port of each coordinator");
+    }
+
+    static NodeSettings fromConfig(Config config) {
+        String roleName = config.getString("node.role");
+        Role role = ROLES.stream()
+                .filter(candidate -> NodeAdmin.formatRole(candidate).equals(roleName))
+                .findAny()
+                .orElseThrow(() -> new IllegalArgumentException("node.role is \"%s\"; expected one of %s"
+                        .formatted(roleName, Lists.transform(ROLES, NodeAdmin::formatRole))));
+        String host = config.getString("node.host");
+        String machine = config.getString("node.machine");
+        return new NodeSettings(
+                role,
+                config.getString("node.name"),
+                host,
+                config.getInt("node.port"),
+                machine.isEmpty() ? host : machine,
+                config.getStringList("cluster.coordinators"));
+    }
+
+    int getPublicPort() {
+        return port + 1;
+    }
+
+    Member createMember(String address, boolean usesTls) {
+        String url = (usesTls ? "https://" : "http://") + HostAndPort.fromParts(host, getPublicPort());
+        return Member.newBuilder()
+                .setName(name)
+                .setRole(role)
+                .setAddress(address)
+                .setUrl(role == Role.COORDINATOR ? "" : url)
+                .setMachine(machine)
+                .build();
+    }
+}

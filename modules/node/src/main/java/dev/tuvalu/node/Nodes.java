@@ -1,0 +1,129 @@
+package dev.tuvalu.node;
+
+import com.google.common.base.Throwables;
+import com.typesafe.config.Config;
+import dev.tuvalu.core.data.Schema;
+import dev.tuvalu.core.proto.Role;
+import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.core.runtime.NodeContext;
+import dev.tuvalu.core.security.SecuritySettings;
+import dev.tuvalu.core.storage.Storage;
+import dev.tuvalu.frontend.FrontendSettings;
+import dev.tuvalu.frontend.NodeServices;
+import dev.tuvalu.frontend.PublicServer;
+import dev.tuvalu.storage.CoordinatorServer;
+import dev.tuvalu.storage.StorageClient;
+import dev.tuvalu.storage.StorageServer;
+import dev.tuvalu.table.TableMemory;
+import dev.tuvalu.table.TableSettings;
+import dev.tuvalu.transport.NettyTransport;
+import dev.tuvalu.transport.ThreadEventLoop;
+import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.stream.IntStream;
+
+/** Runs one node in this process, on real threads, sockets and disks. */
+public final class Nodes implements AutoCloseable {
+    private static final int MAX_DATA_LOOPS = 16;
+    private static final int MAX_TRANSPORT_THREADS = 4;
+
+    private final Config config;
+    private final NodeSettings settings;
+    private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+
+    private Nodes(Config config) {
+        this.config = config;
+        this.settings = NodeSettings.fromConfig(config);
+    }
+
+    /** Starts the node that {@code config} describes, and returns once the coordinators have admitted it. */
+    public static AutoCloseable startNode(Config config) {
+        var node = new Nodes(config);
+        if (node.settings.role() == Role.STORAGE) {
+            return StorageServer.start(config);
+        }
+        try {
+            node.startRole().join();
+        } catch (CompletionException error) {
+            Throwables.throwIfUnchecked(EventLoop.unwrapFailure(error));
+            throw error;
+        }
+        return node;
+    }
+
+    @Override
+    public void close() throws Exception {
+        while (!resources.isEmpty()) {
+            resources.pop().close();
+        }
+    }
+
+    private CompletableFuture<Void> startRole() {
+        if (settings.role() == Role.COORDINATOR) {
+            addResource(CoordinatorServer.start(config));
+        }
+        var security = SecuritySettings.fromConfig(config);
+        int coreCount =
+                settings.role() == Role.COORDINATOR ? 1 : Runtime.getRuntime().availableProcessors();
+        NettyTransport transport = addResource(NettyTransport.start(
+                settings.host(), settings.port(), security, Math.clamp(coreCount / 2, 1, MAX_TRANSPORT_THREADS)));
+        PrometheusMeterRegistry metrics = createMetrics(transport);
+        List<EventLoop> dataLoops = IntStream.range(0, Math.min(coreCount, MAX_DATA_LOOPS))
+                .<EventLoop>mapToObj(index -> addResource(new ThreadEventLoop("data-" + index)))
+                .toList();
+        var context = new NodeContext(
+                settings.name(),
+                config,
+                Schema.fromConfig(config),
+                addResource(new ThreadEventLoop("control")),
+                dataLoops,
+                transport,
+                metrics);
+        var assembler = new RoleAssembler(
+                context,
+                settings.createMember(transport.getAddress(), security.tls().isPresent()),
+                settings.coordinators());
+        if (settings.role() == Role.COORDINATOR) {
+            assembler.startCoordinator(connectStorage());
+            return assembler.getStarted();
+        }
+        NodeServices services = switch (settings.role()) {
+            case INGEST -> assembler.startIngest(connectStorage());
+            case TRAINER -> assembler.startTrainer(connectStorage(), createTableMemory());
+            default -> assembler.startReplica(createTableMemory());
+        };
+        var frontend = FrontendSettings.fromConfig(config, settings.host(), settings.getPublicPort());
+        addResource(PublicServer.start(frontend, context.schema(), metrics, services));
+        return assembler.getStarted();
+    }
+
+    private PrometheusMeterRegistry createMetrics(NettyTransport transport) {
+        var metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+        transport.bindTo(metrics);
+        new ProcessorMetrics().bindTo(metrics);
+        new JvmMemoryMetrics().bindTo(metrics);
+        addResource(new JvmGcMetrics()).bindTo(metrics);
+        return metrics;
+    }
+
+    private Storage connectStorage() {
+        return addResource(StorageClient.connect(config)).getStorage();
+    }
+
+    private TableMemory createTableMemory() {
+        return new TableMemory(TableSettings.fromConfig(config).maxMemoryBytes());
+    }
+
+    private <T extends AutoCloseable> T addResource(T resource) {
+        resources.push(resource);
+        return resource;
+    }
+}

@@ -1,0 +1,114 @@
+package dev.tuvalu.node;
+
+import dev.tuvalu.api.v1.StatusResponse;
+import dev.tuvalu.controller.Controller;
+import dev.tuvalu.controller.MembershipClient;
+import dev.tuvalu.core.cluster.Cluster;
+import dev.tuvalu.core.proto.Member;
+import dev.tuvalu.core.proto.NodeReport;
+import dev.tuvalu.core.runtime.NodeContext;
+import dev.tuvalu.core.storage.Storage;
+import dev.tuvalu.frontend.NodeServices;
+import dev.tuvalu.ingest.IngestNode;
+import dev.tuvalu.log.LedgerCollector;
+import dev.tuvalu.log.LogSettings;
+import dev.tuvalu.serving.ReplicaNode;
+import dev.tuvalu.table.TableMemory;
+import dev.tuvalu.trainer.LogSealer;
+import dev.tuvalu.trainer.TrainerNode;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Connects the protocols of each role. It does no I/O, so real processes and the simulator share it. */
+public final class RoleAssembler {
+    private final NodeContext context;
+    private final Member self;
+    private final List<String> coordinators;
+    private final Cluster cluster;
+    private final CompletableFuture<Void> started = new CompletableFuture<>();
+
+    public RoleAssembler(NodeContext context, Member self, List<String> coordinators) {
+        this.context = context;
+        this.self = self;
+        this.coordinators = coordinators;
+        this.cluster = new Cluster(context.transport());
+    }
+
+    public Cluster getCluster() {
+        return cluster;
+    }
+
+    /** Completes once the role runs, or fails when the node's configuration does not fit the cluster. */
+    public CompletableFuture<Void> getStarted() {
+        return started;
+    }
+
+    public void startCoordinator(Storage storage) {
+        var controller = new Controller(context, cluster, storage.metadata(), self, coordinators);
+        var sealer = new LogSealer(context, cluster, storage);
+        var collector = new LedgerCollector(storage, context.controlLoop(), LogSettings.fromConfig(context.config()));
+        startAfter(FixedSettingsGuard.checkCoordinator(context, storage.metadata()), () -> {
+            sealer.start();
+            controller.start();
+            collector.start(controller::isActing);
+        });
+    }
+
+    public NodeServices startIngest(Storage storage) {
+        var ingest = new IngestNode(context, cluster, storage);
+        MembershipClient membership = joinCluster(ingest::start, ingest::createReport);
+        Supplier<StatusResponse.Builder> status =
+                () -> StatusResponse.newBuilder().addAllPartitions(ingest.listPartitions());
+        var admin = new NodeAdmin(context, self.getRole(), cluster, membership, ingest::isReady, status, null);
+        return new NodeServices(admin, ingest, null, null);
+    }
+
+    public NodeServices startTrainer(Storage storage, TableMemory memory) {
+        var trainer = new TrainerNode(context, cluster, storage, memory);
+        MembershipClient membership = joinCluster(trainer::start, trainer::createReport);
+        var admin = new NodeAdmin(
+                context,
+                self.getRole(),
+                cluster,
+                membership,
+                trainer::isReady,
+                trainer::buildStatus,
+                trainer.getStore());
+        return new NodeServices(admin, null, null, trainer.getRowService());
+    }
+
+    public NodeServices startReplica(TableMemory memory) {
+        var replica = new ReplicaNode(context, cluster, memory);
+        MembershipClient membership = joinCluster(replica::start, replica::createReport);
+        var admin = new NodeAdmin(
+                context,
+                self.getRole(),
+                cluster,
+                membership,
+                replica::isReady,
+                replica::buildStatus,
+                replica.getStore());
+        return new NodeServices(admin, null, replica.getService(), replica.getService());
+    }
+
+    private MembershipClient joinCluster(Runnable startRole, Supplier<NodeReport> createReport) {
+        var membership = new MembershipClient(context, cluster, self, coordinators, createReport);
+        startAfter(FixedSettingsGuard.checkMember(context, coordinators), () -> {
+            startRole.run();
+            membership.start();
+        });
+        return membership;
+    }
+
+    private void startAfter(CompletableFuture<?> settingsCheck, Runnable startRole) {
+        context.controlLoop()
+                .onComplete(
+                        settingsCheck,
+                        settings -> {
+                            startRole.run();
+                            started.complete(null);
+                        },
+                        started::completeExceptionally);
+    }
+}
