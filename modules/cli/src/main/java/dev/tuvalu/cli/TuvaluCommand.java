@@ -19,6 +19,7 @@ import picocli.CommandLine.ScopeType;
             DownCommand.class,
             StatusCommand.class,
             StartCommand.class,
+            NodeCommand.class,
             DrainCommand.class,
             InitCommand.class,
             ReplayCommand.class,

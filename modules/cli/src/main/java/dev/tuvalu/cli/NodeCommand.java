@@ -1,0 +1,120 @@
+package dev.tuvalu.cli;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.typesafe.config.Config;
+import com.typesafe.config.ConfigFactory;
+import com.typesafe.config.ConfigValueFactory;
+import dev.tuvalu.cli.local.NodeRole;
+import dev.tuvalu.node.Configuration;
+import dev.tuvalu.transport.FatalErrors;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "node", description = "Runs one node in the foreground. Flags override the configuration.")
+final class NodeCommand extends Subcommand {
+    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
+
+    @Mixin
+    private final ConfigOptions configOptions = new ConfigOptions();
+
+    @Option(names = "--role", required = true, paramLabel = "ROLE", description = "${COMPLETION-CANDIDATES}.")
+    private @Nullable NodeRole role;
+
+    @Option(names = "--name", paramLabel = "NAME", description = "node.name. Default: ROLE-HOST-PORT.")
+    private @Nullable String name;
+
+    @Option(names = "--host", paramLabel = "HOST", description = "node.host: the address to listen on and advertise.")
+    private @Nullable String host;
+
+    @Option(names = "--port", paramLabel = "N", description = "node.port: the first of up to four consecutive ports.")
+    private @Nullable Integer port;
+
+    @Option(names = "--machine", paramLabel = "NAME", description = "node.machine: equal for nodes that fail together.")
+    private @Nullable String machine;
+
+    @Option(names = "--data-directory", paramLabel = "D", description = "node.data_directory.")
+    private @Nullable String dataDirectory;
+
+    @Option(names = "--create-cluster", description = "node.create_cluster: only at a coordinator's very first start.")
+    private @Nullable Boolean createCluster;
+
+    @Option(names = "--coordinators", split = ",", paramLabel = "HOST:PORT", description = "cluster.coordinators.")
+    private @Nullable List<String> coordinators;
+
+    @Option(names = "--secret-file", paramLabel = "FILE", description = "security.secret_file.")
+    private @Nullable String secretFile;
+
+    @Option(names = "--api-token-file", paramLabel = "FILE", description = "security.api_token_file.")
+    private @Nullable String apiTokenFile;
+
+    @Override
+    public Integer call() throws InterruptedException {
+        Config config = loadConfig();
+        Thread.setDefaultUncaughtExceptionHandler(NodeCommand::handleUncaughtException);
+        AutoCloseable node = startNode(config);
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(node), "shutdown"));
+        // Only a signal or a fatal error ends a node.
+        Thread.currentThread().join();
+        return ExitCode.OK;
+    }
+
+    private static AutoCloseable startNode(Config config) {
+        try {
+            return (AutoCloseable) Class.forName("dev.tuvalu.node.Nodes")
+                    .getMethod("startNode", Config.class)
+                    .invoke(null, config);
+        } catch (ReflectiveOperationException e) {
+            throw new CompletionException(e.getCause() == null ? e : e.getCause());
+        }
+    }
+
+    private Config loadConfig() {
+        Map<String, @Nullable Object> flags = new HashMap<>();
+        flags.put("node.role", String.valueOf(role));
+        flags.put("node.name", name);
+        flags.put("node.host", host);
+        flags.put("node.port", port);
+        flags.put("node.machine", machine);
+        flags.put("node.data_directory", dataDirectory);
+        flags.put("node.create_cluster", createCluster);
+        flags.put("cluster.coordinators", coordinators);
+        flags.put("security.secret_file", secretFile);
+        flags.put("security.api_token_file", apiTokenFile);
+        flags.values().removeIf(value -> value == null);
+        Config config = Configuration.completeConfig(ConfigFactory.parseMap(flags, "command line")
+                .withFallback(Configuration.parseConfig(configOptions.getFile(), configOptions.getOverrides())));
+        if (!config.getString("node.name").isEmpty()) {
+            return config;
+        }
+        String defaultName = "%s-%s-%d".formatted(role, config.getString("node.host"), config.getInt("node.port"));
+        return config.withValue("node.name", ConfigValueFactory.fromAnyRef(defaultName));
+    }
+
+    /** Gives up after a timeout, which is safe because a node must survive a crash at any point. */
+    private static void stopNode(AutoCloseable node) {
+        Thread closer = Thread.ofPlatform().daemon().name("closer").start(() -> {
+            try {
+                node.close();
+            } catch (Exception e) {
+                LoggerFactory.getLogger(NodeCommand.class).warn("The node did not stop cleanly", e);
+            }
+        });
+        Uninterruptibles.joinUninterruptibly(closer, STOP_TIMEOUT);
+    }
+
+    private static void handleUncaughtException(Thread thread, Throwable error) {
+        if (error instanceof Error) {
+            FatalErrors.haltProcess(error);
+        }
+        LoggerFactory.getLogger(NodeCommand.class).error("Uncaught exception on thread {}", thread.getName(), error);
+    }
+}
