@@ -19,8 +19,8 @@ import java.util.regex.Pattern;
 /** Scrapes every node's metrics at the start and at the end of the timed interval. */
 public final class UsageMonitor {
     private static final String CPU_NANOS = "process_cpu_time_ns_total";
-    private static final String SENT_BYTES = "tuvalu_host_network_sent_bytes_total";
-    private static final String RECEIVED_BYTES = "tuvalu_host_network_received_bytes_total";
+    private static final String SENT_BYTES = "tuvalu_transport_sent_bytes_total";
+    private static final String RECEIVED_BYTES = "tuvalu_transport_received_bytes_total";
     private static final String STAGE_COUNT = "tuvalu_freshness_stage_seconds_count";
     private static final String STAGE_SECONDS = "tuvalu_freshness_stage_seconds_sum";
     private static final Set<String> METRIC_NAMES =

@@ -5,6 +5,7 @@ import java.util.Map;
 /**
  * The growth of one node's metrics over the timed interval.
  *
+ * @param sentBytes over the internal transport, which carries neither client nor storage traffic
  * @param stages the node's freshness timers, by stage
  */
 public record NodeUsage(

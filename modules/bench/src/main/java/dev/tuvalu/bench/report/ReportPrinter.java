@@ -56,7 +56,7 @@ public final class ReportPrinter {
     private static void printUsage(UsageSummary usage, PrintWriter output) {
         usage.roles()
                 .forEach((name, role) -> output.printf(
-                        "%d %s nodes: %.1f busy cores; their machines sent %.0f MB/s and received %.0f MB/s.%n",
+                        "%d %s nodes: %.1f busy cores; internal traffic %.0f MB/s out and %.0f MB/s in.%n",
                         role.nodeCount(), name, role.busyCores(), role.sentMbPerSecond(), role.receivedMbPerSecond()));
         usage.stageMeanMs().forEach((stage, millis) -> output.printf("Stage %s: mean %.1f ms.%n", stage, millis));
     }
