@@ -6,12 +6,12 @@ import com.typesafe.config.ConfigFactory;
 import com.typesafe.config.ConfigValueFactory;
 import dev.tuvalu.cli.local.NodeRole;
 import dev.tuvalu.node.Configuration;
+import dev.tuvalu.node.Nodes;
 import dev.tuvalu.transport.FatalErrors;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -60,21 +60,11 @@ final class NodeCommand extends Subcommand {
     public Integer call() throws InterruptedException {
         Config config = loadConfig();
         Thread.setDefaultUncaughtExceptionHandler(NodeCommand::handleUncaughtException);
-        AutoCloseable node = startNode(config);
+        AutoCloseable node = Nodes.startNode(config);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(node), "shutdown"));
         // Only a signal or a fatal error ends a node.
         Thread.currentThread().join();
         return ExitCode.OK;
-    }
-
-    private static AutoCloseable startNode(Config config) {
-        try {
-            return (AutoCloseable) Class.forName("dev.tuvalu.node.Nodes")
-                    .getMethod("startNode", Config.class)
-                    .invoke(null, config);
-        } catch (ReflectiveOperationException e) {
-            throw new CompletionException(e.getCause() == null ? e : e.getCause());
-        }
     }
 
     private Config loadConfig() {
