@@ -9,10 +9,11 @@ import dev.tuvalu.controller.proto.HeartbeatRequest;
 import dev.tuvalu.controller.proto.HeartbeatResponse;
 import dev.tuvalu.controller.proto.ServingShare;
 import dev.tuvalu.core.cluster.Cluster;
+import dev.tuvalu.core.cluster.ClusterView;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.NodeReport;
 import dev.tuvalu.core.proto.Placement;
-import dev.tuvalu.core.proto.ShardAssignment;
+import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.core.storage.MetadataStore;
@@ -51,7 +52,7 @@ public final class Controller {
 
     private static final Duration MIN_WRITE_INTERVAL = Duration.ofMillis(100);
 
-    /** A version that changes a writer or a worker may follow the previous version this many times sooner. */
+    /** A version that replaces a failed node may follow the previous version this many times sooner. */
     private static final int URGENT_SPEEDUP = 8;
 
     private final NodeContext context;
@@ -187,9 +188,14 @@ public final class Controller {
 
     private static boolean isUrgent(Placement previous, Placement next) {
         return !previous.getController().equals(next.getController())
-                || !previous.getPartitionsList().equals(next.getPartitionsList())
-                || !Lists.transform(previous.getShardsList(), ShardAssignment::getEpoch)
-                        .equals(Lists.transform(next.getShardsList(), ShardAssignment::getEpoch));
+                || listRemoved(previous, next).stream().anyMatch(member -> member.getRole() != Role.REPLICA);
+    }
+
+    private static List<Member> listRemoved(Placement previous, Placement next) {
+        var nextView = new ClusterView(next);
+        return previous.getMembersList().stream()
+                .filter(member -> nextView.findMember(member.getName()) == null)
+                .toList();
     }
 
     private void writePlan(Plan previous, Plan next) {
@@ -208,11 +214,7 @@ public final class Controller {
         if (!previous.getController().equals(name)) {
             LOGGER.info("{} is the acting controller from placement version {}", name, next.getVersion());
         }
-        Set<String> liveNames = Set.copyOf(Lists.transform(next.getMembersList(), Member::getName));
-        List<String> removedNames = previous.getMembersList().stream()
-                .map(Member::getName)
-                .filter(member -> !liveNames.contains(member))
-                .toList();
+        List<String> removedNames = Lists.transform(listRemoved(previous, next), Member::getName);
         if (!removedNames.isEmpty()) {
             LOGGER.warn("Placement version {} omits the silent nodes {}", next.getVersion(), removedNames);
         }

@@ -19,13 +19,18 @@ import org.jspecify.annotations.Nullable;
 record NodePool(
         Map<String, LiveNode> usable, Map<String, LiveNode> eligible, List<LiveNode> targets, List<LiveNode> stable) {
     /**
-     * Classifies {@code nodes}. Unless the role {@code hasWork} already, the pool is empty while nodes are still joining,
-     * so that the first node does not receive everything.
+     * Classifies {@code nodes}, of which the {@code assigned} ones have work. While none has, the pool is empty as long as
+     * nodes are joining, so that the first node does not receive everything.
      */
     static NodePool classifyNodes(
-            List<LiveNode> nodes, Set<String> quarantined, boolean hasWork, ControllerSettings settings) {
+            List<LiveNode> nodes, Set<String> quarantined, Set<String> assigned, ControllerSettings settings) {
         List<LiveNode> usable = preferNodes(nodes, node -> !quarantined.contains(node.getName()));
         List<LiveNode> eligible = preferNodes(usable, node -> !node.getMember().getDraining());
+        if (eligible.stream().allMatch(node -> node.getMember().getDraining())) {
+            // A node that has finished draining is about to stop, and must not receive work again.
+            eligible = preferNodes(usable, node -> assigned.contains(node.getName()));
+        }
+        boolean hasWork = !assigned.isEmpty();
         List<LiveNode> stable = eligible.stream()
                 .filter(node -> node.hasUptime(settings.stableDelay()))
                 .toList();

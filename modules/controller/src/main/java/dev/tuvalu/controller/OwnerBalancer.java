@@ -6,7 +6,7 @@ import com.google.common.collect.Lists;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -17,6 +17,8 @@ import java.util.Set;
  * counts such as 3, 2 and 1, so it searches for the shortest chain of exchanges that ends at a trainer with fewer shards.
  */
 final class OwnerBalancer {
+    private static final int TRAINERS_PER_CHAIN = 4;
+
     private final ListMultimap<String, ShardHolders> ownedShards = ArrayListMultimap.create();
     private final Set<String> stableNames;
 
@@ -24,22 +26,27 @@ final class OwnerBalancer {
         shards.stream()
                 .filter(holders -> holders.weight > 0)
                 .forEach(holders -> ownedShards.put(holders.getOwner().getName(), holders));
-        stableNames = new HashSet<>(Lists.transform(stable, LiveNode::getName));
+        stableNames = new LinkedHashSet<>(Lists.transform(stable, LiveNode::getName));
     }
 
-    /** Applies at most one chain of exchanges between {@code stable} trainers. */
+    /** Applies a few chains of exchanges between {@code stable} trainers; each exchange briefly interrupts a shard. */
     static void balanceOwners(List<ShardHolders> shards, List<LiveNode> stable) {
-        var balancer = new OwnerBalancer(shards, stable);
-        List<String> sources = stable.stream()
-                .map(LiveNode::getName)
-                .sorted(Comparator.comparingInt(balancer::countOwned).reversed())
+        int remainingChains = 1 + stable.size() / TRAINERS_PER_CHAIN;
+        while (remainingChains > 0 && new OwnerBalancer(shards, stable).applyFirstChain()) {
+            remainingChains--;
+        }
+    }
+
+    private boolean applyFirstChain() {
+        List<String> sources = stableNames.stream()
+                .sorted(Comparator.comparingInt(this::countOwned).reversed())
                 .toList();
         for (String source : sources) {
-            if (balancer.countOwned(source) < balancer.countOwned(sources.getLast()) + 2
-                    || balancer.applyChain(source)) {
-                return;
+            if (countOwned(source) - countOwned(sources.getLast()) > 1 && applyChain(source)) {
+                return true;
             }
         }
+        return false;
     }
 
     private boolean applyChain(String source) {

@@ -74,8 +74,8 @@ record PlacementPlanner(ControllerSettings settings, int shardCount, int partiti
     }
 
     private NodePool createPool(Observation observation, Role role, List<String> assignedNames) {
-        boolean hasWork = !assignedNames.getFirst().isEmpty();
-        return NodePool.classifyNodes(observation.listNodes(role), observation.quarantined(), hasWork, settings);
+        Set<String> assigned = assignedNames.getFirst().isEmpty() ? Set.of() : Set.copyOf(assignedNames);
+        return NodePool.classifyNodes(observation.listNodes(role), observation.quarantined(), assigned, settings);
     }
 
     private static PartitionAssignment describePartition(PartitionAssignment previous, String leader, String worker) {

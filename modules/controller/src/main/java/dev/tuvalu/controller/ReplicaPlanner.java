@@ -2,6 +2,7 @@ package dev.tuvalu.controller;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import dev.tuvalu.controller.proto.ServingShare;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.Role;
@@ -10,6 +11,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -40,12 +42,11 @@ final class ReplicaPlanner {
         this.replicas = replicas;
         this.partitioned = settings.servingCopies() > 0;
         this.denseShard = shardCount;
-        boolean hasWork = !partitioned
-                || previous.placement().getShardsList().stream()
-                        .limit(shardCount)
-                        .anyMatch(shard -> shard.getReplicasCount() > 0)
-                || !previous.shares().isEmpty();
-        this.pool = NodePool.classifyNodes(replicas, Set.of(), hasWork, settings);
+        Set<String> assigned = new HashSet<>(Lists.transform(previous.shares(), ServingShare::getReplica));
+        previous.placement().getShardsList().stream()
+                .limit(1)
+                .forEach(shard -> assigned.addAll(shard.getReplicasList()));
+        this.pool = NodePool.classifyNodes(replicas, Set.of(), assigned, settings);
         this.shares = partitioned
                 ? new SharePlanner(pool, settings, shardCount).assignShares(previous.shares(), reserved)
                 : List.of();

@@ -1,0 +1,222 @@
+package dev.tuvalu.controller;
+
+import static dev.tuvalu.controller.PlacementQueries.listAssignedShards;
+import static dev.tuvalu.controller.PlacementQueries.listNames;
+import static dev.tuvalu.controller.PlacementQueries.listOwners;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.typesafe.config.ConfigFactory;
+import dev.tuvalu.core.cluster.Cluster;
+import dev.tuvalu.core.proto.PartitionAssignment;
+import dev.tuvalu.core.proto.Placement;
+import dev.tuvalu.simulator.SimulatedProcess;
+import dev.tuvalu.simulator.Simulator;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** All durations are simulated. */
+final class ControllerTest {
+    private static final Duration DETECTION_LIMIT = Duration.ofMillis(1200);
+
+    private final ControllerFixture fixture = ControllerFixture.startSmallCluster(1, "");
+    private final Simulator simulator = fixture.simulator;
+    private final Placement initial = fixture.getPlacement();
+    private final SimulatedProcess acting = fixture.getProcess(initial.getController());
+
+    @Test
+    void writesNothingInSteadyState() {
+        simulator.runFor(Duration.ofSeconds(30));
+
+        assertThat(fixture.getStoredVersion()).isEqualTo(initial.getVersion());
+        assertThat(initial.getShardsList()).allMatch(shard -> shard.getLoadedCount() == 5);
+        assertThat(fixture.nodes.values()).allMatch(node -> node.getPlacement().equals(initial));
+        assertThat(ControllerFixture.COORDINATORS)
+                .filteredOn(name -> fixture.nodes.get(name).controller.isActing())
+                .containsExactly(initial.getController());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void tellsEveryNodeAboutFailoverWithinTheDetectionLimit(boolean controllerFailsToo) {
+        fixture.getProcess("trainer-0").pause();
+        if (controllerFailsToo) {
+            acting.pause();
+        }
+
+        Duration elapsed = fixture.runUntil(() -> fixture.nodes.values().stream()
+                .allMatch(node -> node.process.isPaused()
+                        || !listOwners(node.getPlacement()).contains("trainer-0")));
+
+        System.out.printf("controllerFailsToo=%s failoverMillis=%d%n", controllerFailsToo, elapsed.toMillis());
+        assertThat(elapsed).isBetween(Duration.ofMillis(850), DETECTION_LIMIT);
+    }
+
+    @Test
+    void dropsNobodyWhenEveryControllerWasPaused() {
+        ControllerFixture.COORDINATORS.forEach(name -> fixture.getProcess(name).pause());
+        simulator.runFor(Duration.ofSeconds(10));
+        ControllerFixture.COORDINATORS.forEach(name -> fixture.getProcess(name).resume());
+        simulator.runFor(Duration.ofSeconds(10));
+
+        assertWorkUnchanged();
+    }
+
+    @Test
+    void dropsNobodyWhenEveryControllerRestarts() {
+        ControllerFixture.COORDINATORS.forEach(name -> fixture.getProcess(name).crash());
+        simulator.runFor(Duration.ofSeconds(10));
+        assertThat(fixture.nodes.get("replica-0").getPlacement()).isEqualTo(initial);
+        ControllerFixture.COORDINATORS.forEach(name -> fixture.getProcess(name).restart());
+        simulator.runFor(Duration.ofSeconds(10));
+
+        assertWorkUnchanged();
+    }
+
+    @Test
+    void replacesIsolatedControllerThatStillReachesTheStore() {
+        simulator.getNetwork().setIsolated(acting, true);
+        simulator.runFor(Duration.ofSeconds(20));
+        simulator.getNetwork().heal();
+        simulator.runFor(Duration.ofSeconds(5));
+
+        assertThat(fixture.getPlacement().getController()).isNotEqualTo(acting.getName());
+        assertWorkUnchanged();
+    }
+
+    @Test
+    void keepsActingControllerWhenOnlyAnotherControllerIsCutOffFromIt() {
+        String other = ControllerFixture.COORDINATORS.stream()
+                .filter(name -> !name.equals(acting.getName()))
+                .findFirst()
+                .orElseThrow();
+        simulator.getNetwork().setPartitioned(acting, fixture.getProcess(other), true);
+        simulator.runFor(Duration.ofSeconds(20));
+
+        assertThat(fixture.listPlacementsSince(initial))
+                .allMatch(placement -> placement.getController().equals(acting.getName()));
+    }
+
+    @Test
+    void replacesControllerThatCannotReachTheStore() {
+        simulator.getMetadataStore().getConditions().setDisconnected(acting, true);
+        fixture.getProcess("trainer-0").crash();
+
+        assertThat(fixture.runUntil(() -> !listOwners(fixture.getPlacement()).contains("trainer-0")))
+                .isLessThan(Duration.ofMillis(3500));
+    }
+
+    @Test
+    void dropsFailedMajorityAfterTheStartupGrace() {
+        fixture.startNodes("trainer-extra", 8);
+        simulator.runFor(Duration.ofSeconds(20));
+        fixture.nodes.values().stream()
+                .filter(node -> node.process.getName().startsWith("trainer"))
+                .forEach(node -> node.process.crash());
+
+        assertThat(fixture.runUntil(() ->
+                        listOwners(fixture.getPlacement()).stream().allMatch(ControllerFixture.COORDINATORS::contains)))
+                .isBetween(Duration.ofSeconds(5), Duration.ofSeconds(7));
+    }
+
+    @Test
+    void keepsPausedReplicasShardsAssignedInItsOwnView() {
+        fixture.getProcess("replica-0").pause();
+        fixture.runUntil(() -> !listNames(fixture.getPlacement()).contains("replica-0"));
+        ControllerFixture.Node replica = fixture.nodes.get("replica-0");
+        simulator.addInvariant(
+                "ReplicaKeepsShards", () -> assertThat(replica.assignedAtNanos).hasSize(17));
+        fixture.getProcess("replica-0").resume();
+
+        fixture.runUntil(() -> replica.getPlacement().getVersion() > initial.getVersion());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ingest-0", "trainer-0", "replica-0"})
+    void drainsNode(String name) {
+        MembershipClient membership = fixture.nodes.get(name).membership;
+        membership.requestDrain();
+        assertThat(membership.isDrained()).isFalse();
+
+        fixture.runUntil(membership::isDrained);
+
+        assertThat(fixture.listPlacementsSince(initial))
+                .flatExtracting(Placement::getShardsList)
+                .allMatch(shard -> shard.getLoadedList().contains(shard.getOwner()) && shard.getLoadedCount() >= 4);
+    }
+
+    @Test
+    void quarantinesOnlyTheWriterThatMostPeersCannotReach() {
+        List.of("trainer-1", "trainer-2").forEach(name -> {
+            fixture.nodes.get(name).symptoms.addUnreachableNodes("trainer-0");
+            fixture.nodes.get("trainer-0").symptoms.addUnreachableNodes(name);
+        });
+
+        assertThat(fixture.runUntil(() ->
+                        listAssignedShards(fixture.getPlacement(), "trainer-0").isEmpty()))
+                .isLessThan(DETECTION_LIMIT);
+        simulator.runFor(Duration.ofSeconds(10));
+        assertThat(listOwners(fixture.getPlacement())).containsOnly("trainer-1", "trainer-2");
+    }
+
+    @Test
+    void doublesTheQuarantineOfWriterThatStillCannotReachStorage() {
+        fixture.nodes.get("ingest-0").symptoms.setStorageUnreachable(true);
+
+        for (long expectedSeconds : List.of(15, 30, 60)) {
+            fixture.runUntil(() -> !isLeader("ingest-0"));
+            simulator.runFor(Duration.ofSeconds(expectedSeconds - 1));
+            assertThat(isLeader("ingest-0")).isFalse();
+            assertThat(fixture.runUntil(() -> isLeader("ingest-0"))).isLessThan(Duration.ofSeconds(2));
+        }
+    }
+
+    @Test
+    void movesNothingWhenEveryWriterCannotReachStorage() {
+        long delayMillis = 0;
+        for (String name : List.of("ingest-0", "ingest-1", "trainer-0", "trainer-1", "trainer-2")) {
+            simulator.schedule(
+                    Duration.ofMillis(delayMillis),
+                    () -> fixture.nodes.get(name).symptoms.setStorageUnreachable(true));
+            delayMillis += 50;
+        }
+        simulator.runFor(Duration.ofSeconds(10));
+
+        assertWorkUnchanged();
+    }
+
+    @Test
+    void refusesChangedShardCountByName() {
+        var config = ConfigFactory.parseString("cluster.shards = 8").withFallback(ConfigFactory.load());
+        simulator.startProcess(
+                "coordinator-9",
+                config,
+                0,
+                process -> new Controller(
+                                process.getContext(),
+                                new Cluster(process.getContext().transport()),
+                                process.getStorage().metadata(),
+                                PlacementQueries.createMember(process.getName()),
+                                List.of(process.getName()))
+                        .start());
+
+        assertThatThrownBy(() -> simulator.runFor(Duration.ofSeconds(1)))
+                .hasMessageContaining("cluster.shards is 8, but the cluster was created with 16");
+    }
+
+    private boolean isLeader(String name) {
+        return fixture.getPlacement().getPartitionsList().stream()
+                .map(PartitionAssignment::getLeader)
+                .anyMatch(name::equals);
+    }
+
+    private void assertWorkUnchanged() {
+        assertThat(fixture.listPlacementsSince(initial)).allSatisfy(placement -> {
+            assertThat(placement.getShardsList()).isEqualTo(initial.getShardsList());
+            assertThat(placement.getPartitionsList()).isEqualTo(initial.getPartitionsList());
+        });
+    }
+}

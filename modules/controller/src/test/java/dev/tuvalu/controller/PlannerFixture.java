@@ -1,0 +1,117 @@
+package dev.tuvalu.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.typesafe.config.ConfigFactory;
+import dev.tuvalu.controller.PlacementPlanner.Observation;
+import dev.tuvalu.core.proto.Member;
+import dev.tuvalu.core.proto.NodeReport;
+import dev.tuvalu.core.proto.Placement;
+import dev.tuvalu.core.proto.ShardAssignment;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Runs the planner in rounds. Between two rounds, every node loads the shards that it was assigned. */
+final class PlannerFixture {
+    static final String CONTROLLER = "coordinator-0";
+
+    static final class Node {
+        final Member.Builder member;
+        Duration uptime = Duration.ofMinutes(1);
+        List<Integer> loadedShards = new ArrayList<>();
+
+        Node(String name) {
+            member = PlacementQueries.createMember(name).toBuilder();
+        }
+    }
+
+    final Map<String, Node> nodes = new TreeMap<>();
+    final Set<String> quarantined = new HashSet<>();
+    final Set<String> reserved = new HashSet<>();
+    private final PlacementPlanner planner;
+    private Plan plan = Plan.EMPTY;
+    private int loadCount;
+
+    PlannerFixture(int shardCount, int partitionCount, int servingCopies) {
+        var config =
+                ConfigFactory.parseMap(Map.of("serving.copies", servingCopies)).withFallback(ConfigFactory.load());
+        planner = new PlacementPlanner(ControllerSettings.fromConfig(config), shardCount, partitionCount);
+        addNode(CONTROLLER);
+    }
+
+    Node addNode(String name) {
+        return nodes.computeIfAbsent(name, Node::new);
+    }
+
+    void addNodes(String role, int count) {
+        for (int index = 0; index < count; index++) {
+            addNode(role + "-" + index);
+        }
+    }
+
+    Plan getPlan() {
+        return plan;
+    }
+
+    Placement getPlacement() {
+        return plan.placement();
+    }
+
+    /** Plans once, without loading anything. */
+    Placement planOnce() {
+        List<LiveNode> liveNodes = nodes.values().stream()
+                .map(node -> new LiveNode(
+                        node.member.build(),
+                        NodeReport.newBuilder()
+                                .addAllLoadedShards(node.loadedShards)
+                                .build(),
+                        node.uptime))
+                .toList();
+        Plan previous = plan;
+        plan = planner.computePlan(previous, new Observation(CONTROLLER, liveNodes, quarantined, reserved));
+        assertThat(PlanCodec.decodePlan(PlanCodec.encodePlan(plan))).isEqualTo(plan);
+        for (int shard = 0; shard < previous.placement().getShardsCount(); shard++) {
+            ShardAssignment before = previous.placement().getShards(shard);
+            ShardAssignment after = plan.placement().getShards(shard);
+            assertThat(after.getEpoch() - before.getEpoch())
+                    .isEqualTo(after.getOwner().equals(before.getOwner()) ? 0 : 1);
+            assertThat(PlacementQueries.listTrainers(after)).doesNotHaveDuplicates();
+        }
+        return plan.placement();
+    }
+
+    void loadShards() {
+        nodes.forEach((name, node) -> {
+            List<Integer> assigned = PlacementQueries.listAssignedShards(plan.placement(), name);
+            loadCount += (int) assigned.stream()
+                    .filter(shard -> !node.loadedShards.contains(shard))
+                    .count();
+            node.loadedShards = assigned;
+        });
+    }
+
+    /** Plans and loads until nothing changes, and returns the number of shard copies that were loaded. */
+    int converge() {
+        return converge(() -> {});
+    }
+
+    int converge(Runnable verifyRound) {
+        loadCount = 0;
+        for (int round = 0; round < 200; round++) {
+            Plan previous = plan;
+            int previousLoadCount = loadCount;
+            planOnce();
+            verifyRound.run();
+            loadShards();
+            if (plan.equals(previous) && loadCount == previousLoadCount) {
+                return loadCount;
+            }
+        }
+        throw new AssertionError("The plan did not converge: " + plan);
+    }
+}

@@ -1,0 +1,210 @@
+package dev.tuvalu.controller;
+
+import static dev.tuvalu.controller.PlacementQueries.computeImbalance;
+import static dev.tuvalu.controller.PlacementQueries.listAssignedShards;
+import static dev.tuvalu.controller.PlacementQueries.listOwners;
+import static dev.tuvalu.controller.PlacementQueries.listTrainerCopies;
+import static dev.tuvalu.controller.PlacementQueries.listTrainers;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tuvalu.core.proto.PartitionAssignment;
+import dev.tuvalu.core.proto.Placement;
+import dev.tuvalu.core.proto.Role;
+import dev.tuvalu.core.proto.ShardAssignment;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class WriterPlacementTest {
+    private final PlannerFixture fixture = new PlannerFixture(16, 16, 0);
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 16, 40})
+    void createsBalancedPlacementThatNeedsNoMove(int trainerCount) {
+        Placement placement = createCluster(trainerCount);
+
+        assertBalanced(placement);
+        assertThat(placement.getShardsList())
+                .allMatch(shard -> shard.getEpoch() == 1 && shard.getStandbysCount() == Math.min(1, trainerCount - 1));
+    }
+
+    @Test
+    void assignsNothingWhileTheFirstNodesAreJoining() {
+        fixture.addNode("trainer-0").uptime = Duration.ofMillis(1500);
+        fixture.addNode("trainer-1").uptime = Duration.ofMillis(200);
+        assertThat(listOwners(fixture.planOnce())).containsOnly(PlannerFixture.CONTROLLER);
+
+        fixture.addNode("trainer-1").uptime = Duration.ofSeconds(1);
+        assertThat(listOwners(fixture.planOnce())).containsOnly("trainer-0", "trainer-1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"fails", "restarts", "is quarantined"})
+    void promotesLoadedStandbysOfOwnerThat(String fault) {
+        Placement before = createCluster(8);
+        switch (fault) {
+            case "fails" -> fixture.nodes.remove("trainer-3");
+            case "restarts" -> fixture.addNode("trainer-3").loadedShards = List.of();
+            default -> fixture.quarantined.add("trainer-3");
+        }
+
+        Placement after = fixture.planOnce();
+
+        for (int shard = 0; shard < before.getShardsCount(); shard++) {
+            ShardAssignment previous = before.getShards(shard);
+            assertThat(after.getShards(shard).getOwner())
+                    .isEqualTo(previous.getOwner().equals("trainer-3") ? previous.getStandbys(0) : previous.getOwner());
+            assertThat(after.getShards(shard).getStandbysCount()).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void leavesRestoringOwnerAlone() {
+        fixture.addNodes("trainer", 2);
+        Placement restoring = fixture.planOnce();
+        fixture.addNode("trainer-2");
+
+        assertThat(fixture.planOnce().getShardsList()).isEqualTo(restoring.getShardsList());
+    }
+
+    @Test
+    void namesTheControllerAsOwnerWhileNoTrainerIsAlive() {
+        createCluster(1);
+        fixture.nodes.remove("trainer-0");
+
+        Placement placement = fixture.planOnce();
+
+        assertThat(listOwners(placement)).containsOnly(PlannerFixture.CONTROLLER);
+        assertThat(placement.getPartitionsList())
+                .allMatch(partition -> partition.getWorker().isEmpty());
+    }
+
+    @Test
+    void movesOnlyTheFailedLeadersPartitions() {
+        Placement before = createCluster(2);
+        fixture.nodes.remove("ingest-1");
+
+        Placement after = fixture.planOnce();
+
+        for (int partition = 0; partition < before.getPartitionsCount(); partition++) {
+            boolean isMoved = before.getPartitions(partition).getLeader().equals("ingest-1");
+            assertThat(after.getPartitions(partition).getEpoch()).isEqualTo(isMoved ? 2 : 1);
+            assertThat(after.getPartitions(partition).getLeader()).isNotEqualTo("ingest-1");
+        }
+    }
+
+    @Test
+    void givesWorkToNewNodesOnlyOnceTheyAreStable() {
+        Placement before = createCluster(2);
+        fixture.addNode("trainer-2").uptime = Duration.ofSeconds(2);
+        fixture.addNode("ingest-9").uptime = Duration.ofSeconds(2);
+
+        Placement after = fixture.planOnce();
+
+        assertThat(after.getShardsList()).isEqualTo(before.getShardsList());
+        assertThat(after.getPartitionsList()).isEqualTo(before.getPartitionsList());
+    }
+
+    @Test
+    void movesOnlyTheNewTrainersCopiesAndKeepsTwoLoaded() {
+        createCluster(7);
+        fixture.addNode("trainer-7");
+
+        assertThat(fixture.converge(this::assertLoadedOwnerAndStandby)).isEqualTo(2 * 16 / 8);
+        assertBalanced(fixture.getPlacement());
+    }
+
+    @Test
+    void drainsTrainerAndKeepsTwoCopiesLoaded() {
+        int copyCount = listAssignedShards(createCluster(5), "trainer-0").size();
+        fixture.addNode("trainer-0").member.setDraining(true);
+
+        assertThat(fixture.converge(this::assertLoadedOwnerAndStandby)).isEqualTo(copyCount);
+        assertThat(listAssignedShards(fixture.getPlacement(), "trainer-0")).isEmpty();
+        assertBalanced(fixture.getPlacement());
+    }
+
+    @Test
+    void keepsTheWorkOfTheLastTrainerWhenItDrains() {
+        createCluster(2);
+        fixture.addNode("trainer-0").member.setDraining(true);
+        fixture.converge();
+        fixture.addNode("trainer-1").member.setDraining(true);
+        fixture.converge();
+
+        assertThat(listOwners(fixture.getPlacement())).containsOnly("trainer-1");
+    }
+
+    @Test
+    void spreadsCopiesOverMachinesOnceThereAreTwo() {
+        for (int index = 0; index < 3; index++) {
+            fixture.addNode("trainer-" + index).member.setMachine("shared");
+        }
+        fixture.converge();
+        fixture.addNode("trainer-3");
+        fixture.converge(this::assertLoadedOwnerAndStandby);
+
+        assertThat(fixture.getPlacement().getShardsList())
+                .allSatisfy(shard -> assertThat(listTrainers(shard)).hasSize(2).contains("trainer-3"));
+    }
+
+    @Test
+    void convergesToBalanceAfterRandomMembershipChanges() {
+        for (int seed = 0; seed < 200; seed++) {
+            var random = new Random(seed);
+            var cluster = new PlannerFixture(1 + random.nextInt(32), 1 + random.nextInt(8), 0);
+            cluster.addNode("trainer-permanent");
+            for (int round = 0; round < 40; round++) {
+                String name = "trainer-" + random.nextInt(8);
+                switch (random.nextInt(6)) {
+                    case 0 -> cluster.nodes.remove(name);
+                    case 1 -> cluster.addNode(name).member.setDraining(true);
+                    case 2 -> cluster.addNode(name).loadedShards = List.of();
+                    case 3 -> cluster.addNode(name).member.setDraining(false);
+                    default -> cluster.loadShards();
+                }
+                cluster.planOnce();
+            }
+            cluster.converge();
+
+            Placement placement = cluster.getPlacement();
+            assertThat(computeImbalance(placement, Role.TRAINER, listTrainerCopies(placement)))
+                    .as("seed=%d", seed)
+                    .isLessThanOrEqualTo(1);
+            assertThat(computeImbalance(placement, Role.TRAINER, listOwners(placement)))
+                    .as("seed=%d", seed)
+                    .isLessThanOrEqualTo(2);
+        }
+    }
+
+    private Placement createCluster(int trainerCount) {
+        fixture.addNodes("trainer", trainerCount);
+        fixture.addNodes("ingest", 3);
+        assertThat(fixture.converge()).isEqualTo(17 * Math.min(2, trainerCount));
+        return fixture.getPlacement();
+    }
+
+    private void assertLoadedOwnerAndStandby() {
+        assertThat(fixture.getPlacement().getShardsList())
+                .allSatisfy(shard -> assertThat(shard.getLoadedList())
+                        .hasSizeGreaterThanOrEqualTo(2)
+                        .contains(shard.getOwner()));
+    }
+
+    private static void assertBalanced(Placement placement) {
+        List<PartitionAssignment> partitions = placement.getPartitionsList();
+        List<String> leaders =
+                partitions.stream().map(PartitionAssignment::getLeader).toList();
+        List<String> workers =
+                partitions.stream().map(PartitionAssignment::getWorker).toList();
+        assertThat(List.of(
+                        computeImbalance(placement, Role.TRAINER, listOwners(placement)),
+                        computeImbalance(placement, Role.TRAINER, listTrainerCopies(placement)),
+                        computeImbalance(placement, Role.TRAINER, workers),
+                        computeImbalance(placement, Role.INGEST, leaders)))
+                .allMatch(imbalance -> imbalance <= 1);
+    }
+}
