@@ -3,9 +3,7 @@ package dev.tuvalu.api;
 import com.google.common.base.Enums;
 import io.grpc.Metadata;
 import io.grpc.Status;
-import io.grpc.StatusRuntimeException;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /** Converts between error codes and gRPC statuses. Several codes share a status, so a trailer carries the code. */
 public final class GrpcErrors {
@@ -14,28 +12,26 @@ public final class GrpcErrors {
 
     private GrpcErrors() {}
 
-    public static Status.Code toStatusCode(ErrorCode code) {
-        return switch (code) {
-            case INVALID_ARGUMENT, TOO_LARGE -> Status.Code.INVALID_ARGUMENT;
-            case UNAUTHENTICATED -> Status.Code.UNAUTHENTICATED;
-            case OVERLOADED -> Status.Code.RESOURCE_EXHAUSTED;
-            case STALE, UNAVAILABLE -> Status.Code.UNAVAILABLE;
-            case INTERNAL -> Status.Code.INTERNAL;
+    public static Status toStatus(TuvaluException error) {
+        Status status = switch (error.getCode()) {
+            case INVALID_ARGUMENT, TOO_LARGE -> Status.INVALID_ARGUMENT;
+            case UNAUTHENTICATED -> Status.UNAUTHENTICATED;
+            case OVERLOADED -> Status.RESOURCE_EXHAUSTED;
+            case STALE, UNAVAILABLE -> Status.UNAVAILABLE;
+            case INTERNAL -> Status.INTERNAL;
         };
+        return status.withDescription(error.getMessage());
     }
 
-    public static StatusRuntimeException toStatusException(TuvaluException error) {
+    public static Metadata createTrailers(TuvaluException error) {
         var trailers = new Metadata();
         trailers.put(ERROR_CODE_KEY, error.getCode().name());
-        return toStatusCode(error.getCode())
-                .toStatus()
-                .withDescription(error.getMessage())
-                .asRuntimeException(trailers);
+        return trailers;
     }
 
     /** Converts a failed call. A status without the trailer comes from the transport or from a proxy. */
-    public static TuvaluException toTuvaluException(Status status, @Nullable Metadata trailers) {
-        String codeName = trailers == null ? null : trailers.get(ERROR_CODE_KEY);
+    public static TuvaluException toTuvaluException(Status status, Metadata trailers) {
+        String codeName = trailers.get(ERROR_CODE_KEY);
         ErrorCode code = Enums.getIfPresent(ErrorCode.class, Objects.requireNonNullElse(codeName, ""))
                 .or(toErrorCode(status.getCode()));
         String description = Objects.requireNonNullElse(status.getDescription(), "no description");

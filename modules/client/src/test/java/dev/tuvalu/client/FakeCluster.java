@@ -141,7 +141,8 @@ final class FakeCluster implements AutoCloseable {
                     observer.onNext(response);
                     observer.onCompleted();
                 } else {
-                    observer.onError(GrpcErrors.toStatusException(new TuvaluException(code, name)));
+                    var error = new TuvaluException(code, name);
+                    observer.onError(GrpcErrors.toStatus(error).asException(GrpcErrors.createTrailers(error)));
                 }
             });
         }

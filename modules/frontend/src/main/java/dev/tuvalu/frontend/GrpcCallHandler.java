@@ -8,7 +8,6 @@ import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.Status;
-import io.grpc.StatusRuntimeException;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -41,8 +40,7 @@ final class GrpcCallHandler<Q extends Message, R extends Message> implements Ser
 
     /** Ends a call with an error, and returns a listener that ignores its messages. */
     static <T> ServerCall.Listener<T> refuseCall(ServerCall<T, ?> call, TuvaluException error) {
-        StatusRuntimeException status = GrpcErrors.toStatusException(error);
-        call.close(status.getStatus(), status.getTrailers());
+        call.close(GrpcErrors.toStatus(error), GrpcErrors.createTrailers(error));
         return new ServerCall.Listener<>() {};
     }
 

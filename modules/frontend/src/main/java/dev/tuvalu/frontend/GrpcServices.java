@@ -40,9 +40,11 @@ final class GrpcServices {
                         .addMethod(IngestGrpc.getSendEventsMethod(), createHandler(operations.events))
                         .addMethod(IngestGrpc.getCreateBarrierMethod(), createHandler(operations.barrier))
                         .build(),
-                ServerServiceDefinition.builder(ScoringGrpc.getServiceDescriptor())
-                        .addMethod(ScoringGrpc.getScoreMethod(), createHandler(operations.score))
-                        .build(),
+                ServerInterceptors.intercept(
+                        ServerServiceDefinition.builder(ScoringGrpc.getServiceDescriptor())
+                                .addMethod(ScoringGrpc.getScoreMethod(), createHandler(operations.score))
+                                .build(),
+                        new BacklogInterceptor(operations.score)),
                 ServerServiceDefinition.builder(RowsGrpc.getServiceDescriptor())
                         .addMethod(RowsGrpc.getGetRowsMethod(), createHandler(operations.rows))
                         .build(),

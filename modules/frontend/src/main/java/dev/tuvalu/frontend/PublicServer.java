@@ -29,6 +29,9 @@ public final class PublicServer implements AutoCloseable {
     private static final int KEEPALIVE_SECONDS = 60;
     private static final int MIN_CLIENT_KEEPALIVE_SECONDS = 5;
 
+    /** Fixed, because requests inside the window queue in socket buffers, where no limit sees them. */
+    private static final int FLOW_CONTROL_WINDOW_BYTES = 512 << 10;
+
     private final EventLoopGroup ioThreads;
     private final BulkExecutor bulkExecutor;
     private final Server server;
@@ -97,6 +100,8 @@ public final class PublicServer implements AutoCloseable {
                 .workerEventLoopGroup(ioThreads)
                 .withOption(ChannelOption.SO_REUSEADDR, true)
                 .directExecutor()
+                .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
+                .addTransportFilter(BacklogInterceptor.TRANSPORT_FILTER)
                 // HTTP/1.1 connections never complete the gRPC handshake.
                 .handshakeTimeout(Long.MAX_VALUE, MILLISECONDS)
                 .maxInboundMessageSize(Limits.MAX_REQUEST_BYTES)
