@@ -8,8 +8,12 @@ import org.jspecify.annotations.Nullable;
  * loop over the block, so the processor overlaps the cache misses of many keys. Not thread-safe.
  */
 final class KeyLookup {
-    /** Enough keys to keep all miss buffers busy, and few enough for their rows to stay in the L1 cache. */
-    static final int BLOCK_SIZE = 128;
+    interface BlockAction {
+        void processBlock(int start, int count);
+    }
+
+    /** Enough keys to keep all miss buffers busy, and few enough for their rows to stay in the caches and the TLB. */
+    static final int BLOCK_SIZE = Integer.getInteger("bs", 128);
 
     private final long[] hashes = new long[BLOCK_SIZE];
     private final int[] shards = new int[BLOCK_SIZE];
@@ -20,22 +24,30 @@ final class KeyLookup {
     @SuppressWarnings("UnusedVariable")
     private int prefetchSink;
 
+    static void forEachBlock(int totalCount, BlockAction action) {
+        for (int start = 0; start < totalCount; start += BLOCK_SIZE) {
+            action.processBlock(start, Math.min(BLOCK_SIZE, totalCount - start));
+        }
+    }
+
     /**
      * Looks up {@code count} keys from {@code start} on. The getters take an offset from {@code start}. A key whose
      * shard has no store is absent.
      */
     void findRows(@Nullable RowStore[] storesByShard, RowFormat format, KeyBatch keys, int start, int count) {
         locateBuckets(storesByShard, keys, start, count);
-        int sink = 0;
-        for (int offset = 0; offset < count; offset++) {
-            sink += NativeMemory.getByte(addresses[offset]);
-        }
+        prefetchAddresses(count, 0);
         locateCandidates(storesByShard, count);
-        for (int offset = 0; offset < count; offset++) {
-            sink += format.touchRow(addresses[offset]);
-        }
-        prefetchSink = sink;
+        prefetchRows(format, count);
         verifyCandidates(storesByShard, format, keys, start, count);
+    }
+
+    /** Resolves and prefetches the rows at {@code count} positions from {@code start} on, for {@link #getAddress}. */
+    void findRowsAtPositions(RowStore store, IntList rowPositions, int start, int count) {
+        for (int offset = 0; offset < count; offset++) {
+            addresses[offset] = store.getAddress(rowPositions.getValue(start + offset));
+        }
+        prefetchRows(store.getFormat(), count);
     }
 
     long getHash(int offset) {
@@ -54,6 +66,19 @@ final class KeyLookup {
     /** Returns the row's address, or {@link RowFormat#ABSENT_ROW}. */
     long getAddress(int offset) {
         return addresses[offset];
+    }
+
+    private void prefetchRows(RowFormat format, int count) {
+        prefetchAddresses(count, 0);
+        prefetchAddresses(count, format.rowBytes() - 1);
+    }
+
+    private void prefetchAddresses(int count, int byteOffset) {
+        int sink = 0;
+        for (int offset = 0; offset < count; offset++) {
+            sink += NativeMemory.getByte(addresses[offset] + byteOffset);
+        }
+        prefetchSink = sink;
     }
 
     private void locateBuckets(@Nullable RowStore[] storesByShard, KeyBatch keys, int start, int count) {

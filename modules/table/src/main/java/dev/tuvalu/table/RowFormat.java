@@ -96,9 +96,4 @@ record RowFormat(int weightCount, int featureOffset, int replicaRowBytes, int ro
         NativeMemory.putLong(row + replicaRowBytes + EVENT_COUNT_OFFSET, eventCount);
         NativeMemory.putLong(row + replicaRowBytes + UPDATE_TIME_OFFSET, updateMillis);
     }
-
-    /** Loads the row's first and last byte, which serves as a prefetch. The caller must keep the result alive. */
-    int touchRow(long row) {
-        return NativeMemory.getByte(row) + NativeMemory.getByte(row + rowBytes - 1);
-    }
 }

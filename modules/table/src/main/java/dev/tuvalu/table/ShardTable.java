@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * One copy of a shard's rows, as a fixed number of segments that each have their own version.
  *
  * <p>States: <i>loading</i> while a segment is absent or the segments' versions differ; <i>readable</i> while all are at
- * one version; <i>closed</i> after {@link #close}, or after a change ran out of memory midway. A {@link RowReader} gets
+ * one version; <i>closed</i> after {@link #close}, or after a change failed midway. A {@link RowReader} gets
  * rows only from a readable table.
  *
  * <p>All methods belong to one writer thread, except those marked as safe on any thread. Corrupt input is refused with a

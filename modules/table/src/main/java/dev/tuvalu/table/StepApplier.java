@@ -1,5 +1,7 @@
 package dev.tuvalu.table;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.protobuf.ByteString;
 import dev.tuvalu.core.data.KeyBatch;
 
@@ -14,13 +16,7 @@ final class StepApplier {
     private final long[] segmentVersions;
     private final StepColumns columns;
     private final KeyLookup lookup = new KeyLookup();
-    private long[] updateRows = new long[0];
-    private long[] tombstoneRows = new long[0];
     private long baseVersion;
-
-    /** Receives the prefetching loads, which the compiler would otherwise remove. */
-    @SuppressWarnings("UnusedVariable")
-    private int prefetchSink;
 
     /** {@code segmentVersions} is the table's array, which selects the segments that a step applies to. */
     StepApplier(RowStore store, long[] segmentVersions) {
@@ -35,65 +31,55 @@ final class StepApplier {
     int prepareStep(long version, ByteString rows, ByteString optimizer) {
         baseVersion = version - 1;
         columns.parseStep(version, rows, optimizer);
-        IntList updates = columns.getUpdatePositions();
-        IntList tombstones = columns.getTombstonePositions();
-        updateRows = resolveRows(updates, updateRows);
-        tombstoneRows = resolveRows(tombstones, tombstoneRows);
-        return columns.getKeys().getSize() + updates.getSize() + tombstones.getSize();
+        return columns.getKeys().getSize()
+                + columns.getUpdatePositions().getSize()
+                + columns.getTombstonePositions().getSize();
     }
 
     /** Applies the prepared step. Tombstones precede insertions, so a full table reuses rows instead of growing. */
     void applyStep(UndoLog undoLog, long clockMillis) {
-        applyUpdates(undoLog, clockMillis);
-        applyTombstones(undoLog);
-        int keyCount = columns.getKeys().getSize();
-        for (int start = 0; start < keyCount; start += KeyLookup.BLOCK_SIZE) {
-            applyKeyedRows(undoLog, clockMillis, start, Math.min(KeyLookup.BLOCK_SIZE, keyCount - start));
-        }
+        KeyLookup.forEachBlock(
+                columns.getUpdatePositions().getSize(),
+                (start, count) -> applyUpdates(undoLog, clockMillis, start, count));
+        KeyLookup.forEachBlock(
+                columns.getTombstonePositions().getSize(), (start, count) -> applyTombstones(undoLog, start, count));
+        KeyLookup.forEachBlock(
+                columns.getKeys().getSize(), (start, count) -> applyKeyedRows(undoLog, clockMillis, start, count));
     }
 
-    /** Returns the address of each position, or {@link RowFormat#ABSENT_ROW} where the step skips the segment. */
-    private long[] resolveRows(IntList positions, long[] reusable) {
-        int count = positions.getSize();
-        long[] rows = reusable.length >= count ? reusable : new long[2 * count];
-        for (int index = 0; index < count; index++) {
-            int position = positions.getValue(index);
-            rows[index] = isSelected(position) ? store.getAddress(position) : RowFormat.ABSENT_ROW;
-        }
-        int sink = 0;
-        for (int index = 0; index < count; index++) {
-            sink += (int) format.getId(rows[index]);
-            if (format.getFeature(rows[index]) == RowFormat.NO_FEATURE && isSelected(positions.getValue(index))) {
-                throw Envelope.ROW_COLUMN.createFailure(
-                        "it changes position %d, which is free at version %d", positions.getValue(index), baseVersion);
-            }
-        }
-        prefetchSink = sink;
-        return rows;
-    }
-
-    private void applyUpdates(UndoLog undoLog, long clockMillis) {
+    private void applyUpdates(UndoLog undoLog, long clockMillis, int start, int count) {
+        IntList positions = columns.getUpdatePositions();
         int firstChange = columns.getKeys().getSize();
-        int count = columns.getUpdatePositions().getSize();
-        for (int index = 0; index < count; index++) {
-            long row = updateRows[index];
-            if (row != RowFormat.ABSENT_ROW) {
-                undoLog.appendEntry(format.getFeature(row), format.getId(row), row);
+        lookup.findRowsAtPositions(store, positions, start, count);
+        for (int index = start; index < start + count; index++) {
+            if (isSelected(positions.getValue(index))) {
+                long row = lookup.getAddress(index - start);
+                logResidentRow(undoLog, row, positions.getValue(index));
                 columns.applyUpdate(index, row);
                 recordTraining(row, firstChange + index, clockMillis);
             }
         }
     }
 
-    private void applyTombstones(UndoLog undoLog) {
+    private void applyTombstones(UndoLog undoLog, int start, int count) {
         IntList positions = columns.getTombstonePositions();
-        for (int index = 0; index < positions.getSize(); index++) {
-            long row = tombstoneRows[index];
-            if (row != RowFormat.ABSENT_ROW) {
-                undoLog.appendEntry(format.getFeature(row), format.getId(row), row);
+        lookup.findRowsAtPositions(store, positions, start, count);
+        for (int index = start; index < start + count; index++) {
+            if (isSelected(positions.getValue(index))) {
+                logResidentRow(undoLog, lookup.getAddress(index - start), positions.getValue(index));
                 store.removeRow(positions.getValue(index));
             }
         }
+    }
+
+    private void logResidentRow(UndoLog undoLog, long row, int position) {
+        int feature = format.getFeature(row);
+        checkState(
+                feature != RowFormat.NO_FEATURE,
+                "This copy has diverged from its log: a step changes position %s, which is free at version %s",
+                position,
+                baseVersion);
+        undoLog.appendEntry(feature, format.getId(row), row);
     }
 
     private void applyKeyedRows(UndoLog undoLog, long clockMillis, int start, int count) {

@@ -48,8 +48,12 @@ final class StepColumns {
 
     StepColumns(TableLayout layout) {
         this.layout = layout;
-        this.keyedRowBytes = KEY_BYTES + (layout.dimension() + 1) * Short.BYTES;
+        this.keyedRowBytes = getKeyedRowBytes(layout.dimension());
         this.codec = new UpdateCodec(layout.dimension(), UpdateEncoding.INT4.getBitsPerWeight());
+    }
+
+    static int getKeyedRowBytes(int dimension) {
+        return KEY_BYTES + (dimension + 1) * Short.BYTES;
     }
 
     /** Verifies and parses a step. A table without optimizer state ignores {@code optimizer}. */

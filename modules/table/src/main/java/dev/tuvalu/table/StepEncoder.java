@@ -21,18 +21,16 @@ public final class StepEncoder {
     private final long maxRowCount;
     private final TombstoneSelector tombstoneSelector;
     private final KeyLookup lookup = new KeyLookup();
-    private final IntList insertedKeys = new IntList();
+    private final StepWriter writer;
+    private final IntList updatedPositions = new IntList();
     private final short[] weights;
     private final float[] update;
-    /** For each key that has a row: its position in the upper half and its index in the lower half. */
-    private long[] residentKeys = new long[0];
-
-    private int residentCount;
 
     public StepEncoder(Schema schema, TableSettings settings) {
         encoding = settings.updateEncoding();
         maxRowCount = settings.maxRows() == 0 ? Long.MAX_VALUE : Math.ceilDiv(settings.maxRows(), schema.shardCount());
         tombstoneSelector = new TombstoneSelector(schema);
+        writer = new StepWriter(new UpdateCodec(schema.dimension(), encoding.getBitsPerWeight()));
         weights = new short[schema.dimension() + 1];
         update = new float[schema.dimension() + 1];
     }
@@ -50,95 +48,53 @@ public final class StepEncoder {
                 "table is not at one version: minVersion=%s, maxVersion=%s",
                 table.getMinVersion(),
                 table.getMaxVersion());
+        checkArgument(
+                table.getLayout().dimension() == weights.length - 1,
+                "table has dimension %s; expected %s",
+                table.getLayout().dimension(),
+                weights.length - 1);
         long version = table.getMinVersion() + 1;
         RowStore store = table.getStore();
-        tombstoneSelector.startStep(store);
-        classifyKeys(store, updates.getKeys());
-        int insertedCount = insertedKeys.getSize();
+        int keyCount = updates.getKeys().getSize();
+        writer.startStep(keyCount, random.nextLong());
+        updatedPositions.clear();
+        RowStore[] singleStore = {store};
+        KeyLookup.forEachBlock(keyCount, (start, count) -> {
+            lookup.findRows(singleStore, store.getFormat(), updates.getKeys(), start, count);
+            for (int offset = 0; offset < count; offset++) {
+                encodeRow(store.getFormat(), updates, start + offset, offset);
+            }
+        });
+
+        int updatedCount = updatedPositions.getSize();
+        int insertedCount = keyCount - updatedCount;
+        tombstoneSelector.startStep(store, updatedPositions);
         int expiredCount = tombstoneSelector.selectExpiredRows(store, version, clockMillis);
         int evictedCount = tombstoneSelector.selectEvictedRows(store, insertedCount, maxRowCount, random);
-        int changeCount = insertedCount + residentCount;
-        if (changeCount + expiredCount + evictedCount == 0) {
+        if (keyCount + expiredCount + evictedCount == 0) {
             return EMPTY_STEP;
         }
-
-        int quantizedCount = encoding == UpdateEncoding.ABSOLUTE ? 0 : residentCount;
-        var counts = new StepWriter.Counts(changeCount - quantizedCount, quantizedCount, expiredCount + evictedCount);
-        var writer = new StepWriter(table.getLayout(), encoding, version, counts, random.nextLong());
-        writeInsertedRows(updates, writer);
-        writeResidentRows(store, updates, writer);
-        writer.finishStep(tombstoneSelector.getSortedTombstones());
-        return new EncodedStep(
-                writer.getRowColumn(),
-                writer.getOptimizerColumn(),
-                insertedCount,
-                residentCount,
-                expiredCount,
-                evictedCount);
+        StepWriter.Columns columns = writer.finishStep(table.getLayout(), version, tombstoneSelector.getSortedTombstones());
+        return new EncodedStep(columns.rows(), columns.optimizer(), insertedCount, updatedCount, expiredCount, evictedCount);
     }
 
-    private void classifyKeys(RowStore store, KeyBatch keys) {
-        if (residentKeys.length < keys.getSize()) {
-            residentKeys = new long[2 * keys.getSize()];
-        }
-        insertedKeys.clear();
-        residentCount = 0;
-        RowStore[] singleStore = {store};
-        for (int start = 0; start < keys.getSize(); start += KeyLookup.BLOCK_SIZE) {
-            int count = Math.min(KeyLookup.BLOCK_SIZE, keys.getSize() - start);
-            lookup.findRows(singleStore, store.getFormat(), keys, start, count);
-            for (int offset = 0; offset < count; offset++) {
-                int position = lookup.getPosition(offset);
-                int index = start + offset;
-                if (position == Segment.NO_POSITION) {
-                    insertedKeys.addValue(index);
-                } else if (tombstoneSelector.retainRow(position)) {
-                    residentKeys[residentCount++] = (long) position << Integer.SIZE | index;
-                } else {
-                    throw new IllegalArgumentException("updates repeats the key feature=%d, id=%s"
-                            .formatted(keys.getFeature(index), Long.toUnsignedString(keys.getId(index))));
-                }
-            }
-        }
-    }
-
-    private void writeInsertedRows(RowUpdates updates, StepWriter writer) {
-        KeyBatch keys = updates.getKeys();
-        for (int entry = 0; entry < insertedKeys.getSize(); entry++) {
-            int index = insertedKeys.getValue(entry);
-            Arrays.fill(weights, (short) 0);
+    private void encodeRow(RowFormat format, RowUpdates updates, int index, int lookupOffset) {
+        int position = lookup.getPosition(lookupOffset);
+        long row = lookup.getAddress(lookupOffset);
+        format.readWeights(row, weights, 0);
+        if (position == Segment.NO_POSITION) {
             updates.initializeRow(index, weights, 0);
-            computeUpdate(updates, index, 0, 0, writer);
+        } else {
+            updatedPositions.addValue(position);
+        }
+        int optimizerState =
+                updates.computeUpdate(index, weights, 0, format.getEventCount(row), format.getOptimizerState(row), update);
+        if (position == Segment.NO_POSITION || encoding == UpdateEncoding.ABSOLUTE) {
+            KeyBatch keys = updates.getKeys();
             writer.writeKeyedRow(keys.getFeature(index), keys.getId(index), weights, update);
+        } else {
+            writer.writeUpdate(position, weights, update);
         }
-    }
-
-    private void writeResidentRows(RowStore store, RowUpdates updates, StepWriter writer) {
-        RowFormat format = store.getFormat();
-        if (encoding != UpdateEncoding.ABSOLUTE) {
-            Arrays.sort(residentKeys, 0, residentCount);
-        }
-        for (int entry = 0; entry < residentCount; entry++) {
-            int position = (int) (residentKeys[entry] >>> Integer.SIZE);
-            long row = store.getAddress(position);
-            format.readWeights(row, weights, 0);
-            computeUpdate(
-                    updates,
-                    (int) residentKeys[entry],
-                    format.getEventCount(row),
-                    format.getOptimizerState(row),
-                    writer);
-            if (encoding == UpdateEncoding.ABSOLUTE) {
-                writer.writeKeyedRow(format.getFeature(row), format.getId(row), weights, update);
-            } else {
-                writer.writeUpdate(position, weights, update);
-            }
-        }
-    }
-
-    private void computeUpdate(RowUpdates updates, int index, long eventCount, int optimizerState, StepWriter writer) {
-        int newOptimizerState = updates.computeUpdate(index, weights, 0, eventCount, optimizerState, update);
-        writer.writeOptimizerEntry(newOptimizerState, updates.getEventCount(index));
-        UpdateCodec.normalizeUpdate(weights, update);
+        writer.writeOptimizerEntry(optimizerState, updates.getEventCount(index));
     }
 }

@@ -1,76 +1,118 @@
 package dev.tuvalu.table;
 
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
-import java.util.SplittableRandom;
+import java.util.Arrays;
 
-/**
- * Writes one step in the format that {@link StepColumns} specifies. The caller writes the keyed rows, then the quantized
- * updates in ascending position, then finishes with the tombstones.
- */
+/** Collects changes in any order and writes them in the format that {@link StepColumns} specifies. Reusable. */
 final class StepWriter {
-    record Counts(int keyedRowCount, int updateCount, int tombstoneCount) {}
+    record Columns(ByteString rows, ByteString optimizer) {}
 
     private final UpdateCodec codec;
-    private final SplittableRandom random;
-    private final ByteBuffer rows;
-    private final ByteBuffer optimizer;
-    private int previousPosition = -1;
+    private final UpdateRounder rounder;
+    private final int keyedRowBytes;
+    private final IntList keyedChanges = new IntList();
+    private final IntList optimizerStates = new IntList();
+    private final IntList eventCounts = new IntList();
+    private ByteBuffer keyedRows = ByteBuffer.allocate(0);
+    /** The quantized update of change {@code i} is in the {@code i}th slot. */
+    private ByteBuffer updateSlots = ByteBuffer.allocate(0);
+    /** For each quantized update: its position in the upper half and its change number in the lower half. */
+    private long[] updateOrder = new long[0];
 
-    StepWriter(TableLayout layout, UpdateEncoding encoding, long version, Counts counts, long seed) {
-        codec = new UpdateCodec(layout.dimension(), encoding.getBitsPerWeight());
-        random = new SplittableRandom(seed);
-        rows = Envelope.ROW_COLUMN.startFrame(Math.toIntExact(StepColumns.HEADER_BYTES
-                + counts.keyedRowCount() * (StepColumns.KEY_BYTES + (layout.dimension() + 1L) * Short.BYTES)
-                + counts.updateCount() * ((long) Varints.MAX_BYTES + codec.getUpdateBytes())
-                + counts.tombstoneCount() * (long) Varints.MAX_BYTES));
-        rows.putLong(version)
+    private int updateCount;
+
+    StepWriter(UpdateCodec codec) {
+        this.codec = codec;
+        this.rounder = new UpdateRounder(codec.dimension());
+        this.keyedRowBytes = StepColumns.getKeyedRowBytes(codec.dimension());
+    }
+
+    void startStep(int changeCount, long seed) {
+        if (updateOrder.length < changeCount) {
+            int capacity = changeCount + changeCount / 4;
+            updateOrder = new long[capacity];
+            keyedRows = ByteBuffer.allocate(Math.multiplyExact(capacity, keyedRowBytes)).order(LITTLE_ENDIAN);
+            updateSlots = ByteBuffer.allocate(Math.multiplyExact(capacity, codec.getUpdateBytes())).order(LITTLE_ENDIAN);
+        }
+        rounder.setSeed(seed);
+        keyedRows.clear();
+        keyedChanges.clear();
+        optimizerStates.clear();
+        eventCounts.clear();
+        updateCount = 0;
+    }
+
+    void writeKeyedRow(int feature, long id, short[] weights, float[] update) {
+        keyedChanges.addValue(optimizerStates.getSize());
+        rounder.addUpdate(weights, update);
+        int offset = keyedRows.position();
+        keyedRows.position(offset + keyedRowBytes).put(offset, (byte) feature).putLong(offset + Byte.BYTES, id);
+        MemorySegment.copy(
+                weights, 0, MemorySegment.ofArray(keyedRows.array()), NativeMemory.INT16, offset + StepColumns.KEY_BYTES, weights.length);
+    }
+
+    void writeUpdate(int position, short[] weights, float[] update) {
+        int change = optimizerStates.getSize();
+        updateOrder[updateCount++] = ((long) position << Integer.SIZE) | change;
+        codec.writeUpdate(rounder, weights, update, updateSlots, change * codec.getUpdateBytes());
+    }
+
+    /** Completes the keyed row or the quantized update that was written last. */
+    void writeOptimizerEntry(int optimizerState, int eventCount) {
+        optimizerStates.addValue(optimizerState);
+        eventCounts.addValue(eventCount);
+    }
+
+    Columns finishStep(TableLayout layout, long version, IntList sortedTombstones) {
+        Arrays.sort(updateOrder, 0, updateCount);
+        ByteBuffer rows = Envelope.ROW_COLUMN
+                .startFrame(StepColumns.HEADER_BYTES
+                        + keyedRows.position()
+                        + updateCount * codec.getUpdateBytes()
+                        + (updateCount + sortedTombstones.getSize()) * Varints.MAX_BYTES)
+                .putLong(version)
                 .putShort((short) layout.dimension())
                 .putShort((short) layout.segmentCount())
                 .put((byte) codec.bits())
-                .putInt(counts.keyedRowCount())
-                .putInt(counts.updateCount())
-                .putInt(counts.tombstoneCount());
-        optimizer = Envelope.OPTIMIZER_COLUMN.startFrame(
-                (counts.keyedRowCount() + counts.updateCount()) * (Integer.BYTES + Varints.MAX_BYTES) + Integer.BYTES);
-    }
-
-    void writeKeyedRow(int feature, long id, short[] weights, float[] normalizedUpdate) {
-        rows.put((byte) feature).putLong(id);
-        UpdateCodec.writeAbsoluteWeights(weights, normalizedUpdate, random, rows);
-    }
-
-    void writeUpdate(int position, short[] weights, float[] normalizedUpdate) {
-        writePosition(position);
-        codec.writeUpdate(weights, normalizedUpdate, random, rows);
-    }
-
-    /** Writes the optimizer column's entry for the next keyed row or quantized update. */
-    void writeOptimizerEntry(int optimizerState, int eventCount) {
-        optimizer.putInt(optimizerState);
-        Varints.writeVarint(optimizer, eventCount);
-    }
-
-    void finishStep(IntList sortedTombstones) {
-        previousPosition = -1;
-        for (int index = 0; index < sortedTombstones.getSize(); index++) {
-            writePosition(sortedTombstones.getValue(index));
+                .putInt(keyedChanges.getSize())
+                .putInt(updateCount)
+                .putInt(sortedTombstones.getSize())
+                .put(keyedRows.flip());
+        copyUpdates(rows);
+        for (int index = 0, previousPosition = -1; index < sortedTombstones.getSize(); index++) {
+            previousPosition = writePosition(rows, sortedTombstones.getValue(index), previousPosition);
         }
-        optimizer.putInt(Envelope.finishFrame(rows));
-        Envelope.finishFrame(optimizer);
+        ByteBuffer optimizer = createOptimizerColumn(Envelope.finishFrame(rows));
+        return new Columns(UnsafeByteOperations.unsafeWrap(rows), UnsafeByteOperations.unsafeWrap(optimizer));
     }
 
-    ByteString getRowColumn() {
-        return UnsafeByteOperations.unsafeWrap(rows);
+    private void copyUpdates(ByteBuffer rows) {
+        int updateBytes = codec.getUpdateBytes();
+        for (int index = 0, previousPosition = -1; index < updateCount; index++) {
+            previousPosition = writePosition(rows, (int) (updateOrder[index] >>> Integer.SIZE), previousPosition);
+            rows.put(updateSlots.array(), (int) updateOrder[index] * updateBytes, updateBytes);
+        }
     }
 
-    ByteString getOptimizerColumn() {
-        return UnsafeByteOperations.unsafeWrap(optimizer);
+    private ByteBuffer createOptimizerColumn(int rowChecksum) {
+        ByteBuffer output = Envelope.OPTIMIZER_COLUMN.startFrame(
+                optimizerStates.getSize() * (Integer.BYTES + Varints.MAX_BYTES) + Integer.BYTES);
+        int keyedCount = keyedChanges.getSize();
+        for (int index = 0; index < optimizerStates.getSize(); index++) {
+            int change = index < keyedCount ? keyedChanges.getValue(index) : (int) updateOrder[index - keyedCount];
+            Varints.writeVarint(output.putInt(optimizerStates.getValue(change)), eventCounts.getValue(change));
+        }
+        Envelope.finishFrame(output.putInt(rowChecksum));
+        return output;
     }
 
-    private void writePosition(int position) {
+    private static int writePosition(ByteBuffer rows, int position, int previousPosition) {
         Varints.writeVarint(rows, position - previousPosition - 1);
-        previousPosition = position;
+        return position;
     }
 }

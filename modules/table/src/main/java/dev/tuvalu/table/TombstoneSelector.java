@@ -1,5 +1,6 @@
 package dev.tuvalu.table;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static dev.tuvalu.table.RowPages.ROWS_PER_PAGE;
 
 import dev.tuvalu.core.data.Schema;
@@ -29,7 +30,7 @@ final class TombstoneSelector {
     private final double cycleMillis;
     private final IntList tombstones = new IntList();
     private final IntList retainedPositions = new IntList();
-    /** One bit per position: the row is retained or already has a tombstone. All zero between steps. */
+    /** One bit per position: the row is retained or already has a tombstone. */
     private long[] excludedBits = new long[0];
 
     private Progress committedProgress = new Progress(ShardTable.NO_VERSION, 0, 0, 0);
@@ -43,7 +44,8 @@ final class TombstoneSelector {
                 Math.max(1.0, (double) Arrays.stream(ttlMillisByFeature).min().orElseThrow() / SCANS_PER_TTL);
     }
 
-    void startStep(RowStore store) {
+    /** Starts a selection that spares the rows at {@code updatedPositions}. */
+    void startStep(RowStore store, IntList updatedPositions) {
         clearExclusions(tombstones);
         clearExclusions(retainedPositions);
         long positionLimit =
@@ -52,13 +54,11 @@ final class TombstoneSelector {
         if (excludedBits.length < wordCount) {
             excludedBits = new long[wordCount + wordCount / 4];
         }
-    }
-
-    /** Protects a row that this step updates; returns false if it was protected already. */
-    boolean retainRow(int position) {
-        boolean first = !isExcluded(position);
-        excludeRow(position, retainedPositions);
-        return first;
+        for (int index = 0; index < updatedPositions.getSize(); index++) {
+            int position = updatedPositions.getValue(index);
+            checkArgument(!isExcluded(position), "updates repeats the key of the row at position %s", position);
+            excludeRow(position, retainedPositions);
+        }
     }
 
     /** Continues the scan and returns the number of rows that expire in the step of {@code version}. */

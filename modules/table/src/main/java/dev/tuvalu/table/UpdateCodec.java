@@ -5,8 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.SplittableRandom;
 
 /**
- * Converts real-valued updates to integers that every copy adds exactly. Rounding is stochastic, so updates below the
- * resolution still move a weight by the right amount on average. A quantized update is:
+ * Writes and applies a quantized update, which every copy adds exactly:
  *
  * <pre>
  * int8     scale: a 4-bit exponent and a 4-bit mantissa, in fixed-point units
@@ -25,56 +24,33 @@ record UpdateCodec(int dimension, int bits) {
     private static final long LANE_SIGN_BITS = LANE_LOW_BITS << 15;
     private static final int MANTISSA_BITS = 4;
 
-    /** Converts an update to fixed-point units, drops its non-finite values and keeps each weight in range. */
-    static void normalizeUpdate(short[] weights, float[] update) {
-        for (int index = 0; index < update.length; index++) {
-            float units = Float.isFinite(update[index]) ? update[index] / RowBatch.WEIGHT_UNIT : 0;
-            if (Math.abs(weights[index] + units) > Short.MAX_VALUE) {
-                units = Math.clamp(units, Short.MIN_VALUE - weights[index], Short.MAX_VALUE - weights[index]);
-            }
-            update[index] = units;
-        }
-    }
-
-    /** Writes the weights that result from a normalized update. */
-    static void writeAbsoluteWeights(short[] weights, float[] update, SplittableRandom random, ByteBuffer output) {
-        for (int index = 0; index < update.length; index++) {
-            output.putShort((short) (weights[index] + roundUpdate(update[index], random.nextInt())));
-        }
-    }
-
     int getUpdateBytes() {
         return CODES_OFFSET + Math.ceilDiv(dimension * bits, Long.SIZE) * Long.BYTES;
     }
 
-    /** Writes a normalized update in quantized form. */
-    void writeUpdate(short[] weights, float[] update, SplittableRandom random, ByteBuffer output) {
-        int maxMagnitudeBits = 0;
-        for (int index = 0; index < dimension; index++) {
-            maxMagnitudeBits = Math.max(maxMagnitudeBits, Float.floatToRawIntBits(update[index]) & Integer.MAX_VALUE);
-        }
+    /** Quantizes an update of {@code weights} and writes it at {@code offset}. */
+    void writeUpdate(UpdateRounder rounder, short[] weights, float[] update, ByteBuffer output, int offset) {
         int zeroCode = 1 << (bits - 1);
-        int scaleCode = encodeScale((int) (Float.intBitsToFloat(maxMagnitudeBits) / (zeroCode - 1)) + 1);
+        int scaleCode = encodeScale(Math.ceilDiv(rounder.loadUpdate(weights, update), zeroCode - 1));
         int scale = decodeScale(scaleCode);
-        float inverseScale = 1f / scale;
-        output.put((byte) scaleCode).putShort((short) roundUpdate(update[dimension], random.nextInt()));
+        long reciprocal = UpdateRounder.computeReciprocal(scale);
+        output.put(offset, (byte) scaleCode);
+        output.putShort(offset + Byte.BYTES, (short) rounder.roundChange(dimension, UpdateRounder.computeReciprocal(1)));
         int codesPerWord = Long.SIZE / bits;
-        for (int start = 0; start < dimension; start += codesPerWord) {
-            long codes = 0;
-            for (int offset = 0; offset < codesPerWord; offset++) {
-                int index = start + offset;
-                int level = 0;
-                if (index < dimension) {
-                    level = Math.min(roundUpdate(update[index] * inverseScale, random.nextInt()), zeroCode - 1);
-                    int weight = weights[index] + level * scale;
-                    if (weight != (short) weight) {
-                        level -= Integer.signum(level);
-                    }
+        // The top bit of every code, which is all that is set in a code of zero.
+        long zeroCodes = Long.divideUnsigned(-1L, (1L << bits) - 1) << (bits - 1);
+        for (int start = 0, wordOffset = offset + CODES_OFFSET; start < dimension; start += codesPerWord) {
+            long codes = zeroCodes;
+            for (int code = 0; code < Math.min(codesPerWord, dimension - start); code++) {
+                int level = rounder.roundChange(start + code, reciprocal);
+                int weight = weights[start + code] + level * scale;
+                if (weight != (short) weight) {
+                    level -= Integer.signum(level);
                 }
-                codes |= (long) (level + zeroCode)
-                        << (Short.SIZE * (offset % LANE_COUNT) + bits * (offset / LANE_COUNT));
+                codes += (long) level << (Short.SIZE * (code & (LANE_COUNT - 1)) + bits * (code >>> 2));
             }
-            output.putLong(codes);
+            output.putLong(wordOffset, codes);
+            wordOffset += Long.BYTES;
         }
     }
 
@@ -94,11 +70,6 @@ record UpdateCodec(int dimension, int bits) {
             NativeMemory.putLong(address, (NativeMemory.getLong(address) ^ LANE_SIGN_BITS) + changes ^ LANE_SIGN_BITS);
         }
         NativeMemory.putShort(biasAddress, bias);
-    }
-
-    /** Rounds up with a probability equal to the fraction. The magnitude of {@code value} is below 2^16. */
-    private static int roundUpdate(float value, int randomBits) {
-        return ((int) (value * (1 << 15)) + (randomBits >>> 17)) >> 15;
     }
 
     /** Returns the code of the smallest representable scale that is at least {@code minScale}. */

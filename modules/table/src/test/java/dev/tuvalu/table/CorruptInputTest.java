@@ -81,11 +81,14 @@ class CorruptInputTest {
     }
 
     @Test
-    void refusesAStepThatChangesAFreePosition() {
+    void closesACopyThatHasDivergedFromItsLog() {
         try (var other = new TestShard(UpdateEncoding.INT4)) {
             other.commitStep(createKeys(0, 0, 500));
             EncodedStep step = other.commitStep(createKeys(0, 0, 500)).columns();
-            verifyStepRefused(step.rows(), step.optimizer(), "which is free");
+            assertThatThrownBy(() -> shard.owner.applyStep(2, 0, step.rows(), step.optimizer()))
+                    .isInstanceOf(IllegalStateException.class)
+                    .hasMessageContaining("diverged");
+            assertThat(shard.owner.getMinVersion()).isEqualTo(ShardTable.NO_VERSION);
         }
     }
 
