@@ -1,9 +1,10 @@
 package dev.tuvalu.table;
 
+import java.lang.foreign.Arena;
 import java.lang.invoke.VarHandle;
 
 /**
- * Operations on a segment's hash index, which is an array of page addresses. A page holds buckets of 32 bytes:
+ * Operations on a segment's hash index, which is a block of 32-byte buckets:
  *
  * <pre>
  * int8[7]   a tag from each entry's key hash; 0 marks an empty slot
@@ -13,42 +14,61 @@ import java.lang.invoke.VarHandle;
  *
  * <p>The first 8 bytes are the bucket's header. Entries never move and removal leaves no tombstone, so a concurrent
  * reader finds every entry that is not itself being added or removed.
+ *
+ * <p>A <i>descriptor</i> packs the block's address and its bucket count into 64 bits, so that a reader gets both with one
+ * atomic load and the descriptors of all tables fit in the L2 cache.
  */
 final class KeyIndex {
     /** The lowest hash bits select the segment, the next 32 the bucket, and the highest the shard. */
     static final int SEGMENT_HASH_BITS = 14;
 
     static final int MAX_ROW_INDEX = (1 << 24) - 1;
-    static final int PAGE_BYTES = 4096;
     private static final int BUCKET_BYTES = 32;
-    private static final int BUCKETS_PER_PAGE_BITS = 7;
     private static final int SLOTS_PER_BUCKET = 7;
     private static final int ROW_INDEX_BYTES = 3;
-    /** A maximum load of 80%. */
-    static final int MAX_ENTRIES_PER_PAGE = (SLOTS_PER_BUCKET << BUCKETS_PER_PAGE_BITS) * 4 / 5;
-
+    private static final int MAX_LOAD_PERCENT = 80;
+    private static final int BUCKET_COUNT_BITS = 22;
+    private static final int ALIGNMENT_BITS = 6;
+    private static final int MIN_BUCKET_COUNT = 8;
     private static final int OVERFLOW_SHIFT = 56;
     private static final int MAX_OVERFLOW_COUNT = 255;
     private static final long TAG_LOW_BITS = 0x0001_0101_0101_0101L;
     private static final long TAG_HIGH_BITS = TAG_LOW_BITS << 7;
 
+    /** The index of every segment that has never had a row. It has no capacity and is never written. */
+    static final long EMPTY_DESCRIPTOR = createDescriptor(
+            Arena.global().allocate(BUCKET_BYTES, 1 << ALIGNMENT_BITS).address(), 1);
+
     private KeyIndex() {}
 
-    static int getBucketCount(long[] pages) {
-        return pages.length << BUCKETS_PER_PAGE_BITS;
+    /** Allocates an empty index with a capacity of at least {@code entryCount}, and returns its descriptor. */
+    static long allocateIndex(TableMemory memory, int entryCount) {
+        int bucketPairCount = Math.toIntExact(Math.ceilDiv(entryCount * 100L, 2 * SLOTS_PER_BUCKET * MAX_LOAD_PERCENT));
+        int bucketCount = Math.max(MIN_BUCKET_COUNT, 2 * bucketPairCount);
+        return createDescriptor(memory.allocateBlock((long) bucketCount * BUCKET_BYTES), bucketCount);
     }
 
-    static int getHomeBucket(long[] pages, long hash) {
-        return (int) (((hash >>> SEGMENT_HASH_BITS & 0xFFFF_FFFFL) * getBucketCount(pages)) >>> 32);
+    static void freeIndex(TableMemory memory, long descriptor) {
+        if (descriptor != EMPTY_DESCRIPTOR) {
+            memory.freeBlock(getBucketAddress(descriptor, 0), (long) getBucketCount(descriptor) * BUCKET_BYTES);
+        }
     }
 
-    static int getNextBucket(long[] pages, int bucket) {
-        return bucket + 1 == getBucketCount(pages) ? 0 : bucket + 1;
+    static long getCapacity(long descriptor) {
+        long slotCount = (long) getBucketCount(descriptor) * SLOTS_PER_BUCKET;
+        return descriptor == EMPTY_DESCRIPTOR ? 0 : slotCount * MAX_LOAD_PERCENT / 100;
     }
 
-    static long getBucketAddress(long[] pages, int bucket) {
-        return pages[bucket >>> BUCKETS_PER_PAGE_BITS]
-                + (long) (bucket & ((1 << BUCKETS_PER_PAGE_BITS) - 1)) * BUCKET_BYTES;
+    static int getHomeBucket(long descriptor, long hash) {
+        return (int) ((((hash >>> SEGMENT_HASH_BITS) & 0xFFFF_FFFFL) * getBucketCount(descriptor)) >>> 32);
+    }
+
+    static int getNextBucket(long descriptor, int bucket) {
+        return bucket + 1 == getBucketCount(descriptor) ? 0 : bucket + 1;
+    }
+
+    static long getBucketAddress(long descriptor, int bucket) {
+        return (descriptor >>> BUCKET_COUNT_BITS << ALIGNMENT_BITS) + (long) bucket * BUCKET_BYTES;
     }
 
     /** Returns a mask with one bit for each slot whose tag matches {@code hash}. */
@@ -56,19 +76,19 @@ final class KeyIndex {
         return findEmptySlots(header ^ computeTag(hash) * TAG_LOW_BITS);
     }
 
-    static boolean hasOverflow(long header) {
-        return header >>> OVERFLOW_SHIFT != 0;
+    static int getOverflowCount(long header) {
+        return (int) (header >>> OVERFLOW_SHIFT);
     }
 
-    /** Returns the row index in the first slot of the nonzero mask {@code slots}. */
+    /** Returns the row index in the first slot of the mask {@code slots}, or any number if the mask is 0. */
     static int getRowIndex(long bucketAddress, long slots) {
         return NativeMemory.getInt(getRowIndexAddress(bucketAddress, slots)) & MAX_ROW_INDEX;
     }
 
     /** Adds an entry; the index must have an empty slot. */
-    static void addEntry(long[] pages, long hash, int rowIndex) {
-        for (int bucket = getHomeBucket(pages, hash); ; bucket = getNextBucket(pages, bucket)) {
-            long address = getBucketAddress(pages, bucket);
+    static void addEntry(long descriptor, long hash, int rowIndex) {
+        for (int bucket = getHomeBucket(descriptor, hash); ; bucket = getNextBucket(descriptor, bucket)) {
+            long address = getBucketAddress(descriptor, bucket);
             long header = NativeMemory.getLong(address);
             long slots = findEmptySlots(header);
             if (slots != 0) {
@@ -84,9 +104,9 @@ final class KeyIndex {
     }
 
     /** Removes an entry that the index contains. */
-    static void removeEntry(long[] pages, long hash, int rowIndex) {
-        for (int bucket = getHomeBucket(pages, hash); ; bucket = getNextBucket(pages, bucket)) {
-            long address = getBucketAddress(pages, bucket);
+    static void removeEntry(long descriptor, long hash, int rowIndex) {
+        for (int bucket = getHomeBucket(descriptor, hash); ; bucket = getNextBucket(descriptor, bucket)) {
+            long address = getBucketAddress(descriptor, bucket);
             long header = NativeMemory.getLong(address);
             for (long slots = matchSlots(header, hash); slots != 0; slots &= slots - 1) {
                 if (getRowIndex(address, slots) == rowIndex) {
@@ -94,12 +114,20 @@ final class KeyIndex {
                     return;
                 }
             }
-            if (!hasOverflow(header)) {
+            if (getOverflowCount(header) == 0) {
                 throw new IllegalStateException(
                         "The index has no entry for hash=%x, rowIndex=%d".formatted(hash, rowIndex));
             }
             adjustOverflowCount(address, header, -1);
         }
+    }
+
+    private static long createDescriptor(long address, int bucketCount) {
+        return (address >>> ALIGNMENT_BITS << BUCKET_COUNT_BITS) | bucketCount;
+    }
+
+    private static int getBucketCount(long descriptor) {
+        return (int) descriptor & ((1 << BUCKET_COUNT_BITS) - 1);
     }
 
     private static long computeTag(long hash) {
@@ -116,11 +144,11 @@ final class KeyIndex {
     }
 
     private static long getRowIndexAddress(long bucketAddress, long slots) {
-        return bucketAddress + Long.BYTES + (long) (Long.numberOfTrailingZeros(slots) >>> 3) * ROW_INDEX_BYTES;
+        return bucketAddress + Long.BYTES + (long) ((Long.numberOfTrailingZeros(slots) >>> 3) & 7) * ROW_INDEX_BYTES;
     }
 
     private static void adjustOverflowCount(long bucketAddress, long header, long change) {
-        if (header >>> OVERFLOW_SHIFT != MAX_OVERFLOW_COUNT) {
+        if (getOverflowCount(header) != MAX_OVERFLOW_COUNT) {
             NativeMemory.putLong(bucketAddress, header + (change << OVERFLOW_SHIFT));
         }
     }

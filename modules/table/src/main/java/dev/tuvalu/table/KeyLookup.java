@@ -4,8 +4,9 @@ import dev.tuvalu.core.data.KeyBatch;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the rows of a block of keys, possibly in different tables. Each dependent memory access is a separate short
- * loop over the block, so the processor overlaps the cache misses of many keys. Not thread-safe.
+ * Finds the rows of a block of keys, possibly in different tables. Each dependent memory access is a separate short loop
+ * over the block, without branches on the loaded data, so the processor overlaps the cache misses of many keys. Not
+ * thread-safe.
  */
 final class KeyLookup {
     interface BlockAction {
@@ -13,10 +14,19 @@ final class KeyLookup {
     }
 
     /** Enough keys to keep all miss buffers busy, and few enough for their rows to stay in the caches and the TLB. */
-    static final int BLOCK_SIZE = Integer.getInteger("bs", 128);
+    static final int BLOCK_SIZE = 256;
+    /** Keys with longer probe sequences are looked up one at a time. */
+    private static final int MAX_PROBE_ROUNDS = 8;
 
     private final long[] hashes = new long[BLOCK_SIZE];
     private final int[] shards = new int[BLOCK_SIZE];
+    private final long[] descriptors = new long[BLOCK_SIZE];
+    private final int[] buckets = new int[BLOCK_SIZE];
+    /** The offsets of the keys whose next bucket must be probed. */
+    private final int[] pendingOffsets = new int[BLOCK_SIZE];
+    /** The row index of each key's first matching tag, or a negative number. */
+    private final int[] rowIndexes = new int[BLOCK_SIZE];
+
     private final int[] positions = new int[BLOCK_SIZE];
     private final long[] addresses = new long[BLOCK_SIZE];
 
@@ -36,7 +46,15 @@ final class KeyLookup {
      */
     void findRows(@Nullable RowStore[] storesByShard, RowFormat format, KeyBatch keys, int start, int count) {
         locateBuckets(storesByShard, keys, start, count);
-        prefetchAddresses(count, 0);
+        prefetchBuckets(count);
+        int pendingCount = count;
+        for (int round = 0; round < MAX_PROBE_ROUNDS && pendingCount > 0; round++) {
+            pendingCount = probeBuckets(pendingCount);
+        }
+        // Any row serves as the candidate of an unfinished key: a mismatch leads to a full lookup.
+        for (int index = 0; index < pendingCount; index++) {
+            rowIndexes[pendingOffsets[index]] = 0;
+        }
         locateCandidates(storesByShard, count);
         prefetchRows(format, count);
         verifyCandidates(storesByShard, format, keys, start, count);
@@ -58,7 +76,7 @@ final class KeyLookup {
         return shards[offset];
     }
 
-    /** Returns the row's position, or {@link Segment#NO_POSITION}. */
+    /** Returns the row's position, or {@link RowStore#NO_POSITION}. */
     int getPosition(int offset) {
         return positions[offset];
     }
@@ -68,46 +86,66 @@ final class KeyLookup {
         return addresses[offset];
     }
 
-    private void prefetchRows(RowFormat format, int count) {
-        prefetchAddresses(count, 0);
-        prefetchAddresses(count, format.rowBytes() - 1);
+    private void locateBuckets(@Nullable RowStore[] storesByShard, KeyBatch keys, int start, int count) {
+        for (int offset = 0; offset < count; offset++) {
+            long hash = KeyBatch.hashKey(keys.getFeature(start + offset), keys.getId(start + offset));
+            int shard = KeyBatch.selectShard(hash, storesByShard.length);
+            RowStore store = storesByShard[shard];
+            long descriptor = store == null ? KeyIndex.EMPTY_DESCRIPTOR : store.getIndexDescriptor(hash);
+            hashes[offset] = hash;
+            shards[offset] = shard;
+            descriptors[offset] = descriptor;
+            buckets[offset] = KeyIndex.getHomeBucket(descriptor, hash);
+            addresses[offset] = KeyIndex.getBucketAddress(descriptor, buckets[offset]);
+            pendingOffsets[offset] = offset;
+        }
     }
 
-    private void prefetchAddresses(int count, int byteOffset) {
+    private void prefetchBuckets(int count) {
         int sink = 0;
         for (int offset = 0; offset < count; offset++) {
-            sink += NativeMemory.getByte(addresses[offset] + byteOffset);
+            sink += NativeMemory.getByte(addresses[offset]);
         }
         prefetchSink = sink;
     }
 
-    private void locateBuckets(@Nullable RowStore[] storesByShard, KeyBatch keys, int start, int count) {
-        for (int offset = 0; offset < count; offset++) {
-            long hash = KeyBatch.hashKey(keys.getFeature(start + offset), keys.getId(start + offset));
-            hashes[offset] = hash;
-            shards[offset] = KeyBatch.selectShard(hash, storesByShard.length);
+    /** Probes one bucket for each pending key, and returns the number of keys that remain pending. */
+    private int probeBuckets(int pendingCount) {
+        int remainingCount = 0;
+        for (int index = 0; index < pendingCount; index++) {
+            int offset = pendingOffsets[index];
+            long address = KeyIndex.getBucketAddress(descriptors[offset], buckets[offset]);
+            long header = NativeMemory.getLong(address);
+            long slots = KeyIndex.matchSlots(header, hashes[offset]);
+            int missMask = (int) ((slots - 1) >> 63);
+            rowIndexes[offset] = KeyIndex.getRowIndex(address, slots) | missMask;
+            buckets[offset] = KeyIndex.getNextBucket(descriptors[offset], buckets[offset]);
+            pendingOffsets[remainingCount] = offset;
+            remainingCount += (missMask & -KeyIndex.getOverflowCount(header)) >>> 31;
         }
-        for (int offset = 0; offset < count; offset++) {
-            RowStore store = storesByShard[shards[offset]];
-            long hash = hashes[offset];
-            addresses[offset] = store == null
-                    ? RowFormat.ABSENT_ROW
-                    : store.selectSegment(hash).getHomeBucketAddress(hash);
-        }
+        return remainingCount;
     }
 
     private void locateCandidates(@Nullable RowStore[] storesByShard, int count) {
         for (int offset = 0; offset < count; offset++) {
             RowStore store = storesByShard[shards[offset]];
-            long hash = hashes[offset];
-            positions[offset] = store == null
-                    ? Segment.NO_POSITION
-                    : store.selectSegment(hash).findCandidatePosition(hash);
+            if (store == null || rowIndexes[offset] < 0) {
+                positions[offset] = RowStore.NO_POSITION;
+                addresses[offset] = RowFormat.ABSENT_ROW;
+            } else {
+                positions[offset] = store.getPosition(hashes[offset], rowIndexes[offset]);
+                addresses[offset] = store.getAddress(positions[offset]);
+            }
         }
+    }
+
+    private void prefetchRows(RowFormat format, int count) {
+        int lastByteOffset = format.rowBytes() - 1;
+        int sink = 0;
         for (int offset = 0; offset < count; offset++) {
-            RowStore store = storesByShard[shards[offset]];
-            addresses[offset] = store == null ? RowFormat.ABSENT_ROW : store.getAddress(positions[offset]);
+            sink += NativeMemory.getByte(addresses[offset]) + NativeMemory.getByte(addresses[offset] + lastByteOffset);
         }
+        prefetchSink = sink;
     }
 
     private void verifyCandidates(
@@ -115,7 +153,7 @@ final class KeyLookup {
         for (int offset = 0; offset < count; offset++) {
             int feature = keys.getFeature(start + offset);
             long id = keys.getId(start + offset);
-            if (positions[offset] != Segment.NO_POSITION && !format.hasKey(addresses[offset], feature, id)) {
+            if (rowIndexes[offset] >= 0 && !format.hasKey(addresses[offset], feature, id)) {
                 RowStore store = storesByShard[shards[offset]];
                 if (store != null) {
                     positions[offset] = store.findPosition(hashes[offset], feature, id);

@@ -15,7 +15,7 @@ import java.lang.foreign.ValueLayout;
  */
 final class NativeMemory {
     static final MemorySegment ADDRESS_SPACE = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
-    static final ValueLayout.OfShort INT16 = JAVA_SHORT_UNALIGNED.withOrder(LITTLE_ENDIAN);
+    private static final ValueLayout.OfShort INT16 = JAVA_SHORT_UNALIGNED.withOrder(LITTLE_ENDIAN);
     private static final ValueLayout.OfInt INT32 = JAVA_INT_UNALIGNED.withOrder(LITTLE_ENDIAN);
     private static final ValueLayout.OfLong INT64 = JAVA_LONG_UNALIGNED.withOrder(LITTLE_ENDIAN);
 
@@ -53,7 +53,7 @@ final class NativeMemory {
         ADDRESS_SPACE.set(INT64, address, value);
     }
 
-    static void clearBytes(long address, int byteCount) {
+    static void clearBytes(long address, long byteCount) {
         ADDRESS_SPACE.asSlice(address, byteCount).fill((byte) 0);
     }
 }

@@ -1,8 +1,11 @@
 package dev.tuvalu.table;
 
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
 import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
+import jdk.incubator.vector.ShortVector;
+import jdk.incubator.vector.VectorSpecies;
 
 /**
  * Accesses the fields of a row by its address. The layout is the same in memory and in exported segments:
@@ -20,6 +23,7 @@ import java.lang.invoke.VarHandle;
 record RowFormat(int weightCount, int featureOffset, int replicaRowBytes, int rowBytes) {
     static final int WEIGHTS_OFFSET = Long.BYTES;
     static final int NO_FEATURE = -1;
+    private static final VectorSpecies<Short> SHORTS = ShortVector.SPECIES_128;
     private static final int EVENT_COUNT_OFFSET = Integer.BYTES;
     private static final int UPDATE_TIME_OFFSET = EVENT_COUNT_OFFSET + Long.BYTES;
     private static final int OPTIMIZER_BYTES = UPDATE_TIME_OFFSET + Long.BYTES;
@@ -74,8 +78,16 @@ record RowFormat(int weightCount, int featureOffset, int replicaRowBytes, int ro
     }
 
     void readWeights(long row, short[] weights, int offset) {
-        MemorySegment.copy(
-                NativeMemory.ADDRESS_SPACE, NativeMemory.INT16, row + WEIGHTS_OFFSET, weights, offset, weightCount);
+        // MemorySegment.copy takes several times as long for so few bytes.
+        long address = row + WEIGHTS_OFFSET;
+        int index = 0;
+        for (; index + SHORTS.length() <= weightCount; index += SHORTS.length()) {
+            ShortVector.fromMemorySegment(SHORTS, NativeMemory.ADDRESS_SPACE, address + 2L * index, LITTLE_ENDIAN)
+                    .intoArray(weights, offset + index);
+        }
+        for (; index < weightCount; index++) {
+            weights[offset + index] = NativeMemory.getShort(address + 2L * index);
+        }
     }
 
     int getOptimizerState(long row) {

@@ -52,7 +52,7 @@ final class RowPages {
         if (entry >= pages.length) {
             pages = Arrays.copyOf(pages, Math.max((entry | segmentMask) + 1, pages.length + pages.length / 4));
         }
-        long page = memory.allocatePages(1, ROWS_PER_PAGE * rowBytes)[0];
+        long page = memory.allocateBlock((long) ROWS_PER_PAGE * rowBytes);
         pages[entry] = page;
         return page;
     }
@@ -61,7 +61,7 @@ final class RowPages {
         long[] currentPages = pages;
         for (int entry = segment; entry < currentPages.length; entry += segmentMask + 1) {
             if (currentPages[entry] != 0) {
-                memory.freePage(currentPages[entry], ROWS_PER_PAGE * rowBytes);
+                memory.freeBlock(currentPages[entry], (long) ROWS_PER_PAGE * rowBytes);
                 currentPages[entry] = 0;
             }
         }

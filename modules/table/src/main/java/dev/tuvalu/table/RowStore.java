@@ -2,13 +2,17 @@ package dev.tuvalu.table;
 
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLongArray;
 
 /** The segments of one table and their totals, without versions. One thread writes; lookups are safe on any thread. */
 final class RowStore {
+    static final int NO_POSITION = -1;
+
     private final TableLayout layout;
     private final RowFormat format;
     private final RowPages pages;
     private final Segment[] segments;
+    private final AtomicLongArray indexDescriptors;
     private final long[] eventCountsByFeature;
     private long rowCount;
     private int maxRowIndexLimit;
@@ -18,8 +22,9 @@ final class RowStore {
         this.format = RowFormat.fromLayout(layout);
         this.pages = new RowPages(layout, memory);
         this.segments = new Segment[layout.segmentCount()];
+        this.indexDescriptors = new AtomicLongArray(layout.segmentCount());
         this.eventCountsByFeature = new long[layout.featureCount()];
-        Arrays.setAll(segments, number -> new Segment(number, format, pages, memory));
+        Arrays.setAll(segments, number -> new Segment(number, format, pages, indexDescriptors, memory));
     }
 
     TableLayout getLayout() {
@@ -55,13 +60,39 @@ final class RowStore {
         return maxRowIndexLimit;
     }
 
-    /** Returns the address of a row, which is {@link RowFormat#ABSENT_ROW} for {@link Segment#NO_POSITION}. */
+    /** Returns the address of a row, which is {@link RowFormat#ABSENT_ROW} for {@link #NO_POSITION}. */
     long getAddress(int position) {
         return pages.getAddress(position);
     }
 
+    long getIndexDescriptor(long hash) {
+        return indexDescriptors.get(pages.getSegment(hash));
+    }
+
+    int getPosition(long hash, int rowIndex) {
+        return pages.getPosition(pages.getSegment(hash), rowIndex);
+    }
+
+    /** Returns the position of a key's row, or {@link #NO_POSITION}. */
     int findPosition(long hash, int feature, long id) {
-        return selectSegment(hash).findPosition(hash, feature, id);
+        long descriptor = getIndexDescriptor(hash);
+        int homeBucket = KeyIndex.getHomeBucket(descriptor, hash);
+        int bucket = homeBucket;
+        do {
+            long address = KeyIndex.getBucketAddress(descriptor, bucket);
+            long header = NativeMemory.getLong(address);
+            for (long slots = KeyIndex.matchSlots(header, hash); slots != 0; slots &= slots - 1) {
+                int position = getPosition(hash, KeyIndex.getRowIndex(address, slots));
+                if (format.hasKey(getAddress(position), feature, id)) {
+                    return position;
+                }
+            }
+            if (KeyIndex.getOverflowCount(header) == 0) {
+                break;
+            }
+            bucket = KeyIndex.getNextBucket(descriptor, bucket);
+        } while (bucket != homeBucket);
+        return NO_POSITION;
     }
 
     /** Returns the address of a key's row. Beside a running writer it is right unless the writer changes that key. */
@@ -69,7 +100,7 @@ final class RowStore {
         Segment segment = selectSegment(hash);
         while (true) {
             int reclaimCount = segment.getReclaimCount();
-            long row = getAddress(segment.findPosition(hash, feature, id));
+            long row = getAddress(findPosition(hash, feature, id));
             VarHandle.loadLoadFence();
             if (segment.getReclaimCount() == reclaimCount) {
                 return row;

@@ -7,7 +7,6 @@ import com.google.protobuf.ByteString;
 import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowUpdates;
 import dev.tuvalu.core.data.Schema;
-import java.util.Arrays;
 import java.util.random.RandomGenerator;
 
 /**
@@ -56,7 +55,7 @@ public final class StepEncoder {
         long version = table.getMinVersion() + 1;
         RowStore store = table.getStore();
         int keyCount = updates.getKeys().getSize();
-        writer.startStep(keyCount, random.nextLong());
+        writer.startStep(keyCount, random.nextInt());
         updatedPositions.clear();
         RowStore[] singleStore = {store};
         KeyLookup.forEachBlock(keyCount, (start, count) -> {
@@ -74,22 +73,24 @@ public final class StepEncoder {
         if (keyCount + expiredCount + evictedCount == 0) {
             return EMPTY_STEP;
         }
-        StepWriter.Columns columns = writer.finishStep(table.getLayout(), version, tombstoneSelector.getSortedTombstones());
-        return new EncodedStep(columns.rows(), columns.optimizer(), insertedCount, updatedCount, expiredCount, evictedCount);
+        StepWriter.Columns columns =
+                writer.finishStep(table.getLayout(), version, tombstoneSelector.getSortedTombstones());
+        return new EncodedStep(
+                columns.rows(), columns.optimizer(), insertedCount, updatedCount, expiredCount, evictedCount);
     }
 
     private void encodeRow(RowFormat format, RowUpdates updates, int index, int lookupOffset) {
         int position = lookup.getPosition(lookupOffset);
         long row = lookup.getAddress(lookupOffset);
         format.readWeights(row, weights, 0);
-        if (position == Segment.NO_POSITION) {
+        if (position == RowStore.NO_POSITION) {
             updates.initializeRow(index, weights, 0);
         } else {
             updatedPositions.addValue(position);
         }
-        int optimizerState =
-                updates.computeUpdate(index, weights, 0, format.getEventCount(row), format.getOptimizerState(row), update);
-        if (position == Segment.NO_POSITION || encoding == UpdateEncoding.ABSOLUTE) {
+        int optimizerState = updates.computeUpdate(
+                index, weights, 0, format.getEventCount(row), format.getOptimizerState(row), update);
+        if (position == RowStore.NO_POSITION || encoding == UpdateEncoding.ABSOLUTE) {
             KeyBatch keys = updates.getKeys();
             writer.writeKeyedRow(keys.getFeature(index), keys.getId(index), weights, update);
         } else {

@@ -4,7 +4,6 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -32,12 +31,14 @@ final class StepWriter {
         this.keyedRowBytes = StepColumns.getKeyedRowBytes(codec.dimension());
     }
 
-    void startStep(int changeCount, long seed) {
+    void startStep(int changeCount, int seed) {
         if (updateOrder.length < changeCount) {
             int capacity = changeCount + changeCount / 4;
             updateOrder = new long[capacity];
-            keyedRows = ByteBuffer.allocate(Math.multiplyExact(capacity, keyedRowBytes)).order(LITTLE_ENDIAN);
-            updateSlots = ByteBuffer.allocate(Math.multiplyExact(capacity, codec.getUpdateBytes())).order(LITTLE_ENDIAN);
+            keyedRows = ByteBuffer.allocate(Math.multiplyExact(capacity, keyedRowBytes))
+                    .order(LITTLE_ENDIAN);
+            updateSlots = ByteBuffer.allocate(Math.multiplyExact(capacity, codec.getUpdateBytes()))
+                    .order(LITTLE_ENDIAN);
         }
         rounder.setSeed(seed);
         keyedRows.clear();
@@ -49,11 +50,13 @@ final class StepWriter {
 
     void writeKeyedRow(int feature, long id, short[] weights, float[] update) {
         keyedChanges.addValue(optimizerStates.getSize());
-        rounder.addUpdate(weights, update);
+        int[] changes = rounder.roundUpdate(weights, update, 1);
         int offset = keyedRows.position();
-        keyedRows.position(offset + keyedRowBytes).put(offset, (byte) feature).putLong(offset + Byte.BYTES, id);
-        MemorySegment.copy(
-                weights, 0, MemorySegment.ofArray(keyedRows.array()), NativeMemory.INT16, offset + StepColumns.KEY_BYTES, weights.length);
+        keyedRows.put((byte) feature).putLong(id).position(offset + keyedRowBytes);
+        for (int index = 0; index < weights.length; index++) {
+            keyedRows.putShort(
+                    offset + StepColumns.KEY_BYTES + index * Short.BYTES, (short) (weights[index] + changes[index]));
+        }
     }
 
     void writeUpdate(int position, short[] weights, float[] update) {

@@ -126,7 +126,7 @@ final class TombstoneSelector {
     private int sampleIdleRow(RowStore store, RandomGenerator random) {
         RowFormat format = store.getFormat();
         int positionLimit = store.getPages().getPosition(0, store.getMaxRowIndexLimit());
-        int oldestPosition = Segment.NO_POSITION;
+        int oldestPosition = RowStore.NO_POSITION;
         long oldestMillis = Long.MAX_VALUE;
         int sampleCount = 0;
         for (long draw = 0; sampleCount < (draw < MAX_EVICTION_DRAWS ? EVICTION_SAMPLE_COUNT : 1); draw++) {

@@ -1,8 +1,6 @@
 package dev.tuvalu.table;
 
-import dev.tuvalu.core.data.RowBatch;
 import java.nio.ByteBuffer;
-import java.util.SplittableRandom;
 
 /**
  * Writes and applies a quantized update, which every copy adds exactly:
@@ -31,26 +29,22 @@ record UpdateCodec(int dimension, int bits) {
     /** Quantizes an update of {@code weights} and writes it at {@code offset}. */
     void writeUpdate(UpdateRounder rounder, short[] weights, float[] update, ByteBuffer output, int offset) {
         int zeroCode = 1 << (bits - 1);
-        int scaleCode = encodeScale(Math.ceilDiv(rounder.loadUpdate(weights, update), zeroCode - 1));
-        int scale = decodeScale(scaleCode);
-        long reciprocal = UpdateRounder.computeReciprocal(scale);
-        output.put(offset, (byte) scaleCode);
-        output.putShort(offset + Byte.BYTES, (short) rounder.roundChange(dimension, UpdateRounder.computeReciprocal(1)));
-        int codesPerWord = Long.SIZE / bits;
-        // The top bit of every code, which is all that is set in a code of zero.
-        long zeroCodes = Long.divideUnsigned(-1L, (1L << bits) - 1) << (bits - 1);
-        for (int start = 0, wordOffset = offset + CODES_OFFSET; start < dimension; start += codesPerWord) {
-            long codes = zeroCodes;
-            for (int code = 0; code < Math.min(codesPerWord, dimension - start); code++) {
-                int level = rounder.roundChange(start + code, reciprocal);
-                int weight = weights[start + code] + level * scale;
-                if (weight != (short) weight) {
-                    level -= Integer.signum(level);
-                }
-                codes += (long) level << (Short.SIZE * (code & (LANE_COUNT - 1)) + bits * (code >>> 2));
+        int scaleCode = encodeScale(Math.ceilDiv(rounder.boundChanges(update), zeroCode - 1));
+        int[] levels = rounder.roundUpdate(weights, update, decodeScale(scaleCode));
+        output.put(offset, (byte) scaleCode).putShort(offset + Byte.BYTES, (short) levels[dimension]);
+        // From here on the levels are padded with zeros.
+        levels[dimension] = 0;
+        int groupsPerWord = Short.SIZE / bits;
+        for (int index = 0, wordOffset = offset + CODES_OFFSET; index < dimension; wordOffset += Long.BYTES) {
+            long codes = 0;
+            for (int group = 0; group < groupsPerWord && index < dimension; group++, index += LANE_COUNT) {
+                long lanes = levels[index]
+                        + ((long) levels[index + 1] << 16)
+                        + ((long) levels[index + 2] << 32)
+                        + ((long) levels[index + 3] << 48);
+                codes |= (lanes + zeroCode * LANE_LOW_BITS) << (group * bits);
             }
             output.putLong(wordOffset, codes);
-            wordOffset += Long.BYTES;
         }
     }
 

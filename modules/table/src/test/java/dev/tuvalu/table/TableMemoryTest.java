@@ -1,0 +1,35 @@
+package dev.tuvalu.table;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class TableMemoryTest {
+    @AutoClose
+    private final TableMemory memory = new TableMemory();
+
+    @Test
+    void reusesAdjacentFreedBlocksAsOneZeroedBlock() {
+        long first = memory.allocateBlock(128);
+        long second = memory.allocateBlock(64);
+        long third = memory.allocateBlock(256);
+        memory.allocateBlock(64);
+        NativeMemory.putLong(second, -1);
+        memory.freeBlock(first, 128);
+        memory.freeBlock(third, 256);
+        memory.freeBlock(second, 64);
+
+        assertThat(memory.getUsedBytes()).isEqualTo(64);
+        assertThat(memory.allocateBlock(448)).isEqualTo(first);
+        assertThat(NativeMemory.getLong(second)).isZero();
+    }
+
+    @Test
+    void allocatesABlockLargerThanTheNextSlab() {
+        long address = memory.allocateBlock(3 << 20);
+        NativeMemory.putLong(address + (3 << 20) - Long.BYTES, 7);
+
+        assertThat(memory.getUsedBytes()).isEqualTo(3 << 20);
+    }
+}
