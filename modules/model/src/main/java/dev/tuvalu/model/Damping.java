@@ -12,9 +12,10 @@ package dev.tuvalu.model;
  */
 final class Damping {
     private static final float CURRENT_PER_FEATURE = Tune.get("fresh", 1.5f);
-    private static final float DELAYED_PER_GROUP = Tune.get("damping", 8);
+    private static final float DELAYED_PER_FEATURE = Tune.get("damping", 7);
+    private static final float DENSE_LIMIT = Tune.get("dense", 100);
     /** The event count at which the damping is about half of its limit. */
-    private static final float HALF_LIMIT_EVENTS = Tune.get("half", 16);
+    private static final float HALF_LIMIT_EVENTS = Tune.get("half", 32);
 
     private final float limit;
 
@@ -27,9 +28,14 @@ final class Damping {
         return new Damping(CURRENT_PER_FEATURE * featureCount);
     }
 
-    /** Returns the damping for a gradient of an embedding or a dense layer that may be up to 10 steps old. */
+    /** Returns the damping for a gradient of an embedding that may be up to 10 steps old. */
     static Damping createForDelayedGradients(int featureCount) {
-        return new Damping(DELAYED_PER_GROUP * (featureCount + ModelShape.LAYER_COUNT));
+        return new Damping(DELAYED_PER_FEATURE * featureCount);
+    }
+
+    /** Returns the damping of a dense layer, which takes part in every step and has no need to change quickly. */
+    static Damping createForDenseLayers() {
+        return new Damping(DENSE_LIMIT);
     }
 
     float computeFactor(float eventCount) {

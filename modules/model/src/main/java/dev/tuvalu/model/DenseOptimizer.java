@@ -25,7 +25,7 @@ public final class DenseOptimizer {
 
     public DenseOptimizer(Schema schema, ModelSettings settings) {
         shape = new ModelShape(schema, settings);
-        damping = Damping.createForDelayedGradients(shape.featureCount());
+        damping = Damping.createForDenseLayers();
         var weightRate = new LearningRate(settings.denseVariance(), MEMORY_EVENTS, DIRECTION_COUNT);
         layerRates = new LearningRate[] {weightRate, weightRate, new LearningRate(1, MEMORY_EVENTS, 1)};
     }
