@@ -12,10 +12,10 @@ package dev.tuvalu.model;
  */
 final class Damping {
     private static final float CURRENT_PER_FEATURE = Tune.get("fresh", 1.5f);
-    private static final float DELAYED_PER_FEATURE = Tune.get("damping", 7);
+    private static final float DELAYED_PER_FEATURE = Tune.get("damping", 14);
     private static final float DENSE_LIMIT = Tune.get("dense", 100);
     /** The event count at which the damping is about half of its limit. */
-    private static final float HALF_LIMIT_EVENTS = Tune.get("half", 32);
+    private static final float HALF_LIMIT_EVENTS = Tune.get("half", 16);
 
     private final float limit;
 

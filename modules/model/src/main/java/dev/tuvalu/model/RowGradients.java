@@ -4,23 +4,31 @@ import dev.tuvalu.core.data.RowBatch;
 import java.util.Arrays;
 
 /**
- * Per-row sums over events: the gradient of the embedding and of the bias, the curvature of each, and the event count.
+ * Per-row sums over events: the event count, the gradients of the embedding and the bias, and the curvatures that
+ * {@link RowOptimizer} needs.
  *
- * <p>A row is encoded, little-endian, as its gradients and curvatures in bfloat16, then the int16 bias at which they
+ * <p>A row is encoded, little-endian, as bfloat16 values (the embedding's gradient, the bias's gradient, the bias's
+ * curvature, the embedding's total curvature and its curvature along the gradient), then the int16 bias at which they
  * were computed. bfloat16 has the range of a float, which a sum over any number of events needs.
  */
 public final class RowGradients {
-    private final int dimension;
-    /** The gradients, the two curvatures, and the pulled biases weighted by their curvature. */
-    private final int valueCount;
+    // The indexes of a row's values after the embedding's gradient.
+    private static final int BIAS_GRADIENT = 0;
+    private static final int BIAS_CURVATURE = 1;
+    private static final int TOTAL_CURVATURE = 2;
+    private static final int DIRECTIONAL_CURVATURE = 3;
+    /** The sum of the encoded biases, each multiplied by its curvature. */
+    private static final int WEIGHTED_BIAS = 4;
 
+    private final int dimension;
+    private final int valueCount;
     private float[] values = new float[0];
     private int[] eventCounts = new int[0];
     private int rowCount;
 
     public RowGradients(int dimension) {
         this.dimension = dimension;
-        this.valueCount = dimension + 4;
+        this.valueCount = dimension + WEIGHTED_BIAS + 1;
     }
 
     /** Adds rows of zeros until there are {@code count}; existing rows keep their sums. */
@@ -49,26 +57,22 @@ public final class RowGradients {
     }
 
     public void encodeValues(int row, short pulledBias, byte[] target, int targetOffset) {
-        int sumCount = valueCount - 1;
-        Bfloat16.encodeValues(values, getRowOffset(row), target, targetOffset, sumCount);
-        Bfloat16.INT16_LE.set(target, targetOffset + sumCount * Short.BYTES, pulledBias);
+        Bfloat16.encodeValues(values, getRowOffset(row), target, targetOffset, dimension + WEIGHTED_BIAS);
+        Bfloat16.INT16_LE.set(target, targetOffset + (dimension + WEIGHTED_BIAS) * Short.BYTES, pulledBias);
     }
 
     public void addEncodedValues(int row, int eventCount, byte[] source, int sourceOffset) {
-        int sumCount = valueCount - 1;
-        int offset = getRowOffset(row);
-        Bfloat16.addValues(source, sourceOffset, values, offset, sumCount);
-        float biasCurvature = Bfloat16.readValue(source, sourceOffset + (sumCount - 1) * Short.BYTES);
-        values[offset + sumCount] +=
-                biasCurvature * (short) Bfloat16.INT16_LE.get(source, sourceOffset + sumCount * Short.BYTES);
+        Bfloat16.addValues(source, sourceOffset, values, getRowOffset(row), dimension + WEIGHTED_BIAS);
+        float curvature = Bfloat16.readValue(source, sourceOffset + (dimension + BIAS_CURVATURE) * Short.BYTES);
+        short pulledBias = (short) Bfloat16.INT16_LE.get(source, sourceOffset + (dimension + WEIGHTED_BIAS) * Short.BYTES);
+        values[findValue(row, WEIGHTED_BIAS)] += curvature * pulledBias;
         eventCounts[row] += eventCount;
     }
 
-    /** Returns how far {@code bias} is from the mean bias at which a row's encoded values were computed. */
+    /** Returns how far {@code bias} is, in real units, from the mean bias at which a row's sums were computed. */
     public float getBiasDrift(int row, short bias) {
         float curvature = getBiasCurvature(row);
-        float weightedBias = values[getRowOffset(row) + valueCount - 1];
-        return curvature > 0 ? (bias - weightedBias / curvature) * RowBatch.WEIGHT_UNIT : 0;
+        return curvature > 0 ? (bias - values[findValue(row, WEIGHTED_BIAS)] / curvature) * RowBatch.WEIGHT_UNIT : 0;
     }
 
     /**
@@ -77,16 +81,20 @@ public final class RowGradients {
      * @param error the derivative of the loss by the logit
      * @param curvature the second derivative of the loss by the logit
      * @param jacobian holds the derivative of the logit by the row's embedding at {@code jacobianOffset}
+     * @param squaredNorm the squared length of that derivative
      */
     void addEvent(int row, float error, float curvature, float[] jacobian, int jacobianOffset, float squaredNorm) {
-        int offset = getRowOffset(row);
-        VectorMath.addScaled(error, jacobian, jacobianOffset, values, offset, dimension);
-        values[offset + dimension] += error;
-        values[offset + dimension + 1] += curvature * squaredNorm;
-        values[offset + dimension + 2] += curvature;
+        float squaredProjection =
+                eventCounts[row] == 0 ? squaredNorm : projectOnGradient(row, jacobian, jacobianOffset, squaredNorm);
+        VectorMath.addScaled(error, jacobian, jacobianOffset, values, getRowOffset(row), dimension);
+        values[findValue(row, BIAS_GRADIENT)] += error;
+        values[findValue(row, BIAS_CURVATURE)] += curvature;
+        values[findValue(row, TOTAL_CURVATURE)] += curvature * squaredNorm;
+        values[findValue(row, DIRECTIONAL_CURVATURE)] += curvature * squaredProjection;
         eventCounts[row]++;
     }
 
+    /** Returns the backing array, in which a row's embedding gradient starts at {@link #getRowOffset}. */
     float[] getValues() {
         return values;
     }
@@ -95,11 +103,38 @@ public final class RowGradients {
         return row * valueCount;
     }
 
-    float getEmbeddingCurvature(int row) {
-        return values[getRowOffset(row) + dimension + 1];
+    float getBiasGradient(int row) {
+        return values[findValue(row, BIAS_GRADIENT)];
     }
 
     float getBiasCurvature(int row) {
-        return values[getRowOffset(row) + dimension + 2];
+        return values[findValue(row, BIAS_CURVATURE)];
+    }
+
+    /** Returns the embedding's curvature, summed over all directions. */
+    float getTotalCurvature(int row) {
+        return values[findValue(row, TOTAL_CURVATURE)];
+    }
+
+    /** Returns an estimate of the embedding's curvature in the direction of its gradient. */
+    float getDirectionalCurvature(int row) {
+        return values[findValue(row, DIRECTIONAL_CURVATURE)];
+    }
+
+    /** Returns the squared length of a Jacobian along the row's gradient so far, or its upper bound without one. */
+    private float projectOnGradient(int row, float[] jacobian, int jacobianOffset, float squaredNorm) {
+        int offset = getRowOffset(row);
+        float product = 0;
+        float squaredGradient = 0;
+        for (int index = 0; index < dimension; index++) {
+            float gradient = values[offset + index];
+            product += gradient * jacobian[jacobianOffset + index];
+            squaredGradient += gradient * gradient;
+        }
+        return squaredGradient > 0 ? product * product / squaredGradient : squaredNorm;
+    }
+
+    private int findValue(int row, int index) {
+        return getRowOffset(row) + dimension + index;
     }
 }

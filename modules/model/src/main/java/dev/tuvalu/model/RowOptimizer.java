@@ -68,13 +68,13 @@ public final class RowOptimizer {
         float biasEvidence = decodeEvidence(state >>> Short.SIZE);
         float biasCurvature = gradients.getBiasCurvature(row);
         float embeddingEvidence = decodeEvidence(state & 0xFFFF);
-        float embeddingCurvature = gradients.getEmbeddingCurvature(row);
+        float embeddingCurvature = gradients.getTotalCurvature(row);
         float[] values = gradients.getValues();
         int offset = gradients.getRowOffset(row);
 
         // Subtracts the error that the steps in flight have removed, supposing that the other groups moved as this one.
         float biasDamping = currentDamping.computeFactor(eventCount);
-        float biasGradient = values[offset + dimension] + biasDamping * biasCurvature * biasDrift;
+        float biasGradient = gradients.getBiasGradient(row) + biasDamping * biasCurvature * biasDrift;
         float biasRate = biasRates[feature].computeRate(biasEvidence, biasCurvature, biasDamping);
         update[dimension] = VectorMath.clipValue(-biasRate * biasGradient, LearningRate.MAX_UPDATE);
 
@@ -83,7 +83,7 @@ public final class RowOptimizer {
         float embeddingDamping =
                 Math.abs(biasDrift) < MIN_BIAS_DRIFT ? biasDamping : delayedDamping.computeFactor(eventCount);
         float embeddingRate =
-                embeddingRates[feature].computeRate(embeddingEvidence, embeddingCurvature, embeddingDamping);
+                embeddingRates[feature].computeRate(embeddingEvidence, gradients.getDirectionalCurvature(row), embeddingDamping);
         VectorMath.scaleAndClip(-embeddingRate, LearningRate.MAX_UPDATE, values, offset, update, 0, dimension);
 
         return encodeEvidence(biasRates[feature].updateEvidence(biasEvidence, biasCurvature, eventCount)) << Short.SIZE
