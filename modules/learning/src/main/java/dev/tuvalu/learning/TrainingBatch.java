@@ -107,7 +107,7 @@ public final class TrainingBatch {
         for (int first = 0; first < eventCount; first += ForwardPass.BLOCK_SIZE) {
             int count = Math.min(ForwardPass.BLOCK_SIZE, eventCount - first);
             for (int feature = 0; feature < featureCount; feature++) {
-                setPulledRows(feature, first, count);
+                forward.setRows(feature, rows, rowIndexes[feature], first, count);
             }
             forward.predictEvents(network, count);
             for (int event = 0; event < count; event++) {
@@ -175,13 +175,6 @@ public final class TrainingBatch {
         }
     }
 
-    private void setPulledRows(int feature, int first, int count) {
-        int[] indexes = rowIndexes[feature];
-        for (int event = 0; event < count; event++) {
-            forward.setRow(event, feature, rows.getWeights(), indexes[first + event] * rows.getRowLength());
-        }
-    }
-
     private void initializeAbsentRows(int feature, int first, int count) {
         int[] indexes = rowIndexes[feature];
         boolean[] presence = rows.getPresence();
@@ -189,7 +182,7 @@ public final class TrainingBatch {
             int row = indexes[first + event];
             if (!presence[row]) {
                 optimizer.initializeRow(feature, keys.getId(row), initialRow, 0);
-                forward.setRow(event, feature, initialRow, 0);
+                forward.setRow(event, feature, initialRow);
             }
         }
     }

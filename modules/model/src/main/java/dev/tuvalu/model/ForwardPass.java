@@ -1,5 +1,6 @@
 package dev.tuvalu.model;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import dev.tuvalu.core.data.RowBatch;
 import dev.tuvalu.core.data.Schema;
 import java.util.Arrays;
@@ -8,8 +9,8 @@ import java.util.Arrays;
  * Predicts a block of events or candidates. Scoring, training and evaluation all use this class.
  *
  * <p>The logit is the sum of the global bias, the rows' biases, the dense network's output, and the factorization term:
- * the dot product of every request-side embedding with every candidate-side embedding. When the schema has only one
- * side, its first feature takes the place of the request side in that term.
+ * the dot product of every request-side embedding with every candidate-side embedding. When the schema has no
+ * request-side feature, its first feature takes that role in the term.
  */
 public final class ForwardPass {
     /** The largest block. Its buffers stay in the L1 cache at the default model size. */
@@ -31,6 +32,7 @@ public final class ForwardPass {
     private final Matrix sharedActivations;
     private final Matrix candidateInputs;
     private final float[] partialSums = new float[BLOCK_SIZE * VectorMath.MAX_LANES];
+    private final int[] weightOffsets = new int[BLOCK_SIZE];
     private final float[] logits = new float[BLOCK_SIZE];
 
     public ForwardPass(Schema schema, ModelSettings settings) {
@@ -39,7 +41,8 @@ public final class ForwardPass {
         requestFeatureCount = (int) schema.features().stream()
                 .filter(feature -> feature.side() == Schema.Side.REQUEST)
                 .count();
-        leftFeatureCount = requestFeatureCount == 0 || requestFeatureCount == featureCount ? 1 : requestFeatureCount;
+        checkArgument(requestFeatureCount < featureCount, "model.features has no feature with side = candidate");
+        leftFeatureCount = Math.max(1, requestFeatureCount);
         featurePositions = new int[featureCount];
         int nextRequestPosition = 0;
         int nextCandidatePosition = requestFeatureCount;
@@ -59,12 +62,26 @@ public final class ForwardPass {
         sharedActivations = activations.repeatFirstRow();
     }
 
+    /** Sets one feature of the block's first events; event {@code i} has the row {@code rowIndexes[offset + i]}. */
+    public void setRows(int feature, RowBatch rows, int[] rowIndexes, int offset, int eventCount) {
+        for (int event = 0; event < eventCount; event++) {
+            weightOffsets[event] = rowIndexes[offset + event] * rows.getRowLength();
+        }
+        convertRows(feature, rows.getWeights(), 0, eventCount);
+    }
+
+    /** Sets one feature of the block's first events from consecutive rows. */
+    void setConsecutiveRows(int feature, RowBatch rows, int firstRow, int eventCount) {
+        for (int event = 0; event < eventCount; event++) {
+            weightOffsets[event] = (firstRow + event) * rows.getRowLength();
+        }
+        convertRows(feature, rows.getWeights(), 0, eventCount);
+    }
+
     /** Sets one feature of one event of the block from a fixed-point row. */
-    public void setRow(int event, int feature, short[] weights, int offset) {
-        int position = featurePositions[feature];
-        Matrix target = embeddings[position];
-        VectorMath.convertWeights(weights, offset, target.values(), target.getRowOffset(event), shape.dimension());
-        biases[position][event] = weights[offset + shape.dimension()] * RowBatch.WEIGHT_UNIT;
+    public void setRow(int event, int feature, short[] weights) {
+        weightOffsets[event] = 0;
+        convertRows(feature, weights, event, event + 1);
     }
 
     /** Sets one feature of one event of the block from a row in real units. */
@@ -90,6 +107,14 @@ public final class ForwardPass {
         return VectorMath.computeSigmoid(logits[event]);
     }
 
+    private void convertRows(int feature, short[] weights, int fromEvent, int toEvent) {
+        int position = featurePositions[feature];
+        MatrixMath.convertRows(weights, weightOffsets, embeddings[position], fromEvent, toEvent, shape.dimension());
+        for (int event = fromEvent; event < toEvent; event++) {
+            biases[position][event] = weights[weightOffsets[event] + shape.dimension()] * RowBatch.WEIGHT_UNIT;
+        }
+    }
+
     private void computeLogits(DenseNetwork network, int count, boolean sharedRequest) {
         int requestCount = sharedRequest ? 1 : count;
         Arrays.fill(logits, 0, count, network.getGlobalBias());
@@ -102,11 +127,7 @@ public final class ForwardPass {
 
         int padded = shape.getPaddedDimension();
         boolean sharedLeft = sharedRequest && requestFeatureCount > 0;
-        boolean sharedRight = sharedRequest && requestFeatureCount == biases.length;
-        sumEmbeddings(sharedLeft ? 1 : count, sharedRight ? 1 : count);
-        if (sharedRight) {
-            MatrixMath.copyRows(rightSums.repeatFirstRow(), rightSums, count, padded);
-        }
+        sumEmbeddings(sharedLeft ? 1 : count, count);
         MatrixMath.addDotProducts(
                 sharedLeft ? sharedLeftSums : leftSums, rightSums, logits, partialSums, count, padded);
 

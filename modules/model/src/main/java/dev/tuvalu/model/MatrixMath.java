@@ -4,6 +4,9 @@ import static dev.tuvalu.model.VectorMath.FLOATS;
 import static dev.tuvalu.model.VectorMath.LANES;
 import static dev.tuvalu.model.VectorMath.MAX_LANES;
 
+import static dev.tuvalu.model.VectorMath.SHORTS;
+import dev.tuvalu.core.data.RowBatch;
+import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.VectorOperators;
 
@@ -104,6 +107,27 @@ final class MatrixMath {
         high2.intoArray(sums, offset2 + LANES);
         low3.intoArray(sums, offset3);
         high3.intoArray(sums, offset3 + LANES);
+    }
+
+    /**
+     * Converts fixed-point rows to real units, which is exact. The column count may be any number.
+     *
+     * @param sourceOffsets for each row of {@code target} from {@code fromRow} to {@code toRow}, its start in the source
+     */
+    static void convertRows(short[] source, int[] sourceOffsets, Matrix target, int fromRow, int toRow, int columnCount) {
+        int column = 0;
+        for (; column <= columnCount - SHORTS.length(); column += LANES) {
+            for (int row = fromRow; row < toRow; row++) {
+                var converted = (FloatVector) ShortVector.fromArray(SHORTS, source, sourceOffsets[row] + column)
+                        .convertShape(VectorOperators.S2F, FLOATS, 0);
+                storeVector(converted.mul(RowBatch.WEIGHT_UNIT), target, row, column);
+            }
+        }
+        for (; column < columnCount; column++) {
+            for (int row = fromRow; row < toRow; row++) {
+                target.values()[target.getRowOffset(row) + column] = source[sourceOffsets[row] + column] * RowBatch.WEIGHT_UNIT;
+            }
+        }
     }
 
     static void copyRows(Matrix source, Matrix target, int rowCount, int columnCount) {

@@ -28,10 +28,10 @@ public final class Scorer {
             int featureRow = 0;
             for (int feature = 0; feature < requestSides.length; feature++) {
                 if (requestSides[feature]) {
-                    setRows(feature, rows, featureRow, 1);
+                    forward.setConsecutiveRows(feature, rows, featureRow, 1);
                     featureRow++;
                 } else {
-                    setRows(feature, rows, featureRow + first, count);
+                    forward.setConsecutiveRows(feature, rows, featureRow + first, count);
                     featureRow += candidateCount;
                 }
             }
@@ -39,12 +39,6 @@ public final class Scorer {
             for (int candidate = 0; candidate < count; candidate++) {
                 scores[first + candidate] = forward.getProbability(candidate);
             }
-        }
-    }
-
-    private void setRows(int feature, RowBatch rows, int firstRow, int count) {
-        for (int index = 0; index < count; index++) {
-            forward.setRow(index, feature, rows.getWeights(), (firstRow + index) * rows.getRowLength());
         }
     }
 }

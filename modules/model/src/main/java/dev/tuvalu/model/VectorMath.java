@@ -26,20 +26,6 @@ final class VectorMath {
         return Math.ceilDiv(value, multiple) * multiple;
     }
 
-    /** Converts fixed-point weights to real units, which is exact. */
-    static void convertWeights(short[] source, int sourceOffset, float[] target, int targetOffset, int length) {
-        int index = 0;
-        for (; index <= length - SHORTS.length(); index += LANES) {
-            ((FloatVector) ShortVector.fromArray(SHORTS, source, sourceOffset + index)
-                            .convertShape(VectorOperators.S2F, FLOATS, 0))
-                    .mul(RowBatch.WEIGHT_UNIT)
-                    .intoArray(target, targetOffset + index);
-        }
-        for (; index < length; index++) {
-            target[targetOffset + index] = source[sourceOffset + index] * RowBatch.WEIGHT_UNIT;
-        }
-    }
-
     /** Computes {@code target += factor * source}. */
     static void addScaled(
             float factor, float[] source, int sourceOffset, float[] target, int targetOffset, int length) {
@@ -62,9 +48,10 @@ final class VectorMath {
         for (; index <= length - LANES; index += LANES) {
             FloatVector scaled =
                     FloatVector.fromArray(FLOATS, source, sourceOffset + index).mul(factor);
+            // Comparisons are several times cheaper than min and max, which must order NaN and signed zeros.
             scaled.blend(0, scaled.compare(VectorOperators.NE, scaled))
-                    .min(limit)
-                    .max(-limit)
+                    .blend(limit, scaled.compare(VectorOperators.GT, limit))
+                    .blend(-limit, scaled.compare(VectorOperators.LT, -limit))
                     .intoArray(target, targetOffset + index);
         }
         for (; index < length; index++) {
@@ -73,7 +60,10 @@ final class VectorMath {
     }
 
     static float clipValue(float value, float limit) {
-        return Float.isNaN(value) ? 0 : Math.max(Math.min(value, limit), -limit);
+        if (Math.abs(value) <= limit) {
+            return value;
+        }
+        return Float.isNaN(value) ? 0 : Math.copySign(limit, value);
     }
 
     /** Computes the logistic function to a relative error of 1e-6. Math.exp differs between processors. */

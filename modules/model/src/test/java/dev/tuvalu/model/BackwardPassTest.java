@@ -57,8 +57,8 @@ class BackwardPassTest {
         for (int feature = 0; feature < rowIndexes.length; feature++) {
             for (int event = 0; event < LABELS.length; event++) {
                 rowIndexes[feature][event] = selectRow(feature, event);
-                forward.setRow(event, feature, rows.getWeights(), selectRow(feature, event) * rows.getRowLength());
             }
+            forward.setRows(feature, rows, rowIndexes[feature], 0, LABELS.length);
         }
         forward.predictEvents(network, LABELS.length);
         var probabilities = new float[LABELS.length];

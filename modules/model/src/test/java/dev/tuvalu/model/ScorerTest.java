@@ -35,7 +35,7 @@ class ScorerTest {
                     int row = model.isRequestSide(feature) ? firstRow : firstRow + candidate;
                     firstRow += model.isRequestSide(feature) ? 1 : candidateCount;
                     eventRows[feature] = TestModel.readRow(rows, row);
-                    forward.setRow(0, feature, rows.getWeights(), row * rows.getRowLength());
+                    forward.setRows(feature, rows, new int[] {row}, 0, 1);
                 }
                 forward.predictEvents(network, 1);
                 assertThat(scores[candidate]).isEqualTo(forward.getProbability(0));
