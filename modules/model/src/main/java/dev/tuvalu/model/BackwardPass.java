@@ -19,11 +19,13 @@ public final class BackwardPass {
 
     private final Matrix inputJacobians;
     private final Matrix[] featureJacobians;
+    private final Matrix requestPartners;
+    private final Matrix candidatePartners;
     private final float[] errors = new float[BLOCK_SIZE];
     private final float[] curvatures = new float[BLOCK_SIZE];
     private final float[] squaredNorms = new float[BLOCK_SIZE];
     private final float[] squaredInputNorms = new float[BLOCK_SIZE];
-    private final float[] partialSums = new float[BLOCK_SIZE * VectorMath.MAX_LANES];
+    private final Matrix partialSums = Matrix.allocate(BLOCK_SIZE, VectorMath.MAX_LANES);
     private @Nullable DenseNetwork transposedNetwork;
     private int eventCount;
 
@@ -38,8 +40,13 @@ public final class BackwardPass {
         transposedWeights = Matrix.allocate(shape.hiddenUnitCount(), shape.getInputCount());
         hiddenJacobians = Matrix.allocate(BLOCK_SIZE, shape.hiddenUnitCount());
         inputJacobians = Matrix.allocate(BLOCK_SIZE, shape.getInputCount());
+        requestPartners = Matrix.allocate(BLOCK_SIZE, shape.getPaddedDimension());
+        candidatePartners = Matrix.allocate(BLOCK_SIZE, shape.getPaddedDimension());
         featureJacobians = new Matrix[shape.featureCount()];
-        Arrays.setAll(featureJacobians, feature -> inputJacobians.skipColumns(forward.getInputOffset(feature)));
+        Arrays.setAll(
+                featureJacobians,
+                feature -> inputJacobians.skipColumns(
+                        forward.getEmbeddings(feature).offset()));
     }
 
     /**
@@ -83,12 +90,33 @@ public final class BackwardPass {
         transposeWeights(network);
         MatrixMath.selectWherePositive(
                 forward.getActivations(), network.getOutputWeights(), hiddenJacobians, eventCount, unitCount);
-        forward.sumEmbeddings(eventCount, eventCount);
-        for (int feature = 0; feature < featureJacobians.length; feature++) {
-            MatrixMath.copyRows(
-                    forward.getPartnerSums(feature), featureJacobians[feature], eventCount, shape.getPaddedDimension());
-        }
+        computePairJacobians();
         MatrixMath.addProduct(hiddenJacobians, transposedWeights, 0, inputJacobians, eventCount, unitCount, inputCount);
+    }
+
+    /** An embedding's derivative in the factorization machine is the weighted sum of all other embeddings. */
+    private void computePairJacobians() {
+        int padded = shape.getPaddedDimension();
+        float sameSideWeight = forward.getSameSideWeight();
+        Arrays.fill(requestPartners.values(), 0, eventCount * padded, 0);
+        Arrays.fill(candidatePartners.values(), 0, eventCount * padded, 0);
+        for (int feature = 0; feature < featureJacobians.length; feature++) {
+            Matrix embeddings = forward.getEmbeddings(feature);
+            Matrix sameSide = forward.isRequestSide(feature) ? requestPartners : candidatePartners;
+            Matrix otherSide = forward.isRequestSide(feature) ? candidatePartners : requestPartners;
+            MatrixMath.addScaledRows(sameSide, sameSideWeight, embeddings, sameSide, eventCount, padded);
+            MatrixMath.addScaledRows(otherSide, 1, embeddings, otherSide, eventCount, padded);
+        }
+        for (int feature = 0; feature < featureJacobians.length; feature++) {
+            Matrix sameSide = forward.isRequestSide(feature) ? requestPartners : candidatePartners;
+            MatrixMath.addScaledRows(
+                    sameSide,
+                    -sameSideWeight,
+                    forward.getEmbeddings(feature),
+                    featureJacobians[feature],
+                    eventCount,
+                    padded);
+        }
     }
 
     @SuppressWarnings("ReferenceEquality") // Networks are immutable, so the same object has the same weights.
@@ -125,9 +153,11 @@ public final class BackwardPass {
         denseGradient.addEvents(eventCount, hiddenCurvature, outputCurvature, biasCurvature);
     }
 
-    /** Overwrites the hidden Jacobians and the forward pass's activations with their products with the errors. */
+    /** Overwrites the hidden Jacobians with their products with the errors. */
     private void addDenseGradient() {
         int unitCount = shape.hiddenUnitCount();
+        MatrixMath.addWeightedSum(errors, forward.getActivations(), outputWeightGradients, eventCount, unitCount);
+        MatrixMath.addWeightedSum(errors, hiddenJacobians, hiddenBiasGradients, eventCount, unitCount);
         MatrixMath.scaleRows(errors, hiddenJacobians, eventCount, unitCount);
         MatrixMath.addTransposedProduct(
                 forward.getInputs(),
@@ -136,9 +166,6 @@ public final class BackwardPass {
                 shape.getInputCount(),
                 eventCount,
                 unitCount);
-        MatrixMath.addRows(hiddenJacobians, hiddenBiasGradients, eventCount, unitCount);
-        MatrixMath.scaleRows(errors, forward.getActivations(), eventCount, unitCount);
-        MatrixMath.addRows(forward.getActivations(), outputWeightGradients, eventCount, unitCount);
         float errorSum = 0;
         for (int event = 0; event < eventCount; event++) {
             errorSum += errors[event];
@@ -148,6 +175,8 @@ public final class BackwardPass {
 
     private void computeSquaredNorms(Matrix rows, int columnCount, float[] norms) {
         Arrays.fill(norms, 0, eventCount, 0);
-        MatrixMath.addDotProducts(rows, rows, norms, partialSums, eventCount, columnCount);
+        Arrays.fill(partialSums.values(), 0, eventCount * partialSums.stride(), 0);
+        MatrixMath.addPartialDotProducts(1, rows, rows, partialSums, eventCount, columnCount);
+        MatrixMath.addPartialSums(partialSums, norms, eventCount);
     }
 }

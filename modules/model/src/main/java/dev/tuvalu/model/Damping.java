@@ -11,11 +11,11 @@ package dev.tuvalu.model;
  * make the step short.
  */
 final class Damping {
-    private static final float CURRENT_PER_FEATURE = Tune.get("fresh", 1.5f);
-    private static final float DELAYED_PER_FEATURE = Tune.get("damping", 14);
-    private static final float DENSE_LIMIT = Tune.get("dense", 100);
+    private static final float CURRENT_PER_FEATURE = 1.5f;
+    private static final float DELAYED_PER_FEATURE = 14;
+    private static final float DENSE_LIMIT = 100;
     /** The event count at which the damping is about half of its limit. */
-    private static final float HALF_LIMIT_EVENTS = Tune.get("half", 16);
+    private static final float HALF_LIMIT_EVENTS = 16;
 
     private final float limit;
 
@@ -33,7 +33,7 @@ final class Damping {
         return new Damping(DELAYED_PER_FEATURE * featureCount);
     }
 
-    /** Returns the damping of a dense layer, which takes part in every step and has no need to change quickly. */
+    /** Returns the damping of a dense layer, which takes part in every step and need not change quickly. */
     static Damping createForDenseLayers() {
         return new Damping(DENSE_LIMIT);
     }

@@ -14,7 +14,7 @@ import java.util.Random;
 public final class DenseNetwork {
     private static final int HEADER_BYTES = 3 * Integer.BYTES;
     private static final long INITIAL_SEED = 1;
-    private static final float INITIAL_OUTPUT_WEIGHT = Tune.get("out", 0.05f);
+    private static final float INITIAL_OUTPUT_WEIGHT = 0.05f;
 
     private final ModelShape shape;
     private final float[] parameters;

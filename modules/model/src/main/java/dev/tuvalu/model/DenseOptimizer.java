@@ -11,8 +11,8 @@ import java.util.List;
  * network is empty.
  */
 public final class DenseOptimizer {
-    private static final float MEMORY_EVENTS = Tune.get("densememory", 4096);
-    private static final int DIRECTION_COUNT = (int) Tune.get("densedirections", 16);
+    private static final float MEMORY_EVENTS = 4096;
+    private static final int DIRECTION_COUNT = 16;
     private static final float MAX_WEIGHT = 16;
     private static final int STATE_BODY_BYTES = ModelShape.LAYER_COUNT * Float.BYTES;
 

@@ -1,6 +1,7 @@
 package dev.tuvalu.model;
 
-import static com.google.common.base.Preconditions.checkArgument;
+import static dev.tuvalu.model.VectorMath.MAX_LANES;
+
 import dev.tuvalu.core.data.RowBatch;
 import dev.tuvalu.core.data.Schema;
 import java.util.Arrays;
@@ -8,30 +9,39 @@ import java.util.Arrays;
 /**
  * Predicts a block of events or candidates. Scoring, training and evaluation all use this class.
  *
- * <p>The logit is the sum of the global bias, the rows' biases, the dense network's output, and the factorization term:
- * the dot product of every request-side embedding with every candidate-side embedding. When the schema has no
- * request-side feature, its first feature takes that role in the term.
+ * <p>The logit is the sum of the global bias, the rows' biases, the dense network's output, and the factorization
+ * machine: the dot product of every pair of embeddings, where a pair within one side has a lower weight.
+ *
+ * <p>Request-side features are processed first, so the candidates of one request share that part of the work and still
+ * get the same bits as separate events.
  */
 public final class ForwardPass {
-    /** The largest block. Its buffers stay in the L1 cache at the default model size. */
+    /** The largest block, chosen so that its buffers stay in the L1 cache at the default model size. */
     public static final int BLOCK_SIZE = 64;
+
+    /** A clip determines its author and category, so at full weight their pairs add noise; see journal/model.md. */
+    private static final float SAME_SIDE_WEIGHT = 0.25f;
 
     private final ModelShape shape;
     private final int requestFeatureCount;
-    private final int leftFeatureCount;
-    /** Each feature's position among the inputs, where request-side features come first. */
+    private final float sameSideWeight;
+    /** Each feature's position among the inputs. */
     private final int[] featurePositions;
 
     private final Matrix inputs;
     private final Matrix[] embeddings;
     private final float[][] biases;
-    private final Matrix leftSums;
-    private final Matrix rightSums;
-    private final Matrix sharedLeftSums;
+    /** Each event's running sums; the next three matrices are its column ranges. */
+    private final Matrix sums;
+
     private final Matrix activations;
-    private final Matrix sharedActivations;
-    private final Matrix candidateInputs;
-    private final float[] partialSums = new float[BLOCK_SIZE * VectorMath.MAX_LANES];
+    /** The weighted sum of the embeddings so far, by which the next embedding is multiplied. */
+    private final Matrix partners;
+    /** The logit's products, in {@link VectorMath#MAX_LANES} partial sums. */
+    private final Matrix products;
+
+    private final Matrix firstSums;
+    private final Matrix zeros;
     private final int[] weightOffsets = new int[BLOCK_SIZE];
     private final float[] logits = new float[BLOCK_SIZE];
 
@@ -41,8 +51,7 @@ public final class ForwardPass {
         requestFeatureCount = (int) schema.features().stream()
                 .filter(feature -> feature.side() == Schema.Side.REQUEST)
                 .count();
-        checkArgument(requestFeatureCount < featureCount, "model.features has no feature with side = candidate");
-        leftFeatureCount = Math.max(1, requestFeatureCount);
+        sameSideWeight = requestFeatureCount == 0 ? 1 : SAME_SIDE_WEIGHT;
         featurePositions = new int[featureCount];
         int nextRequestPosition = 0;
         int nextCandidatePosition = requestFeatureCount;
@@ -53,13 +62,13 @@ public final class ForwardPass {
         inputs = Matrix.allocate(BLOCK_SIZE, shape.getInputCount());
         embeddings = new Matrix[featureCount];
         Arrays.setAll(embeddings, position -> inputs.skipColumns(position * shape.getPaddedDimension()));
-        candidateInputs = inputs.skipColumns(requestFeatureCount * shape.getPaddedDimension());
         biases = new float[featureCount][BLOCK_SIZE];
-        leftSums = Matrix.allocate(BLOCK_SIZE, shape.getPaddedDimension());
-        rightSums = Matrix.allocate(BLOCK_SIZE, shape.getPaddedDimension());
-        sharedLeftSums = leftSums.repeatFirstRow();
-        activations = Matrix.allocate(BLOCK_SIZE, shape.hiddenUnitCount());
-        sharedActivations = activations.repeatFirstRow();
+        sums = Matrix.allocate(BLOCK_SIZE, shape.hiddenUnitCount() + shape.getPaddedDimension() + MAX_LANES);
+        activations = sums;
+        partners = activations.skipColumns(shape.hiddenUnitCount());
+        products = partners.skipColumns(shape.getPaddedDimension());
+        firstSums = sums.repeatFirstRow();
+        zeros = Matrix.allocate(1, sums.stride()).repeatFirstRow();
     }
 
     /** Sets one feature of the block's first events; event {@code i} has the row {@code rowIndexes[offset + i]}. */
@@ -94,12 +103,16 @@ public final class ForwardPass {
 
     /** Predicts events whose rows have all been set. */
     public void predictEvents(DenseNetwork network, int eventCount) {
-        computeLogits(network, eventCount, false);
+        addRequestSide(network, eventCount);
+        addCandidateSide(network, eventCount);
     }
 
-    /** Predicts candidates that share the request-side rows of event 0, with the results of {@link #predictEvents}. */
+    /** Predicts candidates that share the request-side rows of event 0. */
     void predictCandidates(DenseNetwork network, int candidateCount) {
-        computeLogits(network, candidateCount, true);
+        addRequestSide(network, 1);
+        MatrixMath.copyRows(firstSums, sums, candidateCount, sums.stride());
+        Arrays.fill(logits, 1, candidateCount, logits[0]);
+        addCandidateSide(network, candidateCount);
     }
 
     /** Returns the predicted probability of a positive action. */
@@ -115,60 +128,58 @@ public final class ForwardPass {
         }
     }
 
-    private void computeLogits(DenseNetwork network, int count, boolean sharedRequest) {
-        int requestCount = sharedRequest ? 1 : count;
+    private void addRequestSide(DenseNetwork network, int count) {
         Arrays.fill(logits, 0, count, network.getGlobalBias());
-        for (int position = 0; position < biases.length; position++) {
-            if (sharedRequest && position < requestFeatureCount) {
-                Arrays.fill(biases[position], 1, count, biases[position][0]);
-            }
-            VectorMath.addScaled(1, biases[position], 0, logits, 0, count);
-        }
+        MatrixMath.copyRows(network.getHiddenBiases(), activations, count, shape.hiddenUnitCount());
+        MatrixMath.copyRows(zeros, partners, count, shape.getPaddedDimension() + MAX_LANES);
+        addFeatures(network, 0, requestFeatureCount, sameSideWeight, 1, count);
+    }
 
-        int padded = shape.getPaddedDimension();
-        boolean sharedLeft = sharedRequest && requestFeatureCount > 0;
-        sumEmbeddings(sharedLeft ? 1 : count, count);
-        MatrixMath.addDotProducts(
-                sharedLeft ? sharedLeftSums : leftSums, rightSums, logits, partialSums, count, padded);
-
+    private void addCandidateSide(DenseNetwork network, int count) {
+        addFeatures(network, requestFeatureCount, embeddings.length, 1, sameSideWeight, count);
         int unitCount = shape.hiddenUnitCount();
-        int requestInputCount = requestFeatureCount * padded;
-        Matrix weights = network.getHiddenWeights();
-        MatrixMath.copyRows(network.getHiddenBiases(), activations, requestCount, unitCount);
-        MatrixMath.addProduct(inputs, weights, 0, activations, requestCount, requestInputCount, unitCount);
-        if (sharedRequest) {
-            MatrixMath.copyRows(sharedActivations, activations, count, unitCount);
-        }
-        int candidateInputCount = biases.length * padded - requestInputCount;
-        MatrixMath.addProduct(
-                candidateInputs, weights, requestInputCount, activations, count, candidateInputCount, unitCount);
         MatrixMath.selectWherePositive(activations, activations, activations, count, unitCount);
-        MatrixMath.addDotProducts(activations, network.getOutputWeights(), logits, partialSums, count, unitCount);
+        MatrixMath.addPartialDotProducts(1, activations, network.getOutputWeights(), products, count, unitCount);
+        MatrixMath.addPartialSums(products, logits, count);
     }
 
-    /** Computes the two factors of the factorization term from the current rows. */
-    void sumEmbeddings(int leftCount, int rightCount) {
-        sumPositions(0, leftFeatureCount, leftSums, leftCount);
-        sumPositions(leftFeatureCount, embeddings.length, rightSums, rightCount);
-    }
-
-    private void sumPositions(int from, int to, Matrix sums, int count) {
+    /** Adds a range of positions. The weight of a pair is the {@code partnerWeight} of its earlier feature times the {@code productWeight} of its later one. */
+    private void addFeatures(
+            DenseNetwork network, int from, int to, float productWeight, float partnerWeight, int count) {
+        if (from == to) {
+            return;
+        }
+        int padded = shape.getPaddedDimension();
         for (int position = from; position < to; position++) {
-            if (position == from) {
-                MatrixMath.copyRows(embeddings[position], sums, count, shape.getPaddedDimension());
-            } else {
-                MatrixMath.addRows(embeddings[position], sums, count, shape.getPaddedDimension());
+            VectorMath.addScaled(1, biases[position], 0, logits, 0, count);
+            if (position > 0) {
+                MatrixMath.addPartialDotProducts(
+                        productWeight, embeddings[position], partners, products, count, padded);
+            }
+            if (position < embeddings.length - 1) {
+                MatrixMath.addScaledRows(partners, partnerWeight, embeddings[position], partners, count, padded);
             }
         }
+        MatrixMath.addProduct(
+                embeddings[from],
+                network.getHiddenWeights(),
+                from * padded,
+                activations,
+                count,
+                (to - from) * padded,
+                shape.hiddenUnitCount());
     }
 
-    /** Returns the sum of the embeddings by which the factorization term multiplies a feature's embedding. */
-    Matrix getPartnerSums(int feature) {
-        return featurePositions[feature] < leftFeatureCount ? rightSums : leftSums;
+    boolean isRequestSide(int feature) {
+        return featurePositions[feature] < requestFeatureCount;
     }
 
-    int getInputOffset(int feature) {
-        return featurePositions[feature] * shape.getPaddedDimension();
+    float getSameSideWeight() {
+        return sameSideWeight;
+    }
+
+    Matrix getEmbeddings(int feature) {
+        return embeddings[featurePositions[feature]];
     }
 
     ModelShape getShape() {

@@ -7,8 +7,8 @@ package dev.tuvalu.model;
  * events contributed, per parameter and with exponential decay. The rate starts at the prior variance and falls as
  * evidence accumulates, and the decay keeps it from reaching zero.
  *
- * <p>The curvature of a step is the trace of its Gauss-Newton matrix, which bounds the curvature in every direction. A
- * group therefore removes at most {@code 1 / damping} of the error in one step, whatever the event count.
+ * <p>A step's curvature is at least that of the loss along the group's gradient, so the group removes at most
+ * {@code 1 / damping} of the error in one step, whatever the event count.
  */
 final class LearningRate {
     /** The limit on the change of one parameter in one step. */

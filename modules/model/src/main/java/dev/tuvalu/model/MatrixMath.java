@@ -3,11 +3,11 @@ package dev.tuvalu.model;
 import static dev.tuvalu.model.VectorMath.FLOATS;
 import static dev.tuvalu.model.VectorMath.LANES;
 import static dev.tuvalu.model.VectorMath.MAX_LANES;
-
 import static dev.tuvalu.model.VectorMath.SHORTS;
+
 import dev.tuvalu.core.data.RowBatch;
-import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.FloatVector;
+import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorOperators;
 
 /**
@@ -114,7 +114,8 @@ final class MatrixMath {
      *
      * @param sourceOffsets for each row of {@code target} from {@code fromRow} to {@code toRow}, its start in the source
      */
-    static void convertRows(short[] source, int[] sourceOffsets, Matrix target, int fromRow, int toRow, int columnCount) {
+    static void convertRows(
+            short[] source, int[] sourceOffsets, Matrix target, int fromRow, int toRow, int columnCount) {
         int column = 0;
         for (; column <= columnCount - SHORTS.length(); column += LANES) {
             for (int row = fromRow; row < toRow; row++) {
@@ -125,7 +126,8 @@ final class MatrixMath {
         }
         for (; column < columnCount; column++) {
             for (int row = fromRow; row < toRow; row++) {
-                target.values()[target.getRowOffset(row) + column] = source[sourceOffsets[row] + column] * RowBatch.WEIGHT_UNIT;
+                target.values()[target.getRowOffset(row) + column] =
+                        source[sourceOffsets[row] + column] * RowBatch.WEIGHT_UNIT;
             }
         }
     }
@@ -138,12 +140,28 @@ final class MatrixMath {
         }
     }
 
-    /** Computes {@code target += source}; a target that repeats one row receives the column sums. */
-    static void addRows(Matrix source, Matrix target, int rowCount, int columnCount) {
+    /** Computes {@code target = base + factor * source}. */
+    static void addScaledRows(Matrix base, float factor, Matrix source, Matrix target, int rowCount, int columnCount) {
+        FloatVector factors = FloatVector.broadcast(FLOATS, factor);
         for (int column = 0; column < columnCount; column += LANES) {
             for (int row = 0; row < rowCount; row++) {
-                storeVector(loadVector(target, row, column).add(loadVector(source, row, column)), target, row, column);
+                storeVector(
+                        loadVector(source, row, column).fma(factors, loadVector(base, row, column)),
+                        target,
+                        row,
+                        column);
             }
+        }
+    }
+
+    /** Adds the rows of {@code source}, each multiplied by its factor, to the first row of {@code target}. */
+    static void addWeightedSum(float[] factors, Matrix source, Matrix target, int rowCount, int columnCount) {
+        for (int column = 0; column < columnCount; column += LANES) {
+            FloatVector sum = loadVector(target, 0, column);
+            for (int row = 0; row < rowCount; row++) {
+                sum = loadVector(source, row, column).fma(FloatVector.broadcast(FLOATS, factors[row]), sum);
+            }
+            storeVector(sum, target, 0, column);
         }
     }
 
@@ -166,32 +184,27 @@ final class MatrixMath {
         }
     }
 
-    /**
-     * Adds the dot product of each pair of rows to {@code sums}.
-     *
-     * @param partialSums scratch space of {@link VectorMath#MAX_LANES} floats per row
-     */
-    static void addDotProducts(
-            Matrix left, Matrix right, float[] sums, float[] partialSums, int rowCount, int columnCount) {
-        if (columnCount == 0) {
-            return;
-        }
+    /** Adds {@code factor} times the dot product of each pair of rows to that row's {@code MAX_LANES} partial sums. */
+    static void addPartialDotProducts(
+            float factor, Matrix left, Matrix right, Matrix partialSums, int rowCount, int columnCount) {
         for (int column = 0; column < columnCount; column += LANES) {
+            int lane = column % MAX_LANES;
             for (int row = 0; row < rowCount; row++) {
-                int index = row * MAX_LANES + column % MAX_LANES;
-                FloatVector product = loadVector(left, row, column).mul(loadVector(right, row, column));
-                if (column < MAX_LANES) {
-                    product.intoArray(partialSums, index);
-                } else {
-                    product.add(FloatVector.fromArray(FLOATS, partialSums, index))
-                            .intoArray(partialSums, index);
-                }
+                FloatVector sum = loadVector(left, row, column)
+                        .mul(factor)
+                        .fma(loadVector(right, row, column), loadVector(partialSums, row, lane));
+                storeVector(sum, partialSums, row, lane);
             }
         }
+    }
+
+    /** Adds each row's partial sums to its element of {@code totals}. */
+    static void addPartialSums(Matrix partialSums, float[] totals, int rowCount) {
+        float[] values = partialSums.values();
         for (int row = 0; row < rowCount; row++) {
-            int index = row * MAX_LANES;
-            sums[row] += (sumFour(partialSums, index) + sumFour(partialSums, index + 4))
-                    + (sumFour(partialSums, index + 8) + sumFour(partialSums, index + 12));
+            int index = partialSums.getRowOffset(row);
+            totals[row] += (sumFour(values, index) + sumFour(values, index + 4))
+                    + (sumFour(values, index + 8) + sumFour(values, index + 12));
         }
     }
 

@@ -64,7 +64,8 @@ public final class RowGradients {
     public void addEncodedValues(int row, int eventCount, byte[] source, int sourceOffset) {
         Bfloat16.addValues(source, sourceOffset, values, getRowOffset(row), dimension + WEIGHTED_BIAS);
         float curvature = Bfloat16.readValue(source, sourceOffset + (dimension + BIAS_CURVATURE) * Short.BYTES);
-        short pulledBias = (short) Bfloat16.INT16_LE.get(source, sourceOffset + (dimension + WEIGHTED_BIAS) * Short.BYTES);
+        short pulledBias =
+                (short) Bfloat16.INT16_LE.get(source, sourceOffset + (dimension + WEIGHTED_BIAS) * Short.BYTES);
         values[findValue(row, WEIGHTED_BIAS)] += curvature * pulledBias;
         eventCounts[row] += eventCount;
     }

@@ -82,8 +82,8 @@ public final class RowOptimizer {
         // current.
         float embeddingDamping =
                 Math.abs(biasDrift) < MIN_BIAS_DRIFT ? biasDamping : delayedDamping.computeFactor(eventCount);
-        float embeddingRate =
-                embeddingRates[feature].computeRate(embeddingEvidence, gradients.getDirectionalCurvature(row), embeddingDamping);
+        float embeddingRate = embeddingRates[feature].computeRate(
+                embeddingEvidence, gradients.getDirectionalCurvature(row), embeddingDamping);
         VectorMath.scaleAndClip(-embeddingRate, LearningRate.MAX_UPDATE, values, offset, update, 0, dimension);
 
         return encodeEvidence(biasRates[feature].updateEvidence(biasEvidence, biasCurvature, eventCount)) << Short.SIZE

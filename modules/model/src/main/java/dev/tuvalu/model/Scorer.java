@@ -6,14 +6,11 @@ import dev.tuvalu.core.data.Schema;
 /** Scores the candidates of one request without allocating. Each thread needs its own instance. */
 public final class Scorer {
     private final ForwardPass forward;
-    private final boolean[] requestSides;
+    private final int featureCount;
 
     public Scorer(Schema schema, ModelSettings settings) {
         forward = new ForwardPass(schema, settings);
-        requestSides = new boolean[schema.getFeatureCount()];
-        for (int feature = 0; feature < requestSides.length; feature++) {
-            requestSides[feature] = schema.features().get(feature).side() == Schema.Side.REQUEST;
-        }
+        featureCount = schema.getFeatureCount();
     }
 
     /**
@@ -26,8 +23,8 @@ public final class Scorer {
         for (int first = 0; first < candidateCount; first += ForwardPass.BLOCK_SIZE) {
             int count = Math.min(ForwardPass.BLOCK_SIZE, candidateCount - first);
             int featureRow = 0;
-            for (int feature = 0; feature < requestSides.length; feature++) {
-                if (requestSides[feature]) {
+            for (int feature = 0; feature < featureCount; feature++) {
+                if (forward.isRequestSide(feature)) {
                     forward.setConsecutiveRows(feature, rows, featureRow, 1);
                     featureRow++;
                 } else {

@@ -1,8 +1,6 @@
 package dev.tuvalu.model;
 
-import dev.tuvalu.core.data.RowBatch;
 import jdk.incubator.vector.FloatVector;
-import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorShape;
 import jdk.incubator.vector.VectorSpecies;

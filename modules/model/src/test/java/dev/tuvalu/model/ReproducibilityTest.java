@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Scores one request in JVMs with other vector widths and compilers, and compares the bits with a constant. */
 class ReproducibilityTest {
-    private static final int EXPECTED_HASH = -1052881082;
+    private static final int EXPECTED_HASH = -1852558631;
     private static final int CANDIDATE_COUNT = 70;
 
     @ParameterizedTest

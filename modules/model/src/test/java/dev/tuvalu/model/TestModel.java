@@ -82,11 +82,12 @@ record TestModel(Schema schema, ModelSettings settings) {
         }
         List<double[]> inputs =
                 Stream.concat(requestRows.stream(), candidateRows.stream()).toList();
-        int leftCount = Math.max(1, requestRows.size());
-        for (double[] left : inputs.subList(0, leftCount)) {
-            for (double[] right : inputs.subList(leftCount, inputs.size())) {
+        for (int right = 0; right < inputs.size(); right++) {
+            for (int left = 0; left < right; left++) {
+                boolean sameSide = (left < requestRows.size()) == (right < requestRows.size());
+                double weight = sameSide && !requestRows.isEmpty() ? 0.25 : 1;
                 for (int index = 0; index < dimension; index++) {
-                    logit += left[index] * right[index];
+                    logit += weight * inputs.get(left)[index] * inputs.get(right)[index];
                 }
             }
         }
