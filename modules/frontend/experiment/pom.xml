@@ -1,0 +1,13 @@
+<project>
+  <modelVersion>4.0.0</modelVersion>
+  <groupId>dev.tuvalu</groupId>
+  <artifactId>server-experiment</artifactId>
+  <version>1</version>
+  <dependencies>
+    <dependency>
+      <groupId>com.linecorp.armeria</groupId>
+      <artifactId>armeria-grpc</artifactId>
+      <version>1.35.0</version>
+    </dependency>
+  </dependencies>
+</project>
