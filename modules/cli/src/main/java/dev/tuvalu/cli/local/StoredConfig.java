@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.typesafe.config.Config;
 import com.typesafe.config.ConfigFactory;
@@ -12,6 +13,7 @@ import com.typesafe.config.ConfigResolveOptions;
 import com.typesafe.config.ConfigValueFactory;
 import dev.tuvalu.core.security.SecretFiles;
 import dev.tuvalu.node.Configuration;
+import dev.tuvalu.node.FixedSettingsGuard;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -21,8 +23,6 @@ import java.util.Map;
  * at creation, so that a release with other defaults still opens the cluster.
  */
 final class StoredConfig {
-    private static final ImmutableList<String> FIXED_KEYS =
-            ImmutableList.of("cluster.shards", "cluster.partitions", "model.features", "model.dimension");
     private static final ImmutableList<String> PER_NODE_KEYS = ImmutableList.of(
             "node.role",
             "node.name",
@@ -65,8 +65,10 @@ final class StoredConfig {
         if (existing) {
             checkChanges(completeConfig(directory, stored), updated, running);
         }
-        for (String key : FIXED_KEYS) {
-            merged = merged.withValue(key, updated.getValue(key));
+        for (String key : FixedSettingsGuard.listFixedValues(updated).keySet()) {
+            if (updated.hasPath(key)) {
+                merged = merged.withValue(key, updated.getValue(key));
+            }
         }
         SecretFiles.writePrivateFile(
                 directory.getConfigFile(),
@@ -75,20 +77,18 @@ final class StoredConfig {
     }
 
     private static void checkChanges(Config current, Config updated, boolean running) {
+        Maps.difference(FixedSettingsGuard.listFixedValues(current), FixedSettingsGuard.listFixedValues(updated))
+                .entriesDiffering()
+                .forEach((key, values) -> {
+                    throw new IllegalArgumentException("%s cannot be changed to %s: the cluster was created with %s"
+                            .formatted(key, values.rightValue(), values.leftValue()));
+                });
         Map<String, String> currentValues = renderValues(current);
         Map<String, String> updatedValues = renderValues(updated);
         List<String> changedKeys = Sets.union(currentValues.keySet(), updatedValues.keySet()).stream()
                 .filter(key -> !currentValues.getOrDefault(key, "").equals(updatedValues.get(key)))
                 .sorted()
                 .toList();
-        for (String key : FIXED_KEYS) {
-            checkArgument(
-                    !changedKeys.contains(key),
-                    "%s cannot be changed to %s: the cluster was created with %s",
-                    key,
-                    updatedValues.get(key),
-                    currentValues.get(key));
-        }
         checkArgument(
                 !running || changedKeys.isEmpty(),
                 "%s cannot be changed while nodes are running; run \"tuvalu down\" first",

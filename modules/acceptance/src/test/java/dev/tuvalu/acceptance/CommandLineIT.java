@@ -1,0 +1,93 @@
+package dev.tuvalu.acceptance;
+
+import static dev.tuvalu.acceptance.CommandResult.prepareTuvalu;
+import static dev.tuvalu.acceptance.CommandResult.runProcess;
+import static dev.tuvalu.acceptance.CommandResult.runTuvalu;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The packaged command where no cluster is running. */
+@Timeout(300)
+class CommandLineIT {
+    @TempDir
+    Path directory;
+
+    @Test
+    void runsThroughASymbolicLinkAndIgnoresAnOldJavaHome() throws IOException {
+        Path oldJdk = Files.createDirectories(directory.resolve("old jdk/bin")).getParent();
+        Files.writeString(oldJdk.resolve("release"), "JAVA_VERSION=\"17.0.15\"\n");
+        Files.createSymbolicLink(oldJdk.resolve("bin/java"), Path.of("/bin/false"));
+        Path link = Files.createSymbolicLink(
+                directory.resolve("link"), Path.of(prepareTuvalu().command().getFirst()));
+        var builder = new ProcessBuilder(link.toString(), "--version").directory(directory.toFile());
+        builder.environment().put("JAVA_HOME", oldJdk.toString());
+        builder.environment().merge("PATH", System.getProperty("java.home") + "/bin", (path, jdk) -> path + ":" + jdk);
+
+        CommandResult result = runProcess(builder);
+
+        result.assertSuccess();
+        assertThat(result.output()).matches("tuvalu \\d+\\.\\d+\\.\\d+.*\n");
+    }
+
+    @Test
+    void letsTheEnvironmentReplaceTheCollectorOfARole() throws IOException {
+        ProcessBuilder builder = prepareTuvalu("node", "--role", "replica");
+        builder.environment().put("TUVALU_REPLICA_JAVA_OPTS", "-XX:+UseParallelGC -Xlog:gc --version");
+
+        assertThat(runProcess(builder).output()).contains("Using Parallel");
+    }
+
+    @Test
+    void initCreatesPrivateCredentialsAndKeepsExistingOnes() throws IOException {
+        Path secretFile = directory.resolve("credentials/cluster-secret");
+        runTuvalu("init", "--dir", secretFile.getParent()).assertSuccess();
+        String secret = Files.readString(secretFile).strip();
+
+        CommandResult result = runTuvalu("init", "--dir", secretFile.getParent());
+
+        assertThat(result.output()).contains(secretFile.toString()).doesNotContain(secret);
+        assertThat(secretFile).content().startsWith(secret);
+        assertThat(Files.getPosixFilePermissions(secretFile)).isEqualTo(PosixFilePermissions.fromString("rw-------"));
+    }
+
+    @Test
+    void refusesBadInputOnOneLine() throws IOException {
+        runTuvalu("up", "--dir", directory, "--set", "serving.max_lagg=5s").assertFailure("serving.max_lagg");
+        runTuvalu("up", "--dir", directory, "--config", directory.resolve("absent.conf"))
+                .assertFailure("absent.conf");
+        runTuvalu("up", "--dir", directory, "--replicas", 61).assertFailure("--replicas is 61; expected 1 to 60");
+        runTuvalu("status", "--dir", directory).assertFailure("has no cluster.json");
+    }
+
+    @Test
+    void startsNothingWhenAPortIsInUse() throws IOException {
+        int basePort = TestCluster.selectBasePort();
+        try (var _ = new ServerSocket(basePort + 81, 1, InetAddress.getLoopbackAddress())) {
+            runTuvalu("up", "--dir", directory, "--base-port", basePort)
+                    .assertFailure("Port %d of replica-0 is in use".formatted(basePort + 81));
+        }
+
+        assertThat(directory.resolve("cluster.json")).doesNotExist();
+    }
+
+    @Test
+    void reportsWhyANodeExitedAndUndoesTheCreation() throws IOException {
+        ProcessBuilder builder = prepareTuvalu("up", "--dir", directory, "--base-port", TestCluster.selectBasePort());
+        builder.environment().put("TUVALU_TRAINER_JAVA_OPTS", "-XX:+NoSuchFlag");
+
+        runProcess(builder).assertFailure("exited before it was ready", "NoSuchFlag");
+
+        assertThat(directory.resolve("cluster.json")).doesNotExist();
+        assertThat(ProcessHandle.allProcesses().flatMap(process -> process.info().commandLine().stream()))
+                .noneMatch(commandLine -> commandLine.contains(directory.toString()));
+    }
+}
