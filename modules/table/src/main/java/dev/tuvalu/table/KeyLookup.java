@@ -29,6 +29,7 @@ final class KeyLookup {
 
     private final int[] positions = new int[BLOCK_SIZE];
     private final long[] addresses = new long[BLOCK_SIZE];
+    private final long[] insertionAddresses = new long[BLOCK_SIZE];
 
     /** Receives the prefetching loads, which the compiler would otherwise remove. */
     @SuppressWarnings("UnusedVariable")
@@ -56,7 +57,7 @@ final class KeyLookup {
             rowIndexes[pendingOffsets[index]] = 0;
         }
         locateCandidates(storesByShard, count);
-        prefetchRows(format, count);
+        prefetchRows(addresses, count, format);
         verifyCandidates(storesByShard, format, keys, start, count);
     }
 
@@ -65,7 +66,19 @@ final class KeyLookup {
         for (int offset = 0; offset < count; offset++) {
             addresses[offset] = store.getAddress(rowPositions.getValue(start + offset));
         }
-        prefetchRows(store.getFormat(), count);
+        prefetchRows(addresses, count, store.getFormat());
+    }
+
+    /** Prefetches the rows that inserting the block's absent keys will allocate. Only the writer may call this. */
+    void prefetchInsertions(RowStore store, int count) {
+        int absentCount = 0;
+        for (int offset = 0; offset < count; offset++) {
+            if (positions[offset] == RowStore.NO_POSITION) {
+                insertionAddresses[absentCount++] =
+                        store.getAddress(store.selectSegment(hashes[offset]).estimateNextPosition());
+            }
+        }
+        prefetchRows(insertionAddresses, absentCount, store.getFormat());
     }
 
     long getHash(int offset) {
@@ -139,11 +152,11 @@ final class KeyLookup {
         }
     }
 
-    private void prefetchRows(RowFormat format, int count) {
+    private void prefetchRows(long[] rows, int count, RowFormat format) {
         int lastByteOffset = format.rowBytes() - 1;
         int sink = 0;
         for (int offset = 0; offset < count; offset++) {
-            sink += NativeMemory.getByte(addresses[offset]) + NativeMemory.getByte(addresses[offset] + lastByteOffset);
+            sink += NativeMemory.getByte(rows[offset]) + NativeMemory.getByte(rows[offset] + lastByteOffset);
         }
         prefetchSink = sink;
     }

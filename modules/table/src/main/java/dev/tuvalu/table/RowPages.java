@@ -24,6 +24,10 @@ final class RowPages {
         this.segmentMask = layout.segmentCount() - 1;
     }
 
+    int getPageBytes() {
+        return ROWS_PER_PAGE * rowBytes;
+    }
+
     int getPosition(int segment, int rowIndex) {
         return rowIndex << segmentBits | segment;
     }
@@ -52,7 +56,7 @@ final class RowPages {
         if (entry >= pages.length) {
             pages = Arrays.copyOf(pages, Math.max((entry | segmentMask) + 1, pages.length + pages.length / 4));
         }
-        long page = memory.allocateBlock((long) ROWS_PER_PAGE * rowBytes);
+        long page = memory.allocateBlock(getPageBytes());
         pages[entry] = page;
         return page;
     }
@@ -61,7 +65,7 @@ final class RowPages {
         long[] currentPages = pages;
         for (int entry = segment; entry < currentPages.length; entry += segmentMask + 1) {
             if (currentPages[entry] != 0) {
-                memory.freeBlock(currentPages[entry], (long) ROWS_PER_PAGE * rowBytes);
+                memory.freeBlock(currentPages[entry], getPageBytes());
                 currentPages[entry] = 0;
             }
         }

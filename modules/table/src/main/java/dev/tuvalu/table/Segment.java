@@ -15,7 +15,6 @@ import java.util.concurrent.atomic.AtomicLongArray;
  * changed. The count has no "in progress" value, so a descheduled writer cannot make a reader wait.
  */
 final class Segment {
-
     private final int number;
     private final RowFormat format;
     private final RowPages rowPages;
@@ -33,10 +32,10 @@ final class Segment {
     private int rowCount;
 
     Segment(int number, RowFormat format, RowPages rowPages, AtomicLongArray descriptors, TableMemory memory) {
-        this.descriptors = descriptors;
         this.number = number;
         this.format = format;
         this.rowPages = rowPages;
+        this.descriptors = descriptors;
         this.memory = memory;
         this.maxRowCount = Math.min(KeyIndex.MAX_ROW_INDEX, rowPages.getRowIndex(Integer.MAX_VALUE));
         descriptors.set(number, KeyIndex.EMPTY_DESCRIPTOR);
@@ -53,6 +52,11 @@ final class Segment {
 
     int getReclaimCount() {
         return reclaimCount;
+    }
+
+    /** Returns the position of the next inserted row, or one shortly before it. */
+    int estimateNextPosition() {
+        return rowPages.getPosition(number, rowCount < rowIndexLimit ? lowestFreeRow : rowIndexLimit);
     }
 
     long getRowAddress(int rowIndex) {
@@ -126,9 +130,8 @@ final class Segment {
         return rowIndexLimit++;
     }
 
-    /** Rebuilds the index with room for a fifth more rows, which is all that the memory budget allows. */
     private void replaceIndex() {
-        long descriptor = KeyIndex.allocateIndex(memory, rowCount + rowCount / 5 + 1);
+        long descriptor = KeyIndex.allocateIndex(memory, rowCount, rowPages.getPageBytes());
         for (int rowIndex = 0; rowIndex < rowIndexLimit; rowIndex++) {
             long row = getRowAddress(rowIndex);
             if (format.getFeature(row) != RowFormat.NO_FEATURE) {

@@ -40,8 +40,10 @@ final class SnapshotPublisher {
 
     /** Must precede any change that is not recorded in the undo log. */
     void withdrawSnapshot() {
-        snapshot = null;
-        replaceUndoLog(1);
+        if (snapshot != null) {
+            snapshot = null;
+            replaceUndoLog(1);
+        }
     }
 
     /** Returns the log in which a step records its {@code changeCount} changes. */

@@ -85,6 +85,7 @@ final class StepApplier {
     private void applyKeyedRows(UndoLog undoLog, long clockMillis, int start, int count) {
         KeyBatch keys = columns.getKeys();
         lookup.findRows(singleStore, format, keys, start, count);
+        lookup.prefetchInsertions(store, count);
         for (int offset = 0; offset < count; offset++) {
             long hash = lookup.getHash(offset);
             if (isSelected(hash)) {

@@ -59,9 +59,11 @@ record UpdateCodec(int dimension, int bits) {
         for (int index = 0; index < dimension; index += LANE_COUNT) {
             int bitOffset = index * bits;
             long codes = input.getLong(offset + CODES_OFFSET + (bitOffset >>> 6) * Long.BYTES);
-            long changes = ((codes >>> ((bitOffset & 63) >>> 2) & codeMask) - zeroCodes) * scale;
+            int groupShift = (bitOffset & (Long.SIZE - 1)) >>> 2;
+            long changes = (((codes >>> groupShift) & codeMask) - zeroCodes) * scale;
             long address = weightsAddress + (long) index * Short.BYTES;
-            NativeMemory.putLong(address, (NativeMemory.getLong(address) ^ LANE_SIGN_BITS) + changes ^ LANE_SIGN_BITS);
+            long unsignedWeights = NativeMemory.getLong(address) ^ LANE_SIGN_BITS;
+            NativeMemory.putLong(address, (unsignedWeights + changes) ^ LANE_SIGN_BITS);
         }
         NativeMemory.putShort(biasAddress, bias);
     }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.tuvalu.core.data.RowBatch;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -74,6 +75,31 @@ class UpdateEncodingTest {
                 assertThat(getWeights(readRows(shard.replica, ONE_KEY), 0))
                         .containsExactly(0, 0, 0, Short.MAX_VALUE, Short.MIN_VALUE);
             }
+        }
+    }
+
+    @Test
+    void roundsEquallyInVectorAndScalarCode() {
+        var random = new SplittableRandom(4);
+        float[] specialValues = {Float.NaN, Float.NEGATIVE_INFINITY, Float.MAX_VALUE, -20, 0};
+        // Three weights are fewer than any vector's lanes, and sixteen fill whole vectors.
+        var scalarRounder = new UpdateRounder(3);
+        var vectorRounder = new UpdateRounder(16);
+        short[] weights = new short[17];
+        float[] update = new float[17];
+        for (int seed = 0; seed < 5000; seed++) {
+            for (int index = 0; index < 3; index++) {
+                weights[index] = (short) random.nextInt();
+                update[index] =
+                        random.nextInt(5) == 0 ? specialValues[random.nextInt(5)] : (float) random.nextGaussian();
+            }
+            int scale = random.nextInt(1, 100);
+            scalarRounder.setSeed(seed);
+            vectorRounder.setSeed(seed);
+
+            assertThat(vectorRounder.boundChanges(update)).isEqualTo(scalarRounder.boundChanges(update));
+            assertThat(vectorRounder.roundUpdate(weights, update, scale))
+                    .startsWith(Arrays.copyOf(scalarRounder.roundUpdate(weights, update, scale), 3));
         }
     }
 
