@@ -15,6 +15,9 @@ import java.util.TreeMap;
  * <p>Silence counts only while the controller can observe: not while it is paused, and not while it hears from at most
  * half of the voters, which are the nodes other than replicas. If that lasts for the startup grace although the
  * controller hears from most controllers and from some other node, the silent nodes have really failed.
+ *
+ * <p>Nodes return one by one after an outage. So after its start, and after it has heard only a minority for a failure
+ * timeout, the view is unreliable until every member is back or a majority has been back for the startup grace.
  */
 final class LivenessTracker {
     private static final class NodeState {
@@ -35,20 +38,23 @@ final class LivenessTracker {
     private final ControllerSettings settings;
     private final int controllerCount;
     private final Map<String, NodeState> nodes = new TreeMap<>();
-    private final long startedAtNanos;
     private long updatedAtNanos;
     private long observingSinceNanos;
     private long minoritySinceNanos;
+    private long connectedAtNanos;
+    private long outageAtNanos;
+    private boolean awaitingMembers = true;
     private boolean reliable;
     private boolean changed;
 
     LivenessTracker(ControllerSettings settings, int controllerCount, long nowNanos) {
         this.settings = settings;
         this.controllerCount = controllerCount;
-        this.startedAtNanos = nowNanos;
         this.updatedAtNanos = nowNanos;
         this.observingSinceNanos = nowNanos;
         this.minoritySinceNanos = nowNanos;
+        this.connectedAtNanos = nowNanos;
+        this.outageAtNanos = nowNanos;
     }
 
     void recordHeartbeat(HeartbeatRequest heartbeat, long nowNanos) {
@@ -73,7 +79,8 @@ final class LivenessTracker {
         boolean wasPaused =
                 nowNanos - updatedAtNanos > settings.failureTimeout().toNanos() / 2;
         updatedAtNanos = nowNanos;
-        boolean canObserve = !wasPaused && isConnected(placement);
+        boolean connected = updateConnectivity(placement);
+        boolean canObserve = connected && !wasPaused;
         if (!canObserve) {
             observingSinceNanos = nowNanos;
         }
@@ -85,9 +92,7 @@ final class LivenessTracker {
         }
         Duration retention = settings.replicaGrace().plus(settings.startupGrace());
         nodes.values().removeIf(node -> !node.alive && hasBeenSilent(node.heardAtNanos, retention));
-        reliable = canObserve
-                && (nowNanos - startedAtNanos > settings.startupGrace().toNanos()
-                        || placement.getMembersList().stream().allMatch(member -> nodes.containsKey(member.getName())));
+        reliable = canObserve && !awaitingMembers;
     }
 
     /** Returns whether a placement may be based on this view. */
@@ -116,7 +121,7 @@ final class LivenessTracker {
     boolean isExpectedBack(String replica) {
         NodeState node = nodes.get(replica);
         return node == null
-                ? updatedAtNanos - startedAtNanos <= settings.replicaGrace().toNanos()
+                ? updatedAtNanos - outageAtNanos <= settings.replicaGrace().toNanos()
                 : !node.alive && !hasBeenSilent(node.heardAtNanos, settings.replicaGrace());
     }
 
@@ -130,7 +135,8 @@ final class LivenessTracker {
         return 2 * voteCount > voters.size();
     }
 
-    private boolean isConnected(Placement placement) {
+    /** Returns whether the silence of a node means that the node, and not this controller, has failed. */
+    private boolean updateConnectivity(Placement placement) {
         List<NodeState> voters = listRecentVoters();
         long silentCount = placement.getMembersList().stream()
                 .filter(member -> member.getRole() != Role.REPLICA && !isRecent(member))
@@ -144,8 +150,19 @@ final class LivenessTracker {
                 || nodes.values().stream().noneMatch(node -> node.getRole() != Role.COORDINATOR && isRecent(node))) {
             minoritySinceNanos = updatedAtNanos;
         }
-        return hasMajority
-                || updatedAtNanos - minoritySinceNanos > settings.startupGrace().toNanos();
+        boolean hasMajorityFailed = hasElapsed(minoritySinceNanos, settings.startupGrace());
+        boolean connected = hasMajority || hasMajorityFailed;
+        if (connected) {
+            connectedAtNanos = updatedAtNanos;
+        } else if (hasElapsed(connectedAtNanos, settings.failureTimeout())) {
+            outageAtNanos = updatedAtNanos;
+            awaitingMembers = true;
+        }
+        awaitingMembers = awaitingMembers
+                && !hasMajorityFailed
+                && !hasElapsed(outageAtNanos, settings.startupGrace())
+                && !placement.getMembersList().stream().allMatch(this::isRecent);
+        return connected;
     }
 
     private List<NodeState> listRecentVoters() {
@@ -166,6 +183,10 @@ final class LivenessTracker {
     }
 
     private boolean hasBeenSilent(long heardAtNanos, Duration duration) {
-        return Math.min(updatedAtNanos - heardAtNanos, updatedAtNanos - observingSinceNanos) > duration.toNanos();
+        return hasElapsed(heardAtNanos, duration) && hasElapsed(observingSinceNanos, duration);
+    }
+
+    private boolean hasElapsed(long sinceNanos, Duration duration) {
+        return updatedAtNanos - sinceNanos > duration.toNanos();
     }
 }

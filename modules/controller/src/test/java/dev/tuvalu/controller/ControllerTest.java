@@ -3,6 +3,7 @@ package dev.tuvalu.controller;
 import static dev.tuvalu.controller.PlacementQueries.listAssignedShards;
 import static dev.tuvalu.controller.PlacementQueries.listNames;
 import static dev.tuvalu.controller.PlacementQueries.listOwners;
+import static dev.tuvalu.controller.PlacementQueries.listTrainerCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -74,6 +75,26 @@ final class ControllerTest {
         simulator.runFor(Duration.ofSeconds(10));
 
         assertWorkUnchanged();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void movesNoCopyWhenNodesReturnOneByOneAfterLongOutage(boolean controllersRestart) {
+        long delayMillis = 30_000;
+        for (SimulatedProcess process : simulator.listProcesses()) {
+            if (!ControllerFixture.COORDINATORS.contains(process.getName())) {
+                process.crash();
+                simulator.schedule(Duration.ofMillis(delayMillis), process::restart);
+                delayMillis += 600;
+            } else if (controllersRestart) {
+                process.restart();
+            }
+        }
+        simulator.runFor(Duration.ofSeconds(45));
+
+        assertThat(fixture.listPlacementsSince(initial))
+                .allSatisfy(placement -> assertThat(listTrainerCopies(placement))
+                        .containsExactlyInAnyOrderElementsOf(listTrainerCopies(initial)));
     }
 
     @Test

@@ -59,6 +59,7 @@ final class LogSimulationTest {
             survivor.takeOver();
             simulator.runUntil(() -> survivor.writer != null, Duration.ofSeconds(5));
             survivor.readLog(checkpointVersion);
+            survivor.verifyCheckpoint();
             simulator.runFor(Duration.ofSeconds(10));
             simulator.schedule(Duration.ZERO, () -> verifyConvergence(survivor));
             simulator.runFor(Duration.ofMillis(1));
@@ -66,6 +67,9 @@ final class LogSimulationTest {
 
         void verifyConvergence(Node survivor) {
             assertThat(survivor.readEnd).as("ReadableLog").isEqualTo(committedEnd);
+            assertThat(survivor.readCheckpointVersion)
+                    .as("ReadableCheckpoint")
+                    .isGreaterThanOrEqualTo(checkpointVersion);
             assertThat(simulator.getLedgerStore().listLedgers().stream()
                             .filter(ledger -> ledger.label().path().startsWith(Log.PATH_PREFIX))
                             .map(LabeledLedger::ledgerId))
@@ -95,6 +99,7 @@ final class LogSimulationTest {
         final CheckpointStore checkpoints;
         LogWriter writer;
         long readEnd;
+        long readCheckpointVersion;
 
         Node(Run run, SimulatedProcess process) {
             this.run = run;
@@ -164,9 +169,10 @@ final class LogSimulationTest {
             onSuccess(checkpoints.readLatest(), latest -> {
                 long version = latest.map(CheckpointReader::getOldestVersion).orElse(0L);
                 assertThat(version).as("MonotonicCheckpoint").isGreaterThanOrEqualTo(minVersion);
-                latest.ifPresent(reader -> onSuccess(
-                        reader.readNextChunk(),
-                        chunk -> assertThat(chunk).as("IntactCheckpoint").isEqualTo(LogFixture.createEntry(version))));
+                latest.ifPresent(reader -> onSuccess(reader.readNextChunk(), chunk -> {
+                    assertThat(chunk).as("IntactCheckpoint").isEqualTo(LogFixture.createEntry(version));
+                    readCheckpointVersion = version;
+                }));
             });
         }
 
