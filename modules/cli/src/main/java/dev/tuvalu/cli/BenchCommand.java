@@ -13,12 +13,14 @@ import dev.tuvalu.cli.local.ClusterEndpoint;
 import dev.tuvalu.cli.local.ClusterSpec;
 import dev.tuvalu.cli.local.LocalCluster;
 import dev.tuvalu.cli.local.TemporaryCluster;
+import dev.tuvalu.client.ClientSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -49,6 +51,13 @@ final class BenchCommand extends Subcommand {
             arity = "1..*",
             description = "Runs no load: merges and audits the partial reports of a run's generators.")
     private List<Path> partialReportFiles = new ArrayList<>();
+
+    @Option(
+            names = "--connections",
+            paramLabel = "N",
+            description = "Connections to each node, which serves each on one thread. Without it: 8 divided by the"
+                    + " generator count, and at least 2.")
+    private @Nullable Integer connectionsPerNode;
 
     @Option(names = "--skip-preload", description = "Skips the preload even if rows are missing.")
     private boolean skipPreload;
@@ -107,7 +116,12 @@ final class BenchCommand extends Subcommand {
     }
 
     private PartialReport runGenerator(ClusterEndpoint endpoint, BenchSettings settings) {
-        try (GrpcConnection connection = endpoint.openConnection()) {
+        int connectionCount =
+                Objects.requireNonNullElse(connectionsPerNode, Math.max(2, 8 / settings.generatorCount()));
+        ClientSettings clientSettings = endpoint.createSettingsBuilder()
+                .setConnectionsPerNode(connectionCount)
+                .build();
+        try (var connection = new GrpcConnection(endpoint.seedUrls(), clientSettings)) {
             return new Benchmark(connection, settings, generatorIndex, this::printProgress).runGenerator(skipPreload);
         }
     }

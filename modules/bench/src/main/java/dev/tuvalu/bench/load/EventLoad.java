@@ -13,8 +13,8 @@ import java.util.function.Consumer;
 
 /** Sends the event batches. A batch that fails has an infinite latency, and is then resent so that it can be audited. */
 final class EventLoad {
-    private static final double MAX_THREAD_EVENT_RATE = 1_000_000;
-    private static final double MAX_THREAD_BATCH_RATE = 10_000;
+    private static final double MAX_THREAD_EVENT_RATE = 500_000;
+    private static final double MAX_THREAD_BATCH_RATE = 4_000;
     /** Bounds the memory of unacknowledged batches during an outage. Further batches fail without being sent. */
     private static final int MAX_PENDING_EVENTS = 8_000_000;
 

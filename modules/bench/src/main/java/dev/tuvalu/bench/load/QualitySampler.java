@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
 
 /** Predict-then-learn on the running cluster: scores sampled events, and only then passes them to the event load. */
 final class QualitySampler {
-    private static final double MAX_THREAD_RATE = 10_000;
+    private static final double MAX_THREAD_RATE = 4_000;
     private static final int MAX_QUEUED_EVENTS = 100_000;
 
     private final LoadContext context;

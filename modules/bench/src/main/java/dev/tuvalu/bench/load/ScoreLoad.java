@@ -22,8 +22,10 @@ import java.util.stream.IntStream;
 
 /** Sends the scoring requests, each with newly drawn candidates, to the healthy replicas in turn. */
 final class ScoreLoad {
-    private static final double MAX_THREAD_REQUEST_RATE = 15_000;
-    private static final double MAX_THREAD_CANDIDATE_RATE = 5_000_000;
+    /** Starting a call can take 80 us on a busy machine, and a thread needs slack to recover from being descheduled. */
+    private static final double MAX_THREAD_REQUEST_RATE = 4_000;
+
+    private static final double MAX_THREAD_CANDIDATE_RATE = 1_000_000;
 
     private final LoadContext context;
     private final int candidateCount;

@@ -38,7 +38,9 @@ public final class UsageMonitor {
             ClusterConnection connection, TimedInterval interval) {
         List<CompletableFuture<Optional<NodeUsage>>> results = connection.getTopology().getNodesList().stream()
                 .filter(node -> !node.getUrl().isEmpty())
-                .map(node -> scrapeMetrics(connection, node, interval.startNanos())
+                // The first scrape loads classes on both sides, so a discarded one precedes the timed interval.
+                .map(node -> scrapeMetrics(connection, node, System.nanoTime())
+                        .thenCompose(_ -> scrapeMetrics(connection, node, interval.startNanos()))
                         .thenCombine(
                                 scrapeMetrics(connection, node, interval.getEndNanos()),
                                 (start, end) -> computeUsage(node, start, end))
