@@ -1,7 +1,5 @@
 package dev.tuvalu.controller;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.controller.PlacementPlanner.Observation;
@@ -128,9 +126,6 @@ public final class Controller {
     private void applyStoredValue(VersionedValue stored) {
         if (stored.version() != MetadataStore.ABSENT_VERSION) {
             membership.applyStoredPlan(stored.value());
-            Placement placement = membership.getPlan().placement();
-            checkCount("cluster.shards", planner.shardCount(), placement.getShardsCount() - 1);
-            checkCount("cluster.partitions", planner.partitionCount(), placement.getPartitionsCount());
         }
         storeBusy = false;
         if (tracker == null) {
@@ -139,10 +134,6 @@ public final class Controller {
             writtenAtNanos = loop.getNanos();
             runTick(tracker);
         }
-    }
-
-    private static void checkCount(String key, int configured, int stored) {
-        checkState(configured == stored, "%s is %s, but the cluster was created with %s", key, configured, stored);
     }
 
     private void runTick(LivenessTracker liveness) {

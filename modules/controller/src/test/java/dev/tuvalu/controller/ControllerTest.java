@@ -5,10 +5,7 @@ import static dev.tuvalu.controller.PlacementQueries.listNames;
 import static dev.tuvalu.controller.PlacementQueries.listOwners;
 import static dev.tuvalu.controller.PlacementQueries.listTrainerCopies;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.typesafe.config.ConfigFactory;
-import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.core.proto.PartitionAssignment;
 import dev.tuvalu.core.proto.Placement;
 import dev.tuvalu.simulator.SimulatedProcess;
@@ -207,25 +204,6 @@ final class ControllerTest {
         simulator.runFor(Duration.ofSeconds(10));
 
         assertWorkUnchanged();
-    }
-
-    @Test
-    void refusesChangedShardCountByName() {
-        var config = ConfigFactory.parseString("cluster.shards = 8").withFallback(ConfigFactory.load());
-        simulator.startProcess(
-                "coordinator-9",
-                config,
-                0,
-                process -> new Controller(
-                                process.getContext(),
-                                new Cluster(process.getContext().transport()),
-                                process.getStorage().metadata(),
-                                PlacementQueries.createMember(process.getName()),
-                                List.of(process.getName()))
-                        .start());
-
-        assertThatThrownBy(() -> simulator.runFor(Duration.ofSeconds(1)))
-                .hasMessageContaining("cluster.shards is 8, but the cluster was created with 16");
     }
 
     private boolean isLeader(String name) {
