@@ -31,7 +31,7 @@ starts when a majority is back (`movesNoCopyWhenNodesReturnOneByOneAfterLongOuta
 
 ## Size
 
-1,001 nodes with 55-character host names, 256 shards, and a random half of the copies loaded:
+1,001 nodes with 53-character host names, 256 shards, and a random half of the copies loaded:
 
 | `serving.copies` | Protobuf with lists of names | Bitmaps over the members, then gzip |
 |---|---|---|
@@ -50,7 +50,7 @@ copies; 30, 10 and 12 ms with full replicas.
 | Only the loss of a node is urgent; one chain per four trainers | 4 | 141,833 |
 
 The two changes were measured only together. Other versions are 2 ms per member apart, and at least 100 ms. No shard
-copy moves in either case. Ownership does, because a standby that has loaded replaces an owner that has not.
+copy moves with the second rule. Ownership does, because a standby that has loaded replaces an owner that has not.
 
 ## Moves
 
