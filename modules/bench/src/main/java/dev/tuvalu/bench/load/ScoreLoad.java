@@ -27,6 +27,11 @@ final class ScoreLoad {
 
     private static final double MAX_THREAD_CANDIDATE_RATE = 1_000_000;
 
+    /** Bounds the memory of unanswered requests during overload. Further requests fail without being sent. */
+    private static final int MAX_PENDING_REQUESTS = 15_000;
+
+    private static final int MAX_PENDING_CANDIDATES = 3_000_000;
+
     private final LoadContext context;
     private final int candidateCount;
     private final LatencyRecorder latencies;
@@ -44,6 +49,10 @@ final class ScoreLoad {
             TrafficGenerator generator = context.createGenerator("scores-" + thread);
             long[][] columns = allocateColumns(candidateCount);
             return (index, dueNanos) -> {
+                if (pendingCalls.getCount() > Math.min(MAX_PENDING_REQUESTS, MAX_PENDING_CANDIDATES / candidateCount)) {
+                    latencies.recordFailure(dueNanos);
+                    return;
+                }
                 generator.setElapsedSeconds(context.getElapsedSeconds(dueNanos));
                 fillColumns(generator, columns);
                 startRequest(Requests.createScoreRequest(columns), index, dueNanos);
