@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Trains Tuvalu and Vowpal Wabbit (--lrq, rank 16) on the same synthetic events, and prints the events per CPU second
-# and the predict-then-learn log loss of each. Installs the peer from conda-forge, which requires micromamba.
+# of each. Installs the peer from conda-forge, which requires micromamba.
 #
 #   benchmarks/peers/vowpal-wabbit.sh [ROW_COUNT [EVENT_COUNT [EVENTS_PER_SECOND]]]
 set -euo pipefail
@@ -18,20 +18,18 @@ micromamba create --yes --quiet --prefix "$work_directory/peer" --channel conda-
 
 "$peers/../run.sh" TrainingBenchmark "$row_count" "$event_count" "$event_rate" "$work_directory/events.txt"
 
-# Prints the CPU seconds of one run, the interpreter's start included, and leaves the peer's output in peer.log.
-run_peer() {
+# Prints the CPU seconds of one run, the interpreter's start included.
+time_peer() {
   local TIMEFORMAT='%U %S'
-  { time "$work_directory/peer/bin/python" -m vowpalwabbit "$@" \
-    --loss_function logistic -b 24 --lrq ug16 --ftrl --ftrl_alpha 0.2 --ftrl_beta 1 \
-    &>"$work_directory/peer.log"; } 2>&1 | awk '{ print $1 + $2 }'
+  { time "$work_directory/peer/bin/python" -m vowpalwabbit --quiet --loss_function logistic -b 24 --lrq uc16 "$@"; } \
+    2>&1 | awk 'END { print $1 + $2 }'
 }
 
-# Tuvalu's figures exclude parsing, so the peer is measured from its binary cache, which this first run writes.
-run_peer --data "$work_directory/events.txt" --cache_file "$work_directory/events.cache" >/dev/null
-startup_seconds=$(run_peer --data /dev/null)
+# Tuvalu's figures exclude parsing, so the peer is measured from its binary cache, which its first run writes.
+input=(--data "$work_directory/events.txt" --cache_file "$work_directory/events.cache")
+time_peer "${input[@]}" >/dev/null
+startup_seconds=$(time_peer --data /dev/null)
 for _ in 1 2 3; do
-  seconds=$(run_peer --cache_file "$work_directory/events.cache")
-  awk -v events="$event_count" -v seconds="$seconds" -v startup="$startup_seconds" '/^average loss/ {
-    printf "Vowpal Wabbit: %d events per CPU second, log loss %.4f\n", events / (seconds - startup), $4
-  }' "$work_directory/peer.log"
+  awk -v events="$event_count" -v seconds="$(time_peer "${input[@]}")" -v startup="$startup_seconds" \
+    'BEGIN { printf "Vowpal Wabbit: %d events per CPU second\n", events / (seconds - startup) }'
 done
