@@ -5,6 +5,7 @@ import dev.tuvalu.bench.report.LatencySeries;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
@@ -21,6 +22,9 @@ final class Pacer {
         /** The index is the operation's position among this generator's operations of one kind. */
         void startOperation(long index, long dueNanos);
     }
+
+    /** The rate rises from zero over this share of the warm-up, so that code which is not compiled yet builds no backlog. */
+    private static final double RAMP_SHARE = 0.6;
 
     private final LoadContext context;
     private final LatencyRecorder lateness;
@@ -58,11 +62,15 @@ final class Pacer {
     private void runSchedule(Operation operation, int firstIndex, int stride, double periodNanos) {
         long startNanos = context.interval().startNanos()
                 - TimeUnit.SECONDS.toNanos(context.settings().warmupSeconds());
+        double rampNanos = (context.interval().startNanos() - startNanos) * RAMP_SHARE;
         for (long index = firstIndex; ; index += stride) {
             long globalIndex = index * context.settings().generatorCount() + context.generatorIndex();
             long dueNanos = startNanos + (long) (globalIndex * periodNanos);
             if (dueNanos - context.interval().getEndNanos() >= 0) {
                 return;
+            }
+            if (ThreadLocalRandom.current().nextDouble() * rampNanos > dueNanos - startNanos) {
+                continue;
             }
             long nowNanos;
             while ((nowNanos = System.nanoTime()) - dueNanos < 0) {
