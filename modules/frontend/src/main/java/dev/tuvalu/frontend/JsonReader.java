@@ -141,8 +141,7 @@ final class JsonReader {
         long value = 0;
         for (int index = parser.getTextOffset(); index < end; index++) {
             int digit = text[index] - '0';
-            long maxValue = digit <= MAX_LAST_DIGIT ? MAX_VALUE_BEFORE_DIGIT : MAX_VALUE_BEFORE_DIGIT - 1;
-            if (digit < 0 || digit > 9 || Long.compareUnsigned(value, maxValue) > 0) {
+            if (digit < 0 || digit > 9 || causesOverflow(value, digit)) {
                 throw createUnsignedLongError();
             }
             value = value * 10 + digit;
@@ -156,6 +155,11 @@ final class JsonReader {
         JsonToken token = parser.currentToken();
         String path = formatPath(token != null && token.isStructStart() ? context.getParent() : context);
         return path.isEmpty() ? "body" : path;
+    }
+
+    /** Tests the value first: that branch is predictable, and one on the digit is not. */
+    private static boolean causesOverflow(long value, int digit) {
+        return Long.compareUnsigned(value, MAX_VALUE_BEFORE_DIGIT) >= 0 && (value != MAX_VALUE_BEFORE_DIGIT || digit > MAX_LAST_DIGIT);
     }
 
     private static String formatPath(JsonStreamContext context) {
