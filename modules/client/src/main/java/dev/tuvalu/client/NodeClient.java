@@ -21,22 +21,26 @@ import dev.tuvalu.api.v1.StatusResponse;
 import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.api.v1.TopologyRequest;
+import io.grpc.MethodDescriptor;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 
-/** Calls exactly one node, without retries and without a bound on the calls in flight. */
+/** Calls exactly one node, without retries. A call beyond a connection's bound fails at once with OVERLOADED. */
 public final class NodeClient implements AutoCloseable {
     /** A digest spans many steps of a shard, so it can take far longer than a read. */
     private static final Duration DIGEST_TIMEOUT = Duration.ofMinutes(10);
 
     private final String url;
-    private final NodeConnections connections;
+    private final Connection[] connections;
     private final long ingestTimeoutNanos;
     private final long readTimeoutNanos;
 
     private NodeClient(String url, ClientSettings settings) {
         this.url = url;
-        connections = new NodeConnections(url, settings);
+        connections = new Connection[settings.connectionsPerNode()];
+        Arrays.setAll(connections, _ -> new Connection(url, settings));
         ingestTimeoutNanos = settings.ingestTimeout().toNanos();
         readTimeoutNanos = settings.readTimeout().toNanos();
     }
@@ -51,45 +55,48 @@ public final class NodeClient implements AutoCloseable {
     }
 
     public CompletableFuture<TokenResponse> sendEvents(SendEventsRequest request) {
-        return connections.startCall(IngestGrpc.getSendEventsMethod(), request, ingestTimeoutNanos);
+        return startCall(IngestGrpc.getSendEventsMethod(), request, ingestTimeoutNanos);
     }
 
     public CompletableFuture<TokenResponse> createBarrier() {
-        return connections.startCall(
-                IngestGrpc.getCreateBarrierMethod(), BarrierRequest.getDefaultInstance(), ingestTimeoutNanos);
+        return startCall(IngestGrpc.getCreateBarrierMethod(), BarrierRequest.getDefaultInstance(), ingestTimeoutNanos);
     }
 
     public CompletableFuture<ScoreResponse> scoreCandidates(ScoreRequest request) {
-        return connections.startCall(
-                ScoringGrpc.getScoreMethod(), request, getReadTimeoutNanos(request.getMaxWaitMs()));
+        return startCall(ScoringGrpc.getScoreMethod(), request, getReadTimeoutNanos(request.getMaxWaitMs()));
     }
 
     public CompletableFuture<RowsResponse> getRows(RowsRequest request) {
-        return connections.startCall(RowsGrpc.getGetRowsMethod(), request, getReadTimeoutNanos(request.getMaxWaitMs()));
+        return startCall(RowsGrpc.getGetRowsMethod(), request, getReadTimeoutNanos(request.getMaxWaitMs()));
     }
 
     public CompletableFuture<StatusResponse> getStatus() {
-        return connections.startCall(
-                AdminGrpc.getGetStatusMethod(), StatusRequest.getDefaultInstance(), readTimeoutNanos);
+        return startCall(AdminGrpc.getGetStatusMethod(), StatusRequest.getDefaultInstance(), readTimeoutNanos);
     }
 
     public CompletableFuture<Topology> getTopology() {
-        return connections.startCall(
-                AdminGrpc.getGetTopologyMethod(), TopologyRequest.getDefaultInstance(), readTimeoutNanos);
+        return startCall(AdminGrpc.getGetTopologyMethod(), TopologyRequest.getDefaultInstance(), readTimeoutNanos);
     }
 
     public CompletableFuture<DigestResponse> getDigest(DigestRequest request) {
-        return connections.startCall(AdminGrpc.getGetDigestMethod(), request, DIGEST_TIMEOUT.toNanos());
+        return startCall(AdminGrpc.getGetDigestMethod(), request, DIGEST_TIMEOUT.toNanos());
     }
 
     public CompletableFuture<DrainResponse> drainNode() {
-        return connections.startCall(AdminGrpc.getDrainMethod(), DrainRequest.getDefaultInstance(), readTimeoutNanos);
+        return startCall(AdminGrpc.getDrainMethod(), DrainRequest.getDefaultInstance(), readTimeoutNanos);
     }
 
     /** Fails the calls in flight. */
     @Override
     public void close() {
-        connections.close();
+        for (Connection connection : connections) {
+            connection.close();
+        }
+    }
+
+    private <Q, R> CompletableFuture<R> startCall(MethodDescriptor<Q, R> method, Q request, long timeoutNanos) {
+        Connection connection = connections[ThreadLocalRandom.current().nextInt(connections.length)];
+        return connection.startCall(method, request, timeoutNanos);
     }
 
     private long getReadTimeoutNanos(int maxWaitMillis) {

@@ -159,7 +159,8 @@ final class JsonReader {
 
     /** Tests the value first: that branch is predictable, and one on the digit is not. */
     private static boolean causesOverflow(long value, int digit) {
-        return Long.compareUnsigned(value, MAX_VALUE_BEFORE_DIGIT) >= 0 && (value != MAX_VALUE_BEFORE_DIGIT || digit > MAX_LAST_DIGIT);
+        return Long.compareUnsigned(value, MAX_VALUE_BEFORE_DIGIT) >= 0
+                && (value != MAX_VALUE_BEFORE_DIGIT || digit > MAX_LAST_DIGIT);
     }
 
     private static String formatPath(JsonStreamContext context) {

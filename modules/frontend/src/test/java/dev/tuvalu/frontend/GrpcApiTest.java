@@ -144,7 +144,7 @@ class GrpcApiTest {
             calls.add(fixture.grpc.createBarrier());
         }
         await().atMost(TIMEOUT).until(() -> fixture.node.requests.size() == capacity);
-        assertFailure(fixture.grpc.createBarrier(), ErrorCode.OVERLOADED, "");
+        assertFailure(fixture.grpc.createBarrier(), ErrorCode.OVERLOADED, (64 << 20) + " bytes are in flight");
         assertThat(fixture.grpc.getStatus()).succeedsWithin(TIMEOUT);
         fixture.node.precondition.complete(null);
         assertThat(calls).allSatisfy(call -> assertThat(call).succeedsWithin(TIMEOUT));

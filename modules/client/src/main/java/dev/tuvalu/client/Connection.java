@@ -5,8 +5,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.GrpcErrors;
 import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.api.v1.AdminGrpc;
 import io.grpc.CallOptions;
 import io.grpc.ChannelCredentials;
 import io.grpc.ClientCall;
@@ -18,14 +20,12 @@ import io.grpc.Status;
 import io.grpc.TlsChannelCredentials;
 import io.grpc.netty.NettyChannelBuilder;
 import java.net.URI;
-import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 
-/** The gRPC connections to one node, and unary calls over them. */
-final class NodeConnections implements AutoCloseable {
+/** One gRPC connection to a node, and unary calls over it. Thread-safe. */
+final class Connection implements AutoCloseable {
     private static final Metadata.Key<String> AUTHORIZATION_KEY =
             Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
     private static final long RECONNECT_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
@@ -34,10 +34,16 @@ final class NodeConnections implements AutoCloseable {
 
     private final String url;
     private final String authorization;
-    private final ManagedChannel[] channels;
+    private final ManagedChannel channel;
+    private final CallLimiter dataCalls = new CallLimiter(System.nanoTime());
+    private final CallLimiter adminCalls = new CallLimiter(System.nanoTime());
+
+    /** Shared, so that refusing a call is cheap. */
+    private final TuvaluException overloadError;
+
     private volatile long lastReconnectNanos = System.nanoTime();
 
-    NodeConnections(String url, ClientSettings settings) {
+    Connection(String url, ClientSettings settings) {
         this.url = url;
         authorization = "Bearer " + settings.apiToken();
         URI uri = URI.create(url);
@@ -48,17 +54,21 @@ final class NodeConnections implements AutoCloseable {
                 url);
         ChannelCredentials credentials =
                 usesTls ? createTlsCredentials(settings.trustManagers()) : InsecureChannelCredentials.create();
-        channels = new ManagedChannel[settings.connectionsPerNode()];
-        Arrays.setAll(channels, _ -> createChannel(uri, credentials));
+        channel = createChannel(uri, credentials);
+        overloadError =
+                new TuvaluException(ErrorCode.OVERLOADED, url + ": too many calls are unanswered on this connection");
     }
 
     <Q, R> CompletableFuture<R> startCall(MethodDescriptor<Q, R> method, Q request, long timeoutNanos) {
-        ManagedChannel channel = channels[ThreadLocalRandom.current().nextInt(channels.length)];
+        CallLimiter limiter = AdminGrpc.SERVICE_NAME.equals(method.getServiceName()) ? adminCalls : dataCalls;
+        if (!limiter.tryAddCall(System.nanoTime())) {
+            return CompletableFuture.failedFuture(overloadError);
+        }
         ClientCall<Q, R> call =
                 channel.newCall(method, CallOptions.DEFAULT.withDeadlineAfter(timeoutNanos, NANOSECONDS));
         var headers = new Metadata();
         headers.put(AUTHORIZATION_KEY, authorization);
-        var listener = new ResponseListener<R>();
+        var listener = new ResponseListener<R>(limiter);
         call.start(listener, headers);
         call.request(1);
         call.sendMessage(request);
@@ -69,9 +79,7 @@ final class NodeConnections implements AutoCloseable {
     /** Fails the calls in flight. */
     @Override
     public void close() {
-        for (ManagedChannel channel : channels) {
-            channel.shutdownNow();
-        }
+        channel.shutdownNow();
     }
 
     /** The reconnect backoff of gRPC grows to two minutes, which would keep a restarted node unused for as long. */
@@ -79,9 +87,7 @@ final class NodeConnections implements AutoCloseable {
         long nowNanos = System.nanoTime();
         if (nowNanos - lastReconnectNanos >= RECONNECT_INTERVAL_NANOS) {
             lastReconnectNanos = nowNanos;
-            for (ManagedChannel channel : channels) {
-                channel.resetConnectBackoff();
-            }
+            channel.resetConnectBackoff();
         }
     }
 
@@ -106,7 +112,12 @@ final class NodeConnections implements AutoCloseable {
 
     private final class ResponseListener<R> extends ClientCall.Listener<R> {
         private final CompletableFuture<R> result = new CompletableFuture<>();
+        private final CallLimiter limiter;
         private @Nullable R response;
+
+        ResponseListener(CallLimiter limiter) {
+            this.limiter = limiter;
+        }
 
         @Override
         public void onMessage(R message) {
@@ -115,11 +126,15 @@ final class NodeConnections implements AutoCloseable {
 
         @Override
         public void onClose(Status status, Metadata trailers) {
+            limiter.removeCall();
             if (status.isOk() && response != null) {
                 result.complete(response);
                 return;
             }
             TuvaluException error = GrpcErrors.toTuvaluException(status, trailers);
+            if (error.getCode() == ErrorCode.OVERLOADED) {
+                limiter.recordRefusal(System.nanoTime());
+            }
             if (!trailers.containsKey(GrpcErrors.ERROR_CODE_KEY)) {
                 resetReconnectBackoff();
                 error = new TuvaluException(error.getCode(), url + ": " + error.getMessage(), error.getCause());
