@@ -19,6 +19,10 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.TlsChannelCredentials;
 import io.grpc.netty.NettyChannelBuilder;
+import io.netty.util.HashedWheelTimer;
+import io.netty.util.Timeout;
+import io.netty.util.Timer;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.URI;
 import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.TrustManagerFactory;
@@ -31,6 +35,10 @@ final class Connection implements AutoCloseable {
     private static final long RECONNECT_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
     private static final int KEEPALIVE_SECONDS = 10;
     private static final int MAX_RESPONSE_BYTES = 256 << 20;
+
+    /** Replaces gRPC deadlines, which set a timer on an I/O thread of both the client and the server for each call. */
+    private static final Timer TIMEOUTS =
+            new HashedWheelTimer(new DefaultThreadFactory("tuvalu-client-timeouts", true), 20, MILLISECONDS);
 
     private final String url;
     private final String authorization;
@@ -64,8 +72,7 @@ final class Connection implements AutoCloseable {
         if (!limiter.tryAddCall(System.nanoTime())) {
             return CompletableFuture.failedFuture(overloadError);
         }
-        ClientCall<Q, R> call =
-                channel.newCall(method, CallOptions.DEFAULT.withDeadlineAfter(timeoutNanos, NANOSECONDS));
+        ClientCall<Q, R> call = channel.newCall(method, CallOptions.DEFAULT);
         var headers = new Metadata();
         headers.put(AUTHORIZATION_KEY, authorization);
         var listener = new ResponseListener<R>(limiter);
@@ -73,6 +80,11 @@ final class Connection implements AutoCloseable {
         call.request(1);
         call.sendMessage(request);
         call.halfClose();
+        Timeout timeout = TIMEOUTS.newTimeout(
+                _ -> call.cancel("no response within " + NANOSECONDS.toMillis(timeoutNanos) + " ms", null),
+                timeoutNanos,
+                NANOSECONDS);
+        var _ = listener.result.whenComplete((_, _) -> timeout.cancel());
         return listener.result;
     }
 
