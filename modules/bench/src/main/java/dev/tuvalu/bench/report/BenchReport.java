@@ -89,9 +89,13 @@ public record BenchReport(
     private static Figures computeFigures(BenchSettings settings, List<PartialReport> reports) {
         List<Measurements> generators =
                 reports.stream().map(PartialReport::measurements).toList();
+        double eventRate =
+                computeRate(generators, Measurements::acknowledgements, settings.seconds()) * settings.batchSize();
+        double scoreRate = computeRate(generators, Measurements::scores, settings.seconds());
+        // A backlog from the warm-up that drains within the interval must not raise a rate above the offered one.
         return new Figures(
-                computeRate(generators, Measurements::acknowledgements, settings.seconds()) * settings.batchSize(),
-                computeRate(generators, Measurements::scores, settings.seconds()),
+                Math.min(eventRate, (double) settings.eventRate()),
+                Math.min(scoreRate, (double) settings.scoreRate()),
                 generators.stream()
                         .mapToInt(Measurements::healthyReplicaCount)
                         .min()
