@@ -11,8 +11,8 @@ import java.time.Duration;
 
 /**
  * Trains a new model on one thread, table and dense network included, and prints the events per CPU second of the whole
- * process. Arguments: the row count, the event count, the event rate, and optionally a file to which the same events are
- * written in Vowpal Wabbit's format.
+ * process. Arguments: the row count, the event count, the event rate, and optionally a file to which the same events
+ * are written in Vowpal Wabbit's format.
  */
 public final class TrainingBenchmark {
     private static final int ROUND_COUNT = 4;

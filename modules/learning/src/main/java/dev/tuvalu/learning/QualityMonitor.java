@@ -30,7 +30,7 @@ public final class QualityMonitor {
         this(Long.MAX_VALUE);
     }
 
-    /** Creates a monitor of recent events: the weight of all earlier events is halved after each {@code windowEvents}. */
+    /** Creates a monitor of recent events: the weight of earlier events halves after each {@code windowEvents}. */
     public QualityMonitor(long windowEvents) {
         this.windowEvents = windowEvents;
     }

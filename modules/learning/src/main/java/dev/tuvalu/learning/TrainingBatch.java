@@ -18,8 +18,8 @@ import java.util.Arrays;
  * The worker's side of training, for one batch of events at a time.
  *
  * <p>The sequence is: {@link #prepareEvents}; the caller fills the weights and presence of {@link #getRows} for
- * {@link #getKeys}; {@link #computeGradients}; then, with the rows unchanged, the encoding methods and {@link #recordPredictions}. The encoded
- * results are copies and stay valid when the batch is reused.
+ * {@link #getKeys}; {@link #computeGradients}; then, with the rows unchanged, the encoding methods and
+ * {@link #recordPredictions}. The encoded results are copies and stay valid when the batch is reused.
  */
 public final class TrainingBatch {
     private final int featureCount;

@@ -33,7 +33,7 @@ final class BinaryFormat {
         }
         if (encoded.size() != Integer.BYTES + bodyBytes) {
             throw new IllegalArgumentException(
-                    "%s has %d bytes; expected %d for the configured model.features, model.dimension and model.hidden_units"
+                    "%s has %d bytes; expected %d for model.features, model.dimension and model.hidden_units"
                             .formatted(name, encoded.size(), Integer.BYTES + bodyBytes));
         }
         return message;

@@ -143,7 +143,10 @@ public final class ForwardPass {
         MatrixMath.addPartialSums(products, logits, count);
     }
 
-    /** Adds a range of positions. The weight of a pair is the {@code partnerWeight} of its earlier feature times the {@code productWeight} of its later one. */
+    /**
+     * Adds a range of positions. The weight of a pair is the {@code partnerWeight} of its earlier feature times the
+     * {@code productWeight} of its later one.
+     */
     private void addFeatures(
             DenseNetwork network, int from, int to, float productWeight, float partnerWeight, int count) {
         if (from == to) {

@@ -3,7 +3,7 @@ package dev.tuvalu.model;
 /**
  * The learning rate of one parameter group: a row's bias, a row's embedding or a dense layer.
  *
- * <p>An update is a damped Newton step. The group's state is its <i>evidence</i>: the curvature of the loss that earlier
+ * <p>An update is a damped Newton step. The group's state is its <i>evidence</i>: the loss curvature that earlier
  * events contributed, per parameter and with exponential decay. The rate starts at the prior variance and falls as
  * evidence accumulates, and the decay keeps it from reaching zero.
  *

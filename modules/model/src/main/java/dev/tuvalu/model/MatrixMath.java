@@ -112,7 +112,7 @@ final class MatrixMath {
     /**
      * Converts fixed-point rows to real units, which is exact. The column count may be any number.
      *
-     * @param sourceOffsets for each row of {@code target} from {@code fromRow} to {@code toRow}, its start in the source
+     * @param sourceOffsets the start in {@code source} of each row, by its index in {@code target}
      */
     static void convertRows(
             short[] source, int[] sourceOffsets, Matrix target, int fromRow, int toRow, int columnCount) {

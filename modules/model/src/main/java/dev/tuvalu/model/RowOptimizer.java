@@ -8,7 +8,8 @@ import dev.tuvalu.core.data.Schema;
  * Initializes rows and turns their summed gradients into updates.
  *
  * <p>A row's 32 bits of state hold the evidence (see {@link LearningRate}) of its bias in the upper half and of its
- * embedding in the lower half. Each is an unsigned float with 5 exponent bits and 11 mantissa bits, plus 2^-7.
+ * embedding in the lower half. Each is an unsigned float with 5 exponent bits and 11 mantissa bits that encodes the
+ * evidence plus 2^-7, so that a state of 0 means no evidence.
  */
 public final class RowOptimizer {
     private static final float EVIDENCE_OFFSET = 0x1p-7f;
@@ -78,8 +79,7 @@ public final class RowOptimizer {
         float biasRate = biasRates[feature].computeRate(biasEvidence, biasCurvature, biasDamping);
         update[dimension] = VectorMath.clipValue(-biasRate * biasGradient, LearningRate.MAX_UPDATE);
 
-        // A push does not carry the embedding that it was computed from, but an unchanged bias shows that it is
-        // current.
+        // A push does not carry the pulled embedding, but an unchanged bias shows that no update was in flight.
         float embeddingDamping =
                 Math.abs(biasDrift) < MIN_BIAS_DRIFT ? biasDamping : delayedDamping.computeFactor(eventCount);
         float embeddingRate = embeddingRates[feature].computeRate(

@@ -3,7 +3,11 @@ package dev.tuvalu.model;
 import dev.tuvalu.core.data.RowBatch;
 import dev.tuvalu.core.data.Schema;
 
-/** Scores the candidates of one request without allocating. Each thread needs its own instance. */
+/**
+ * Scores the candidates of one request without allocating. Each thread needs its own instance.
+ *
+ * <p>Vector code is several hundred times slower until the JIT has compiled it, which takes about 1,000 requests.
+ */
 public final class Scorer {
     private final ForwardPass forward;
     private final int featureCount;

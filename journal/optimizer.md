@@ -1,0 +1,68 @@
+# An optimizer for summed, delayed gradients
+
+One rule has to serve a user's single event and 400,000 events on one row in one step, with gradients up to 10 steps old,
+in 32 bits of state per row. The data sets are described in `model.md`. "Excess loss" is the log loss above the labels'
+entropy when labels have a fixed rate, in steps 400 to 600. "All hot" means that every event has the same four IDs, the
+worst case: eleven parameter groups then correct one error.
+
+The base is a Newton step with one decaying curvature sum per group, which is Bayesian updating with an isotropic
+covariance. It gave 0.6997 on KuaiRand at the first attempt. Adagrad was not built.
+
+## Stability against responsiveness
+
+| Version | All hot, delay 10: excess loss | Problem |
+|---|---|---|
+| 1. Fixed damping, 66 at most, half of it at 200 events | 2.31 at 30 events a step, 0.22 at 10,000 | Oscillates. And by its formula, 1,000 likes in one step move a bias by 0.04, less than 10 likes do. |
+| 2. Bias drift compensation; damping 56, half at 16 events | 0.0014 at 30, 0.0001 at 5,000 | Hot embeddings learn slowly (below). |
+| 3. As 2 with embedding damping 28, half at 32 events | 0.88 at 30, 0.86 at 3,000 | Oscillates again. |
+| **4. As 2 with the curvature along the gradient** | 0.0018 at 30, 0.0001 at 3,000 | |
+
+**Drift compensation.** A push carries the bias that the worker pulled. The owner subtracts from the gradient the error that
+the drift since then has removed, as a Smith predictor does, so a bias can use a damping of 6. The same for an embedding
+would take 32 more bytes per row. Instead, zero drift shows that nothing was in flight, and only then does the embedding
+use the light damping too.
+
+**Directional curvature.** Versions 1 to 3 damped an embedding by the trace of its curvature. For a category, whose partners
+are many different users, that is up to 16 times the curvature in any one direction. The worker now also projects each
+event's Jacobian on the row's gradient so far.
+
+| Version | sparse taste, 200,000/s | 2M rows, 20M events at 2M/s |
+|---|---|---|
+| 2 | 0.7083 | not run |
+| 3 | not run | 0.7353 |
+| 3 with damping 8 (unstable) | not run | 0.7422 |
+| 4 | 0.7201 | 0.7409 |
+| Sequential fp32 | 0.7239 | 0.7470 |
+
+The sequential figures in this table predate small changes of the default variances. The two statistics raised a pushed row from 50 to 54 bytes.
+
+**The limit.** All hot at a delay of 20 oscillates (excess loss 2.1), with finite weights. One hot clip at a delay of 30 has an
+excess loss of 0.02.
+
+## Memory of a user's rate
+
+`model.request.memory_events` trades noise for the reaction of a long-time user. With version 1, the logit of the skipped
+category against the others, for a user with 3,000 events:
+
+| Memory | Change after three skips | dense taste |
+|---|---|---|
+| **256** | 0.29 | 0.7684 |
+| 1,000 | 0.19 | 0.7693 |
+
+A step's own curvature decays along with the older evidence. Otherwise a history that arrives in one step of 5,000 events
+would leave 20 times the evidence of the same history in single events.
+
+## Batching, delay and update encodings against sequential fp32
+
+Final defaults, 20M events at 2M events/s, from an empty model: `benchmarks/run.sh QualityBenchmark ROWS 20000000 2000000`
+(the reference for 20M rows needs a larger heap: `_JAVA_OPTIONS=-Xmx8g`).
+
+| Rows | Sequential fp32 | absolute | int8 | int4 |
+|---|---|---|---|---|
+| 20M (10 events per user) | 0.6484 | 0.6437 | 0.6437 | 0.6437 |
+| 2M (100 events per user) | 0.7465 | 0.7393 | 0.7393 | 0.7392 |
+
+Quantizing updates to 4 bits costs at most 0.0001. Batching and delay cost 0.0047 and 0.0072, so the second case misses the
+target of 0.005. Both runs are 500 steps from nothing, in which the categories' embeddings have to find the taste subspace;
+less damping narrowed the gap (version 3 above) but was not stable. With 2,500 steps (dense taste) the gap is 0.0004, and
+on KuaiRand it is 0.0002. A run of several minutes at the peak was not measured.
