@@ -29,7 +29,7 @@ final class KeyIndex {
     private static final int MAX_LOAD_PERCENT = 80;
     private static final int BUCKET_COUNT_BITS = 22;
     private static final int ALIGNMENT_BITS = 6;
-    private static final double GROWTH_FACTOR = 1.2;
+    private static final int MIN_BUCKET_COUNT = 8;
     private static final int OVERFLOW_SHIFT = 56;
     private static final int MAX_OVERFLOW_COUNT = 255;
     private static final long TAG_LOW_BITS = 0x0001_0101_0101_0101L;
@@ -41,15 +41,10 @@ final class KeyIndex {
 
     private KeyIndex() {}
 
-    /**
-     * Allocates an empty index for more than {@code entryCount} entries, and returns its descriptor. It has room for up
-     * to a fifth more, which is all that the memory budget allows. Its size is a multiple of {@code pageBytes}, so row
-     * pages can later reuse all of it.
-     */
-    static long allocateIndex(TableMemory memory, int entryCount, int pageBytes) {
-        int bucketsPerPage = pageBytes / BUCKET_BYTES;
-        double minPageCount = (entryCount + 1) * 100.0 / (MAX_LOAD_PERCENT * SLOTS_PER_BUCKET * bucketsPerPage);
-        int bucketCount = bucketsPerPage * (int) Math.max(Math.ceil(minPageCount), minPageCount * GROWTH_FACTOR);
+    /** Allocates an empty index with a capacity of at least {@code entryCount}, and returns its descriptor. */
+    static long allocateIndex(TableMemory memory, int entryCount) {
+        int bucketPairCount = Math.toIntExact(Math.ceilDiv(entryCount * 100L, 2 * SLOTS_PER_BUCKET * MAX_LOAD_PERCENT));
+        int bucketCount = Math.max(MIN_BUCKET_COUNT, 2 * bucketPairCount);
         return createDescriptor(memory.allocateBlock((long) bucketCount * BUCKET_BYTES), bucketCount);
     }
 

@@ -24,10 +24,6 @@ final class RowPages {
         this.segmentMask = layout.segmentCount() - 1;
     }
 
-    int getPageBytes() {
-        return ROWS_PER_PAGE * rowBytes;
-    }
-
     int getPosition(int segment, int rowIndex) {
         return rowIndex << segmentBits | segment;
     }
@@ -69,6 +65,10 @@ final class RowPages {
                 currentPages[entry] = 0;
             }
         }
+    }
+
+    private int getPageBytes() {
+        return ROWS_PER_PAGE * rowBytes;
     }
 
     private int getEntry(int segment, int rowIndex) {

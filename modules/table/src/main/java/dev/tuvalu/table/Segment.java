@@ -130,8 +130,9 @@ final class Segment {
         return rowIndexLimit++;
     }
 
+    /** Rebuilds the index with room for a fifth more rows, which is all that the memory budget allows. */
     private void replaceIndex() {
-        long descriptor = KeyIndex.allocateIndex(memory, rowCount, rowPages.getPageBytes());
+        long descriptor = KeyIndex.allocateIndex(memory, rowCount + rowCount / 5 + 1);
         for (int rowIndex = 0; rowIndex < rowIndexLimit; rowIndex++) {
             long row = getRowAddress(rowIndex);
             if (format.getFeature(row) != RowFormat.NO_FEATURE) {

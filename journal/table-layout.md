@@ -1,0 +1,67 @@
+# The table's layout
+
+## Problem
+
+A row may take 56 bytes on a replica and 72 on a trainer, index included, and its key and weights alone take 43. Rows
+must not move, because steps address them by position. Lookups and updates should be 2.5 times as fast as libcuckoo's.
+
+## Roofline
+
+On the 32-core AMD EPYC VM used here, a C loop over 2 GB of transparent huge pages took 365 to 400 ns per dependent load
+and 25 to 36 ns per independent load. The first touch of memory ran at 0.27 GB/s, which is about 190 ns per new row. So
+every miss must overlap with others, and a lookup (index bucket, page table, row) cannot go much below 75 ns.
+
+## Layout
+
+Rows are 44 bytes (64 on a trainer) in pages of 128. Each segment has one contiguous index of 32-byte buckets with seven
+entries, 67% to 80% full, which costs 5.7 to 6.9 bytes per row. With about 12,000 rows per segment, the shape of 200M rows
+in 16 shards, a replica uses **50.1** and a trainer **70.2** bytes per row. With 3,000 rows per segment the partly filled
+pages raise this to 51.3 and 71.8.
+
+## What each change gained
+
+Nanoseconds per key in a read of 401 keys over 16 shards, 6M rows, from timers around each stage. Other processes loaded
+the machine heavily, so differences under 20% are noise.
+
+| Stage | First version | Change | After |
+|---|---|---|---|
+| Find the bucket's address | 44-73 | A contiguous index, found through one packed 64-bit descriptor, replaced a paged index behind two objects | 8-12 |
+| Probe the buckets | 42-75 | The same change | 35-44 |
+| Probe the buckets | 35-44 | A branch-free probe, with further rounds for the keys that overflowed | 11-14 |
+| Copy the weights | 43-52 | Two 128-bit vector moves replaced `MemorySegment.copy` | 13-16 |
+| Find the row's address | 21-36 | None; the page table does not fit in the L2 cache | 22-41 |
+| Whole read | 207-320 | | 108-181 |
+
+Wrong guesses:
+
+- **That prefetching the bucket and the row was enough.** Those loads were a fifth of the time. The first version was
+  slower than libcuckoo because of its own metadata and a library copy.
+- **That row pages leave unusable remainders in freed indexes.** Commit `caf3a8f` rounded index sizes to whole row pages.
+  The resident size at 50M rows did not fall (2,766 MiB against 2,722), and a trainer with small segments rose from 71.8
+  to 73.4 bytes per row, so it was reverted. The same commit prefetches inserted rows; with both changes, inserting 50M
+  rows took 32 s instead of 40 s, in one run each.
+- **That the block size matters.** Blocks of 64 and 256 keys were indistinguishable.
+
+## Beside libcuckoo
+
+The two programs of `benchmarks/peers/libcuckoo.sh`, alternated three times with three rounds each on an otherwise idle
+VM: 50M rows, uniform keys, one core, huge pages for both. libcuckoo 0.3.1 is presized and holds the same 16-bit rows.
+Tuvalu's update includes the checksum, decoding and the undo log. The code was that of `caf3a8f`.
+
+| ns per row: median (range) | Tuvalu | libcuckoo | Target | Met |
+|---|---|---|---|---|
+| Lookup | 105 (85-161) | 189 (156-203) | 2.5 times as fast | No: 1.8 |
+| Update on a replica | 92 (84-110) | 189 (179-223) | 2.5 times as fast | No: 2.1 |
+| | | | 0.1 CPU s per million | Yes at the median |
+| Update on the owner | 86 (78-108) | | | |
+| Encode, without an optimizer | 271 (247-317) | | 100 | No |
+| Export a segment | 10 (9-12) | | | |
+| Import a segment | 31 (28-77) | | 7M rows/s | Yes: 33M, into memory that was touched before |
+
+libcuckoo used 67.3 bytes per row. The next gain would be to remove the page table's miss, with larger pages in fewer
+segments, at the price of longer pauses for growth and export.
+
+## Large shards
+
+`benchmarks/run.sh LargeShardCheck 50000000` grew one shard to 2.5 GB, beyond 2^31 bytes, and read every row back. A run
+of 800M rows was ended at 22 GB by the kernel's out-of-memory killer, because other processes had filled the machine.
