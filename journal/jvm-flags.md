@@ -26,6 +26,21 @@ with alternatives: their heaps are small and their bulk data is off-heap.
 (one run each, on a loaded machine). Every build would pay that, and each role needs its own class list from a training
 run, so the first start of a checkout would become slower. Short commands and coordinators use only the C1 compiler instead.
 
+## Start-up on two cores
+
+`tuvalu up` took 16 to 17 s on the loaded 32-core machine. Confined to two of its cores it took 95 s, and the logs showed
+ZooKeeper elections, sessions and heartbeats timing out for lack of CPU. The guess was that starting coordinators, then
+storage nodes, then the rest would avoid that. One run of each variant, while other work kept the machine's load near 200:
+
+| Launch order | Default compilers | C1 only, in every node |
+|---|---|---|
+| All at once | 99 s | 83 s |
+| In stages | 111 s | 88 s |
+
+Stages gained nothing and were removed, although a machine this busy could hide a gain. C1 alone saves the 20 s of CPU that
+C2 takes, but it does not compile the Vector API to vector instructions, so trainers and replicas keep C2. The largest cost
+is the main threads' own start-up: about 50 s of CPU over 13 processes, half of it in the kernel.
+
 ## Building from a copy
 
 `./tuvalu` could run Maven in the checkout, which would be incremental. That replaces jars under running nodes, races with

@@ -32,9 +32,9 @@ The wrong guess was that copies would dominate. At relay rates, half or more of 
 wake-ups and their system calls. It falls tenfold when calls are frequent enough to share them. Fewer, larger calls are
 therefore the remaining lever, not fewer copies.
 
-Some open-loop runs overflowed a send queue and ended with its error: every run at 7,000 calls/s of 100 KB, and two of
-three at 50,000 calls/s of 100 B. They are the bounds at work, 64 MB and 65,536 frames, probably on the backlog of a cold
-JVM. The transport's callers keep far fewer calls in flight, so the bounds were left as they are.
+Some open-loop runs failed. All three at 7,000 calls/s of 100 KB filled the 64 MB send queue. In two of three at 50,000
+calls/s of 100 B the server closed the connection, as it does at 65,536 queued frames. The probable cause of both is the
+backlog of a cold JVM. Real callers keep far fewer calls in flight, so the bounds were left as they are.
 
 ## Recovery after a partition
 

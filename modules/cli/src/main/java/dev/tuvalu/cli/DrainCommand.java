@@ -1,11 +1,11 @@
 package dev.tuvalu.cli;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.cli.local.ClusterEndpoint;
 import dev.tuvalu.cli.local.LocalCluster;
+import dev.tuvalu.cli.local.Polling;
 import dev.tuvalu.cli.status.StatusCollector;
 import dev.tuvalu.client.NodeClient;
 import java.io.IOException;
@@ -19,8 +19,6 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "drain", description = "Moves a node's work to other nodes. With --dir, also stops the node.")
 final class DrainCommand extends Subcommand {
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
-
     @Mixin
     private final ClusterOptions clusterOptions = new ClusterOptions();
 
@@ -58,16 +56,11 @@ final class DrainCommand extends Subcommand {
     }
 
     private void awaitDrained(NodeClient client) {
-        long deadlineNanos =
-                System.nanoTime() + Duration.ofSeconds(timeoutSeconds).toNanos();
-        while (!client.drainNode().join().getDrained()) {
-            if (System.nanoTime() - deadlineNanos > 0) {
-                throw new TuvaluException(
-                        ErrorCode.UNAVAILABLE,
-                        "%s still has work after --timeout=%d s; check that another node of its role can take it"
-                                .formatted(name, timeoutSeconds));
-            }
-            Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+        if (!Polling.waitUntil(() -> client.drainNode().join().getDrained(), Duration.ofSeconds(timeoutSeconds))) {
+            throw new TuvaluException(
+                    ErrorCode.UNAVAILABLE,
+                    "%s still has work after --timeout=%d s; check that another node of its role can take it"
+                            .formatted(name, timeoutSeconds));
         }
     }
 }

@@ -2,7 +2,6 @@ package dev.tuvalu.cli.local;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tuvalu.client.ClientSettings;
 import dev.tuvalu.core.security.SecuritySettings;
 import dev.tuvalu.core.security.TlsSettings;
@@ -10,14 +9,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 
 /** A cluster whose nodes are detached processes on this machine. Every method reads the directory afresh. */
 public final class LocalCluster {
     private static final Duration READY_TIMEOUT = Duration.ofMinutes(5);
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
     private final ClusterDirectory directory;
 
@@ -118,21 +115,17 @@ public final class LocalCluster {
         ClientSettings settings =
                 getEndpoint().createSettingsBuilder().setConnectionsPerNode(1).build();
         List<LocalNode> nodes = listNodes();
-        List<LocalNode> unready = new ArrayList<>(nodes);
         long deadlineNanos = System.nanoTime() + READY_TIMEOUT.toNanos();
-        while (true) {
-            while (!unready.isEmpty() && NodeProbe.isReady(unready.getFirst(), settings)) {
-                unready.removeFirst();
-            }
+        for (LocalNode node : nodes) {
+            boolean settled = Polling.waitUntil(
+                    () -> nodes.stream().anyMatch(other -> !other.isRunning() || other.isPaused())
+                            || NodeProbe.isReady(node, settings),
+                    Duration.ofNanos(deadlineNanos - System.nanoTime()));
             checkRunning(nodes);
-            if (unready.isEmpty()) {
-                return;
-            }
-            if (System.nanoTime() - deadlineNanos > 0) {
+            if (!settled) {
                 throw new IOException("%s is not ready after %d s; the nodes keep running, and their logs are in %s"
-                        .formatted(unready.getFirst().name(), READY_TIMEOUT.toSeconds(), directory.getLogDirectory()));
+                        .formatted(node.name(), READY_TIMEOUT.toSeconds(), directory.getLogDirectory()));
             }
-            Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
         }
     }
 

@@ -35,7 +35,7 @@ public final class NodeProbe {
 
     static boolean isReady(LocalNode node, ClientSettings settings) {
         String url = node.url();
-        if (node.isPaused() || !isListening(node)) {
+        if (!isListening(node)) {
             return false;
         }
         return url == null

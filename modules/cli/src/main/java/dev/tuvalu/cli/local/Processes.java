@@ -1,7 +1,6 @@
 package dev.tuvalu.cli.local;
 
 import com.google.common.base.Splitter;
-import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,7 +21,6 @@ final class Processes {
 
     private static final Duration TERMINATION_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration KILL_TIMEOUT = Duration.ofSeconds(60);
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
     /** Indexes among the fields of {@code /proc/PID/stat} that follow the program name. */
     private static final int STATE_FIELD = 0;
@@ -71,14 +69,7 @@ final class Processes {
 
     /** Returns whether every node's process has exited within {@code timeout}. */
     static boolean awaitExit(List<LocalNode> nodes, Duration timeout) {
-        long deadlineNanos = System.nanoTime() + timeout.toNanos();
-        while (nodes.stream().anyMatch(LocalNode::isRunning)) {
-            if (System.nanoTime() - deadlineNanos > 0) {
-                return false;
-            }
-            Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
-        }
-        return true;
+        return Polling.waitUntil(() -> nodes.stream().noneMatch(LocalNode::isRunning), timeout);
     }
 
     private static void signalNode(LocalNode node, boolean kill) {

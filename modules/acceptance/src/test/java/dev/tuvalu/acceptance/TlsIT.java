@@ -1,0 +1,73 @@
+package dev.tuvalu.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tuvalu.api.v1.RowsRequest;
+import dev.tuvalu.client.EventBatchBuilder;
+import dev.tuvalu.client.TuvaluClient;
+import dev.tuvalu.core.security.SecretFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(600)
+class TlsIT {
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path directory;
+
+    @Test
+    void anEventReachesAReplicaWithTlsOnEveryConnection() throws IOException {
+        try (var cluster = TestCluster.startCluster(directory.resolve("cluster"), "--config", createTlsConfig());
+                TuvaluClient client = cluster.connectClient()) {
+            var batch = new EventBatchBuilder(List.of("user", "clip", "author", "category"));
+            String token = client.sendEvents(batch.addEvent("like", 1, 2, 3, 4).build("first"))
+                    .join()
+                    .getToken();
+            RowsRequest request = RowsRequest.newBuilder()
+                    .setFeature("clip")
+                    .addIds(2)
+                    .setMinToken(token)
+                    .setMaxWaitMs(30_000)
+                    .build();
+            assertThat(client.getRows(request).join().getPresentList()).containsExactly(true);
+
+            String url = "--url=" + cluster.getNode("replica-0").url();
+            String apiToken = "--api-token-file=" + directory.resolve("cluster/api-token");
+            assertThat(url).contains("https://");
+            CommandResult.runTuvalu("status", url, apiToken, "--ca-certificate", directory.resolve("node.pem"))
+                    .assertSuccess();
+            assertThat(CommandResult.runTuvalu("status", url, apiToken).exitStatus())
+                    .isEqualTo(1);
+        }
+    }
+
+    private Path createTlsConfig() throws IOException {
+        SecretFiles.createSecretIfAbsent(directory.resolve("password"));
+        runKeytool("-genkeypair -keystore node.p12 -keyalg EC -dname CN=node -ext SAN=ip:127.0.0.1");
+        runKeytool("-exportcert -keystore node.p12 -rfc -file node.pem");
+        runKeytool("-importcert -keystore trust.p12 -noprompt -file node.pem");
+        Files.setPosixFilePermissions(directory.resolve("node.p12"), PosixFilePermissions.fromString("rw-------"));
+        return Files.writeString(directory.resolve("tls.conf"), """
+                cluster.shards = 2
+                security.tls {
+                  enabled = true
+                  key_store = "%1$s/node.p12"
+                  trust_store = "%1$s/trust.p12"
+                  password_file = "%1$s/password"
+                }
+                """.formatted(directory));
+    }
+
+    private void runKeytool(String arguments) throws IOException {
+        var builder = new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "keytool").toString());
+        builder.command().addAll(List.of((arguments + " -storepass:file password").split(" ")));
+        CommandResult.runProcess(builder.directory(directory.toFile())).assertSuccess();
+    }
+}
