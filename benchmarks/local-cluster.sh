@@ -1,0 +1,31 @@
+# shellcheck shell=bash
+# Functions for the scripts that measure a temporary local cluster. The cluster is deleted when the script exits.
+
+benchmarks_directory=$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")
+tuvalu=${TUVALU:-$benchmarks_directory/../tuvalu}
+work_directory=$(mktemp -d)
+cluster_directory=$work_directory/cluster
+report_file=$work_directory/report.json
+
+delete_cluster() {
+  if [[ -f $cluster_directory/cluster.json ]]; then
+    "$tuvalu" down --dir "$cluster_directory" >/dev/null
+  fi
+  rm -rf "$work_directory"
+}
+trap delete_cluster EXIT
+
+start_cluster() {
+  "$tuvalu" up --dir "$cluster_directory" --base-port "${BASE_PORT:-7400}" "$@" >/dev/null
+}
+
+# A failed audit is printed like any other result, so that the remaining cases still run.
+run_bench() {
+  rm -f "$report_file"
+  "$tuvalu" bench --dir "$cluster_directory" --report "$report_file" "$@" >"$work_directory/bench.log" 2>&1 || true
+  if [[ -f $report_file ]]; then
+    jq --raw-output --from-file "$benchmarks_directory/summary.jq" "$report_file"
+  else
+    tail -n 2 "$work_directory/bench.log"
+  fi
+}
