@@ -28,6 +28,7 @@
     <module>modules/transport</module>
     <module>modules/frontend</module>
     <module>modules/node</module>
+    <module>modules/simulation</module>
     <module>modules/dataset</module>
     <module>modules/bench</module>
     <module>modules/cli</module>

@@ -63,7 +63,7 @@ final class SimulatedLedger {
     /** Acknowledges an entry. After a forgotten fence the entry is acknowledged and lost. */
     long commitEntry(int entryNumber) {
         if (!closed) {
-            committedCount = Math.max(committedCount, entryNumber + 1);
+            commitEntries(Math.max(committedCount, entryNumber + 1));
         } else if (!fenceForgotten) {
             throw new SimulatedFailure("Ledger is fenced: ledgerId=" + id);
         }
@@ -125,6 +125,13 @@ final class SimulatedLedger {
     private void closeAt(int entryCount) {
         closed = true;
         closedAtNanos = simulator.getNanos();
+        commitEntries(entryCount);
+    }
+
+    private void commitEntries(int entryCount) {
+        for (int entryNumber = committedCount; entryNumber < entryCount; entryNumber++) {
+            simulator.getLedgerStore().notifyCommit(label, entryNumber, entries.get(entryNumber));
+        }
         committedCount = entryCount;
     }
 

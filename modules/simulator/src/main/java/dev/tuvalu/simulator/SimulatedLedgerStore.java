@@ -3,15 +3,22 @@ package dev.tuvalu.simulator;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.core.storage.LedgerStore;
 import dev.tuvalu.core.storage.LedgerStore.LabeledLedger;
+import dev.tuvalu.core.storage.LedgerStore.LedgerLabel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The ledger store. Its public methods inspect or damage the ledgers without a delay. */
 public final class SimulatedLedgerStore {
+    /** Observes each entry at the moment when a quorum or a recovery commits it. */
+    public interface CommitListener {
+        void handleCommit(LedgerLabel label, int entryNumber, ByteString entry);
+    }
+
     private final Simulator simulator;
     private final StoreConditions conditions;
     private final List<SimulatedLedger> ledgers = new ArrayList<>();
+    private CommitListener commitListener = (_, _, _) -> {};
 
     SimulatedLedgerStore(Simulator simulator) {
         this.simulator = simulator;
@@ -20,6 +27,10 @@ public final class SimulatedLedgerStore {
 
     public StoreConditions getConditions() {
         return conditions;
+    }
+
+    public void setCommitListener(CommitListener commitListener) {
+        this.commitListener = commitListener;
     }
 
     /** Lists the ledgers that have not been deleted, in order of creation. */
@@ -56,6 +67,10 @@ public final class SimulatedLedgerStore {
     /** Simulates restarted storage nodes: ledgers closed over 1 s ago acknowledge appends again, and lose them. */
     public void forgetFences() {
         ledgers.forEach(SimulatedLedger::forgetFence);
+    }
+
+    void notifyCommit(LedgerLabel label, int entryNumber, ByteString entry) {
+        commitListener.handleCommit(label, entryNumber, entry);
     }
 
     LedgerStore connectClient(StoreConditions.Client client) {

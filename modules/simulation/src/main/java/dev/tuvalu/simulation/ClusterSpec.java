@@ -1,0 +1,61 @@
+package dev.tuvalu.simulation;
+
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/**
+ * The size and configuration of a simulated cluster, which always has three coordinators.
+ *
+ * @param overrides {@code KEY=VALUE} pairs; a later pair wins
+ */
+public record ClusterSpec(int ingestCount, int trainerCount, int replicaCount, List<String> overrides) {
+    /** Production timeouts and small tables. */
+    public static final ClusterSpec DEFAULT = new ClusterSpec(
+            2, 3, 3, List.of("cluster.shards=4", "cluster.partitions=2", "table.segments=4", "model.dimension=4"));
+
+    /** Draws a cluster whose limits are often low enough for a short run to reach them. */
+    public static ClusterSpec drawSpec(RandomGenerator random) {
+        var spec = new ClusterSpec(
+                random.nextInt(2, 4),
+                random.nextInt(2, 4),
+                random.nextInt(3, random.nextInt(4) == 0 ? 13 : 6),
+                DEFAULT.overrides);
+        return spec.withOverrides(
+                drawOverride(random, "cluster.shards", "1", "2", "3", "5"),
+                drawOverride(random, "cluster.partitions", "1", "2", "3"),
+                drawOverride(random, "table.segments", "1", "4", "16"),
+                drawOverride(random, "table.update_encoding", "int4", "int8", "absolute"),
+                drawOverride(random, "table.max_rows", "0", "0", "0", "40"),
+                drawOverride(random, "features.clip.ttl", "1s", "3s", "30d"),
+                drawOverride(random, "serving.relay_fanout", "0", "2"),
+                drawOverride(random, "serving.copies", "0", "0", "1", "2"),
+                drawOverride(random, "serving.max_lag", "2s", "5s", "30s"),
+                drawOverride(random, "catch_up.window_size", "1", "8KiB", "512MiB"),
+                drawOverride(random, "catch_up.max_replay_steps", "4", "32", "4096"),
+                drawOverride(random, "catch_up.donor_rate", "16KiB", "256MiB"),
+                drawOverride(random, "checkpoint.interval", "300ms", "2s", "5m"),
+                drawOverride(random, "trainer.resend_buffer_size", "1", "16KiB", "16MiB"),
+                drawOverride(random, "ingest.checkpoint_interval", "500ms", "10s"),
+                drawOverride(random, "ingest.max_backlog", "8KiB", "10GiB", "10GiB"),
+                drawOverride(random, "log.ledger_max_age", "500ms", "3s", "30s"),
+                drawOverride(random, "log.orphan_delay", "6s", "3m"),
+                drawOverride(random, "controller.replica_grace", "3s", "20s"));
+    }
+
+    public ClusterSpec withReplicas(int count) {
+        return new ClusterSpec(ingestCount, trainerCount, count, overrides);
+    }
+
+    public ClusterSpec withOverrides(String... added) {
+        return new ClusterSpec(
+                ingestCount,
+                trainerCount,
+                replicaCount,
+                Stream.concat(overrides.stream(), Stream.of(added)).toList());
+    }
+
+    private static String drawOverride(RandomGenerator random, String key, String... values) {
+        return key + "=" + values[random.nextInt(values.length)];
+    }
+}

@@ -1,0 +1,130 @@
+package dev.tuvalu.simulation;
+
+import static com.google.common.base.Verify.verify;
+
+import dev.tuvalu.api.Token;
+import dev.tuvalu.api.v1.DigestRequest;
+import dev.tuvalu.api.v1.DigestResponse;
+import dev.tuvalu.api.v1.RowsRequest;
+import dev.tuvalu.api.v1.RowsResponse;
+import dev.tuvalu.core.cluster.ClusterView;
+import dev.tuvalu.core.data.Schema;
+import dev.tuvalu.core.proto.Role;
+import dev.tuvalu.core.proto.ShardAssignment;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The liveness checks of a cluster whose faults have ended. Nodes that have crashed are ignored. */
+public final class Convergence {
+    /** Includes the expiry of two quarantines and of the replica grace. */
+    private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+    private static final Duration STABLE_PERIOD = Duration.ofSeconds(4);
+    private static final int DIGEST_LEAD_VERSIONS = 2;
+
+    private final SimulatedCluster cluster;
+    private final Schema schema;
+
+    public Convergence(SimulatedCluster cluster) {
+        this.cluster = cluster;
+        this.schema = cluster.getHistory().getSchema();
+    }
+
+    /** Runs until every live node is a ready member and the placement has stopped changing. */
+    public void awaitStableCluster() {
+        var version = new AtomicLong();
+        var stableSinceNanos = new AtomicLong();
+        cluster.runUntil(
+                "every node is ready under a stable placement",
+                () -> {
+                    long nowNanos = cluster.getSimulator().getNanos();
+                    ClusterView view = cluster.getView();
+                    long latestVersion = view.getPlacement().getVersion();
+                    if (version.getAndSet(latestVersion) != latestVersion) {
+                        stableSinceNanos.set(nowNanos);
+                    }
+                    return nowNanos - stableSinceNanos.get() > STABLE_PERIOD.toNanos()
+                            && streamLiveNodes().allMatch(node -> node.isReady() && view.findMember(node.getName()) != null);
+                },
+                TIMEOUT);
+    }
+
+    /** Stops the traffic, and verifies that every event has been trained once and that all copies are equal. */
+    public void verifyConvergence(Traffic traffic) {
+        traffic.stop();
+        cluster.runUntil(
+                "every batch is acknowledged",
+                () -> traffic.getAcknowledgedEventCount() == traffic.getSentEventCount(),
+                TIMEOUT);
+        Token acknowledged = cluster.getHistory().getEvents().getAcknowledgedBefore(Long.MAX_VALUE);
+        cluster.runUntil("every batch is trained", () -> isTrained(acknowledged), TIMEOUT);
+        long trainedEventCount = cluster.getHistory().getDenseEventCount();
+        verify(
+                trainedEventCount == traffic.getSentEventCount(),
+                "trainedEventCount=%s; expected %s",
+                trainedEventCount,
+                traffic.getSentEventCount());
+        awaitStableCluster();
+        verifyRows(traffic.getRequests(), acknowledged);
+        verifyDigests();
+    }
+
+    private boolean isTrained(Token token) {
+        return IntStream.rangeClosed(0, schema.getDenseShard())
+                .mapToObj(cluster.getHistory()::getShard)
+                .allMatch(shard -> shard.isTokenCovered(token, shard.getHead()));
+    }
+
+    /** The invariants compare the values. */
+    private void verifyRows(Requests requests, Token token) {
+        for (Schema.Feature feature : schema.features()) {
+            RowsRequest request = requests.createFullRowsRequest(feature.name())
+                    .setMinToken(token.encode())
+                    .build();
+            var responses = new LinkedHashMap<String, CompletableFuture<RowsResponse>>();
+            streamLiveNodes()
+                    .filter(node -> node.getRole() == Role.TRAINER || node.getRole() == Role.REPLICA)
+                    .forEach(node -> responses.put(node.getName(), cluster.getClient().getRows(node, request)));
+            responses.forEach((node, future) -> {
+                RowsResponse response = cluster.awaitResult(future, TIMEOUT);
+                verify(response.getTokenReflected() && !response.getStale(), "%s is behind token=%s", node, token);
+            });
+        }
+    }
+
+    private void verifyDigests() {
+        var digestsByShard = new ArrayList<List<CompletableFuture<DigestResponse>>>();
+        for (int shard = 0; shard <= schema.getDenseShard(); shard++) {
+            ShardAssignment assignment = cluster.getView().getShard(shard);
+            var request = DigestRequest.newBuilder()
+                    .setShard(shard)
+                    .setStartVersion(cluster.getHistory().getShard(shard).getHead() + DIGEST_LEAD_VERSIONS)
+                    .build();
+            digestsByShard.add(Stream.of(List.of(assignment.getOwner()), assignment.getStandbysList(), assignment.getReplicasList())
+                    .flatMap(List::stream)
+                    .map(holder -> cluster.getNode(holder).getAdmin().getDigest(request))
+                    .toList());
+        }
+        for (List<CompletableFuture<DigestResponse>> digests : digestsByShard) {
+            DigestResponse expected = cluster.awaitResult(digests.getFirst(), TIMEOUT);
+            for (CompletableFuture<DigestResponse> future : digests) {
+                DigestResponse digest = cluster.awaitResult(future, TIMEOUT);
+                verify(
+                        digest.equals(digest.hasOptimizerDigest() ? expected : expected.toBuilder().clearOptimizerDigest().build()),
+                        "A copy has digest=%s; its owner has %s",
+                        digest,
+                        expected);
+            }
+        }
+    }
+
+    private Stream<SimulatedNode> streamLiveNodes() {
+        return cluster.listNodes().stream().filter(node -> node.getProcess().isAlive());
+    }
+}

@@ -1,0 +1,112 @@
+package dev.tuvalu.simulation;
+
+import com.google.protobuf.ByteString;
+import dev.tuvalu.api.Fingerprint;
+import dev.tuvalu.api.Token;
+import dev.tuvalu.api.v1.RowsRequest;
+import dev.tuvalu.api.v1.RowsResponse;
+import dev.tuvalu.api.v1.ScoreRequest;
+import dev.tuvalu.api.v1.ScoreResponse;
+import dev.tuvalu.api.v1.SendEventsRequest;
+import dev.tuvalu.api.v1.VersionVector;
+import dev.tuvalu.core.proto.Role;
+import dev.tuvalu.core.storage.LedgerStore.LedgerLabel;
+import dev.tuvalu.simulation.history.CommittedBatch;
+import dev.tuvalu.simulation.history.CommittedStep;
+import dev.tuvalu.simulation.history.History;
+import dev.tuvalu.simulation.invariant.Invariant;
+import dev.tuvalu.simulation.invariant.ObservedRead;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** Records each commit and each response in the history, and passes it to every invariant. */
+final class Observer {
+    private static final String EVENT_LOG_PREFIX = "/logs/events-";
+    private static final String DELTA_LOG_PREFIX = "/logs/deltas-";
+
+    private final History history;
+    private final List<Invariant> invariants;
+
+    Observer(History history) {
+        this.history = history;
+        this.invariants = Invariant.createInvariants(history);
+    }
+
+    void observeCommit(LedgerLabel label, int entryNumber, ByteString entry) {
+        String path = label.path();
+        boolean isLedgerHeader = entryNumber == 0;
+        if (!isLedgerHeader && path.startsWith(EVENT_LOG_PREFIX)) {
+            int partition = Integer.parseInt(path.substring(EVENT_LOG_PREFIX.length()));
+            for (CommittedBatch batch : history.addEventEntry(partition, entry)) {
+                checkInvariants(invariant -> invariant.checkBatch(batch));
+            }
+        } else if (!isLedgerHeader && path.startsWith(DELTA_LOG_PREFIX)) {
+            CommittedStep step = history.addStep(Integer.parseInt(path.substring(DELTA_LOG_PREFIX.length())), entry);
+            checkInvariants(invariant -> invariant.checkStep(step));
+        }
+    }
+
+    void observeAcknowledgement(SendEventsRequest request, Token token) {
+        checkInvariants(invariant -> invariant.checkAcknowledgement(request, token));
+        history.getEvents().recordAcknowledgement(Fingerprint.compute(request), history.getNanos());
+    }
+
+    void observeBarrier(long requestNanos, Token barrier) {
+        checkInvariants(invariant -> invariant.checkBarrier(requestNanos, barrier));
+    }
+
+    void observeRows(SimulatedNode node, long requestNanos, RowsRequest request, RowsResponse response) {
+        var read = new ObservedRead(
+                node.getName(),
+                node.getRole() == Role.REPLICA,
+                requestNanos,
+                convertVersions(response.getVersions()),
+                Token.parse(request.getMinToken(), "min_token"),
+                response.getTokenReflected(),
+                request.getAllowStale(),
+                response.getStale(),
+                Optional.empty());
+        checkInvariants(invariant -> invariant.checkRead(read));
+        checkInvariants(invariant -> invariant.checkRows(read, request, response));
+    }
+
+    void observeScores(SimulatedNode node, long requestNanos, ScoreRequest request, ScoreResponse response) {
+        Map<Integer, Long> versions = convertVersions(response.getVersions());
+        versions.put(history.getSchema().getDenseShard(), response.getDenseVersion());
+        var read = new ObservedRead(
+                node.getName(),
+                true,
+                requestNanos,
+                versions,
+                Token.parse(request.getMinToken(), "min_token"),
+                response.getTokenReflected(),
+                request.getAllowStale(),
+                response.getStale(),
+                Optional.of(Duration.ofMillis(response.getAgeMs())));
+        checkInvariants(invariant -> invariant.checkRead(read));
+        checkInvariants(invariant -> invariant.checkScores(read, request, response));
+    }
+
+    private void checkInvariants(Consumer<Invariant> check) {
+        for (Invariant invariant : invariants) {
+            try {
+                check.accept(invariant);
+            } catch (RuntimeException error) {
+                throw new AssertionError(
+                        "%s is violated: %s".formatted(invariant.getClass().getSimpleName(), error.getMessage()), error);
+            }
+        }
+    }
+
+    private static Map<Integer, Long> convertVersions(VersionVector vector) {
+        var versions = new TreeMap<Integer, Long>();
+        for (int index = 0; index < vector.getShardsCount(); index++) {
+            versions.put(vector.getShards(index), vector.getVersions(index));
+        }
+        return versions;
+    }
+}

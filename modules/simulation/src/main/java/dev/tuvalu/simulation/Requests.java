@@ -1,0 +1,78 @@
+package dev.tuvalu.simulation;
+
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import dev.tuvalu.api.v1.Column;
+import dev.tuvalu.api.v1.RowsRequest;
+import dev.tuvalu.api.v1.ScoreRequest;
+import dev.tuvalu.api.v1.SendEventsRequest;
+import dev.tuvalu.core.data.Schema;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** Builds valid requests for the default features. Random IDs are skewed: low ones are hot, high ones stay idle. */
+public final class Requests {
+    private static final int ID_COUNT = 48;
+    private static final int CANDIDATE_COUNT = 4;
+
+    private final Schema schema;
+    private final RandomGenerator random;
+    private int batchCount;
+
+    Requests(Schema schema, RandomGenerator random) {
+        this.schema = schema;
+        this.random = random;
+    }
+
+    /** Creates a new batch with one event per ID, in which every feature has that ID. */
+    public SendEventsRequest.Builder createBatch(long... ids) {
+        return createBatch(ids.length, () -> Longs.asList(ids));
+    }
+
+    public SendEventsRequest.Builder drawBatch(int eventCount) {
+        return createBatch(eventCount, () -> drawIds(eventCount));
+    }
+
+    public ScoreRequest.Builder drawScoreRequest() {
+        var request = ScoreRequest.newBuilder();
+        for (Schema.Feature feature : schema.features()) {
+            int idCount = feature.side() == Schema.Side.REQUEST ? 1 : CANDIDATE_COUNT;
+            request.addColumns(Column.newBuilder().setFeature(feature.name()).addAllIds(drawIds(idCount)));
+        }
+        return request;
+    }
+
+    public RowsRequest.Builder drawRowsRequest() {
+        String feature = schema.features().get(random.nextInt(schema.getFeatureCount())).name();
+        return RowsRequest.newBuilder().setFeature(feature).addAllIds(drawIds(random.nextInt(1, 12)));
+    }
+
+    /** Creates a request for every ID that can be drawn, and for enough others to include each shard. */
+    public RowsRequest.Builder createFullRowsRequest(String feature) {
+        return RowsRequest.newBuilder()
+                .setFeature(feature)
+                .addAllIds(LongStream.range(0, ID_COUNT + 16L * schema.shardCount()).boxed().toList());
+    }
+
+    private SendEventsRequest.Builder createBatch(int eventCount, Supplier<List<Long>> createColumn) {
+        var actions = new byte[eventCount];
+        for (int event = 0; event < eventCount; event++) {
+            actions[event] = (byte) random.nextInt(2);
+        }
+        var request = SendEventsRequest.newBuilder()
+                .setBatchId("batch-" + batchCount++)
+                .addAllActionNames(List.of("skip", "like"))
+                .setActions(ByteString.copyFrom(actions));
+        for (Schema.Feature feature : schema.features()) {
+            request.addColumns(Column.newBuilder().setFeature(feature.name()).addAllIds(createColumn.get()));
+        }
+        return request;
+    }
+
+    private List<Long> drawIds(int count) {
+        return Stream.generate(() -> random.nextLong(1 + random.nextLong(ID_COUNT))).limit(count).toList();
+    }
+}

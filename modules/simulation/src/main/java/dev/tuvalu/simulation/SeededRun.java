@@ -1,0 +1,48 @@
+package dev.tuvalu.simulation;
+
+import com.google.protobuf.ByteString;
+import dev.tuvalu.simulator.Simulator;
+import java.time.Duration;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+
+/** One random run: a cluster, traffic and faults that are all drawn from one seed, and then convergence. */
+public final class SeededRun {
+    private static final Duration FAULT_PERIOD = Duration.ofSeconds(20);
+
+    /** The totals of a run that has passed. Equal seeds give equal results. */
+    public record Result(long simulatorEventCount, long trainedEventCount, long answeredReadCount, ByteString network) {}
+
+    private SeededRun() {}
+
+    /** Runs one seed. A failure states the seed and the drawn configuration. */
+    public static Result runSeed(long seed) {
+        RandomGenerator random = new SplittableRandom(seed).split();
+        ClusterSpec spec = ClusterSpec.drawSpec(random);
+        try {
+            return runCluster(new SimulatedCluster(seed, spec));
+        } catch (RuntimeException | AssertionError error) {
+            throw new AssertionError("Rerun with -Dsimulation.seed=%d: %s\n%s".formatted(seed, error.getMessage(), spec), error);
+        }
+    }
+
+    private static Result runCluster(SimulatedCluster cluster) {
+        Simulator simulator = cluster.getSimulator();
+        RandomGenerator random = simulator.getRandom();
+        simulator.getNetwork().setDelayRange(Duration.ofNanos(50_000), Duration.ofMillis(random.nextBoolean() ? 1 : 10));
+        var traffic = new Traffic(cluster);
+        traffic.start();
+        simulator.runFor(Duration.ofMillis(random.nextLong(4000)));
+        var faults = new ClusterFaults(
+                cluster, Duration.ofMillis(random.nextLong(300, 2000)), Duration.ofMillis(random.nextLong(500, 8000)));
+        simulator.runFor(FAULT_PERIOD);
+        faults.stopFaults();
+        simulator.runFor(Duration.ofSeconds(2));
+        new Convergence(cluster).verifyConvergence(traffic);
+        return new Result(
+                simulator.getEventCount(),
+                traffic.getSentEventCount(),
+                traffic.getAnsweredReadCount(),
+                cluster.getHistory().getEncodedNetwork(Long.MAX_VALUE));
+    }
+}

@@ -1,0 +1,100 @@
+package dev.tuvalu.simulation;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.Token;
+import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.api.v1.RowsRequest;
+import dev.tuvalu.api.v1.RowsResponse;
+import dev.tuvalu.api.v1.ScoreRequest;
+import dev.tuvalu.api.v1.ScoreResponse;
+import dev.tuvalu.api.v1.SendEventsRequest;
+import dev.tuvalu.api.v1.TokenResponse;
+import dev.tuvalu.frontend.NodeServices;
+import dev.tuvalu.simulator.Simulator;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+
+/**
+ * Makes public calls and shows each response to the invariants. Network partitions do not affect it, so it also reaches
+ * a node that is cut off from the cluster. A failure that a valid request must never get ends the run.
+ */
+public final class SimulatedClient {
+    private final Simulator simulator;
+    private final Observer observer;
+
+    SimulatedClient(Simulator simulator, Observer observer) {
+        this.simulator = simulator;
+        this.observer = observer;
+    }
+
+    public CompletableFuture<Token> sendEvents(SimulatedNode node, SendEventsRequest request) {
+        return callNode(
+                node,
+                services -> requireNonNull(services.ingest()).sendEvents(request).thenApply(SimulatedClient::parseToken),
+                (_, token) -> observer.observeAcknowledgement(request, token));
+    }
+
+    public CompletableFuture<Token> createBarrier(SimulatedNode node) {
+        return callNode(
+                node,
+                services -> requireNonNull(services.ingest()).createBarrier().thenApply(SimulatedClient::parseToken),
+                observer::observeBarrier);
+    }
+
+    public CompletableFuture<ScoreResponse> scoreCandidates(SimulatedNode node, ScoreRequest request) {
+        return callNode(
+                node,
+                services -> requireNonNull(services.scoring()).scoreCandidates(request),
+                (requestNanos, response) -> observer.observeScores(node, requestNanos, request, response));
+    }
+
+    public CompletableFuture<RowsResponse> getRows(SimulatedNode node, RowsRequest request) {
+        return callNode(
+                node,
+                services -> requireNonNull(services.rows()).getRows(request),
+                (requestNanos, response) -> observer.observeRows(node, requestNanos, request, response));
+    }
+
+    /** Runs {@code callback} as a simulator event, so that an exception from it ends the run. */
+    void onCompletion(CompletableFuture<?> future, Runnable callback) {
+        var _ = future.whenComplete((_, _) -> simulator.schedule(Duration.ZERO, callback));
+    }
+
+    /** Passes the time at which the node began the call, and its response, to {@code observe}. */
+    private <T> CompletableFuture<T> callNode(
+            SimulatedNode node, Function<NodeServices, CompletableFuture<T>> call, BiConsumer<Long, T> observe) {
+        var requestNanos = new AtomicLong();
+        CompletableFuture<T> response = node.callService(services -> {
+            requestNanos.set(simulator.getNanos());
+            return call.apply(services);
+        });
+        var result = new CompletableFuture<T>();
+        onCompletion(response, () -> {
+            if (response.isCompletedExceptionally()) {
+                result.completeExceptionally(requireRetryable(response.exceptionNow()));
+            } else {
+                observe.accept(requestNanos.get(), response.resultNow());
+                result.complete(response.resultNow());
+            }
+        });
+        return result;
+    }
+
+    private static TuvaluException requireRetryable(Throwable error) {
+        if (error instanceof TuvaluException failure
+                && Set.of(ErrorCode.UNAVAILABLE, ErrorCode.OVERLOADED, ErrorCode.STALE).contains(failure.getCode())) {
+            return failure;
+        }
+        throw new AssertionError("A valid request failed permanently: " + error, error);
+    }
+
+    private static Token parseToken(TokenResponse response) {
+        return Token.parse(response.getToken(), "token");
+    }
+}

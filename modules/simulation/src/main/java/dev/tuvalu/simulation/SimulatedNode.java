@@ -1,0 +1,107 @@
+package dev.tuvalu.simulation;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.typesafe.config.Config;
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.core.cluster.ClusterView;
+import dev.tuvalu.core.proto.Member;
+import dev.tuvalu.core.proto.Role;
+import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.core.service.AdminService;
+import dev.tuvalu.frontend.NodeServices;
+import dev.tuvalu.node.RoleAssembler;
+import dev.tuvalu.simulator.SimulatedProcess;
+import dev.tuvalu.simulator.Simulator;
+import dev.tuvalu.table.TableMemory;
+import io.micrometer.core.instrument.Counter;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One simulated process that runs a production role, assembled again at each restart. */
+public final class SimulatedNode {
+    private static final int DATA_LOOP_COUNT = 2;
+
+    private final Member member;
+    private final List<String> coordinators;
+    private final SimulatedProcess process;
+    private @Nullable NodeServices services;
+    private Supplier<ClusterView> view = () -> ClusterView.EMPTY;
+
+    SimulatedNode(Simulator simulator, Config config, String name, Role role, List<String> coordinators) {
+        this.member = Member.newBuilder()
+                .setName(name)
+                .setRole(role)
+                .setAddress(name)
+                .setMachine(name)
+                .build();
+        this.coordinators = coordinators;
+        this.process = simulator.startProcess(name, config, DATA_LOOP_COUNT, this::startRole);
+    }
+
+    public String getName() {
+        return member.getName();
+    }
+
+    public Role getRole() {
+        return member.getRole();
+    }
+
+    public SimulatedProcess getProcess() {
+        return process;
+    }
+
+    /** Returns the latest placement that the node has received. */
+    public ClusterView getView() {
+        return view.get();
+    }
+
+    /** Returns the administrative calls of the latest start; a coordinator has none. */
+    public AdminService getAdmin() {
+        return requireNonNull(services).admin();
+    }
+
+    public boolean isReady() {
+        return process.isAlive() && (services == null || services.admin().isReady());
+    }
+
+    /** Returns the sum of the named counters since the latest start. */
+    public long getCount(String meterName) {
+        return (long) process.getContext().metrics().find(meterName).counters().stream()
+                .mapToDouble(Counter::count)
+                .sum();
+    }
+
+    @Override
+    public String toString() {
+        return getName();
+    }
+
+    /** Runs a public call inside the process, so that a pause delays it and a crash leaves it unanswered. */
+    <T> CompletableFuture<T> callService(Function<NodeServices, CompletableFuture<T>> call) {
+        if (!process.isAlive()) {
+            return failedFuture(new TuvaluException(ErrorCode.UNAVAILABLE, "Connection refused: node=" + getName()));
+        }
+        var result = new CompletableFuture<T>();
+        EventLoop loop = process.getContext().controlLoop();
+        NodeServices current = requireNonNull(services);
+        loop.execute(() -> loop.onComplete(call.apply(current), result::complete, result::completeExceptionally));
+        return result;
+    }
+
+    private void startRole(SimulatedProcess started) {
+        var assembler = new RoleAssembler(started.getContext(), member, coordinators);
+        view = assembler.getCluster()::getView;
+        switch (member.getRole()) {
+            case COORDINATOR -> assembler.startCoordinator(started.getStorage());
+            case INGEST -> services = assembler.startIngest(started.getStorage());
+            case TRAINER -> services = assembler.startTrainer(started.getStorage(), new TableMemory());
+            default -> services = assembler.startReplica(new TableMemory());
+        }
+    }
+}

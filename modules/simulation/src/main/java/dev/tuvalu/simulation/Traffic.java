@@ -1,0 +1,127 @@
+package dev.tuvalu.simulation;
+
+import dev.tuvalu.api.Token;
+import dev.tuvalu.api.v1.SendEventsRequest;
+import dev.tuvalu.core.proto.Role;
+import dev.tuvalu.simulator.Simulator;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+
+/** The load of an application: batches that are retried until acknowledged, barriers, and reads with random options. */
+public final class Traffic {
+    private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
+    private static final double LATE_DUPLICATE_PROBABILITY = 0.1;
+    private static final long MAX_DUPLICATE_DELAY_MILLIS = 10_000;
+
+    private final SimulatedCluster cluster;
+    private final Simulator simulator;
+    private final RandomGenerator random;
+    private final SimulatedClient client;
+    private final Requests requests;
+    private Token latestToken = Token.EMPTY;
+    private long sentEventCount;
+    private long acknowledgedEventCount;
+    private long answeredReadCount;
+    private boolean stopped;
+
+    public Traffic(SimulatedCluster cluster) {
+        this.cluster = cluster;
+        this.simulator = cluster.getSimulator();
+        this.random = simulator.getRandom();
+        this.client = cluster.getClient();
+        this.requests = new Requests(cluster.getHistory().getSchema(), random);
+    }
+
+    /** Starts about 15 batches, 50 reads and 2 barriers per second, each to a random node. */
+    public void start() {
+        repeatAction(Duration.ofMillis(65), () -> {
+            var _ = sendBatch(requests.drawBatch(random.nextInt(1, 6))
+                    .setPreviousToken(random.nextBoolean() ? latestToken.encode() : "")
+                    .build());
+        });
+        repeatAction(Duration.ofMillis(20), this::sendRead);
+        repeatAction(Duration.ofMillis(500), () -> {
+            var _ = client.createBarrier(cluster.drawNode(Role.INGEST));
+        });
+    }
+
+    /** Runs {@code action} at random intervals until {@link #stop}. */
+    public void repeatAction(Duration meanInterval, Runnable action) {
+        simulator.schedule(Duration.ofNanos(random.nextLong(2 * meanInterval.toNanos())), () -> {
+            if (!stopped) {
+                action.run();
+                repeatAction(meanInterval, action);
+            }
+        });
+    }
+
+    /** Stops creating requests. Retries continue. */
+    public void stop() {
+        stopped = true;
+    }
+
+    /** Sends a batch through random ingest nodes until one acknowledges it, and sometimes once more afterwards. */
+    public CompletableFuture<Token> sendBatch(SendEventsRequest request) {
+        var acknowledged = new CompletableFuture<Token>();
+        sentEventCount += request.getActions().size();
+        sendUntilAcknowledged(request, acknowledged, random.nextInt(Integer.MAX_VALUE / 2));
+        client.onCompletion(acknowledged, () -> {
+            acknowledgedEventCount += request.getActions().size();
+            latestToken = acknowledged.resultNow();
+            if (random.nextDouble() < LATE_DUPLICATE_PROBABILITY) {
+                simulator.schedule(Duration.ofMillis(random.nextLong(MAX_DUPLICATE_DELAY_MILLIS)), () -> {
+                    var _ = client.sendEvents(cluster.drawNode(Role.INGEST), request);
+                });
+            }
+        });
+        return acknowledged;
+    }
+
+    public Requests getRequests() {
+        return requests;
+    }
+
+    public long getSentEventCount() {
+        return sentEventCount;
+    }
+
+    public long getAcknowledgedEventCount() {
+        return acknowledgedEventCount;
+    }
+
+    public long getAnsweredReadCount() {
+        return answeredReadCount;
+    }
+
+    private void sendUntilAcknowledged(SendEventsRequest request, CompletableFuture<Token> acknowledged, int attempt) {
+        if (!acknowledged.isDone()) {
+            List<SimulatedNode> nodes = cluster.listNodes(Role.INGEST);
+            var _ = client.sendEvents(nodes.get(attempt % nodes.size()), request).thenAccept(acknowledged::complete);
+            simulator.schedule(RETRY_INTERVAL, () -> sendUntilAcknowledged(request, acknowledged, attempt + 1));
+        }
+    }
+
+    private void sendRead() {
+        String minToken = random.nextBoolean() ? latestToken.encode() : "";
+        int maxWaitMillis = random.nextInt(random.nextInt(8) == 0 ? 3000 : 60);
+        boolean allowStale = random.nextInt(4) == 0;
+        CompletableFuture<?> response = random.nextBoolean()
+                ? client.scoreCandidates(
+                        cluster.drawNode(Role.REPLICA),
+                        requests.drawScoreRequest()
+                                .setMinToken(minToken)
+                                .setMaxWaitMs(maxWaitMillis)
+                                .setAllowStale(allowStale)
+                                .build())
+                : client.getRows(
+                        cluster.drawNode(random.nextInt(4) == 0 ? Role.TRAINER : Role.REPLICA),
+                        requests.drawRowsRequest()
+                                .setMinToken(minToken)
+                                .setMaxWaitMs(maxWaitMillis)
+                                .setAllowStale(allowStale)
+                                .build());
+        var _ = response.thenRun(() -> answeredReadCount++);
+    }
+}

@@ -1,0 +1,81 @@
+package dev.tuvalu.simulation.history;
+
+import static com.google.common.base.Verify.verify;
+
+import com.google.protobuf.ByteString;
+import dev.tuvalu.api.Fingerprint;
+import dev.tuvalu.api.Token;
+import dev.tuvalu.core.data.EventBatch;
+import dev.tuvalu.core.data.Schema;
+import dev.tuvalu.core.proto.EventEntry;
+import dev.tuvalu.core.proto.StoredBatch;
+import dev.tuvalu.shard.ShardFormat;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Every entry that the event logs have committed, truncated ones included, and when clients saw acknowledgements. */
+public final class EventHistory {
+    private final Schema schema;
+    private final List<List<List<CommittedBatch>>> entriesByPartition = new ArrayList<>();
+    private final List<Timeline> acknowledgedOffsets = new ArrayList<>();
+    private final Map<Fingerprint, CommittedBatch> batches = new HashMap<>();
+
+    EventHistory(Schema schema) {
+        this.schema = schema;
+        for (int partition = 0; partition < schema.partitionCount(); partition++) {
+            entriesByPartition.add(new ArrayList<>());
+            acknowledgedOffsets.add(new Timeline());
+        }
+    }
+
+    /** Returns the first committed copy of a batch. */
+    public Optional<CommittedBatch> findBatch(Fingerprint fingerprint) {
+        return Optional.ofNullable(batches.get(fingerprint));
+    }
+
+    public void recordAcknowledgement(Fingerprint fingerprint, long nanos) {
+        CommittedBatch batch = findBatch(fingerprint).orElseThrow();
+        acknowledgedOffsets.get(batch.partition()).recordValue(nanos, batch.endOffset());
+    }
+
+    /** Returns the lowest token that covers every batch acknowledged before {@code nanos}. */
+    public Token getAcknowledgedBefore(long nanos) {
+        return Token.ofOffsets(acknowledgedOffsets.stream()
+                .mapToLong(offsets -> offsets.getMaxBefore(nanos))
+                .toArray());
+    }
+
+    List<CommittedBatch> addEntry(int partition, ByteString bytes) {
+        List<List<CommittedBatch>> entries = entriesByPartition.get(partition);
+        var entry = new ArrayList<CommittedBatch>();
+        for (StoredBatch stored : ShardFormat.parseMessage(EventEntry.parser(), bytes).getBatchesList()) {
+            var events = new EventBatch(schema.getFeatureCount());
+            events.addAll(stored);
+            var fingerprint = new Fingerprint(stored.getFingerprintHigh(), stored.getFingerprintLow());
+            entry.add(new CommittedBatch(fingerprint, partition, entries.size() + 1L, events));
+            batches.putIfAbsent(fingerprint, entry.getLast());
+        }
+        entries.add(entry);
+        return entry;
+    }
+
+    /** Lists the batches between two watermark vectors. */
+    List<CommittedBatch> listBatches(long[] fromOffsets, long[] toOffsets) {
+        var covered = new ArrayList<CommittedBatch>();
+        for (int partition = 0; partition < toOffsets.length; partition++) {
+            List<List<CommittedBatch>> entries = entriesByPartition.get(partition);
+            verify(
+                    fromOffsets[partition] <= toOffsets[partition] && toOffsets[partition] <= entries.size(),
+                    "A watermark fell or passed the log's end: partition=%s, fromOffset=%s, toOffset=%s, endOffset=%s",
+                    partition,
+                    fromOffsets[partition],
+                    toOffsets[partition],
+                    entries.size());
+            entries.subList((int) fromOffsets[partition], (int) toOffsets[partition]).forEach(covered::addAll);
+        }
+        return covered;
+    }
+}

@@ -1,0 +1,82 @@
+package dev.tuvalu.simulation.history;
+
+import com.google.protobuf.ByteString;
+import com.typesafe.config.Config;
+import dev.tuvalu.core.data.Schema;
+import dev.tuvalu.shard.ShardFormat;
+import dev.tuvalu.shard.proto.DenseTrainingState;
+import dev.tuvalu.shard.proto.Step;
+import dev.tuvalu.table.ShardTable;
+import dev.tuvalu.table.TableLayout;
+import dev.tuvalu.table.TableMemory;
+import dev.tuvalu.table.TableSettings;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+
+/** The committed state of a cluster at every version, built from its ledger entries and from no node's memory. */
+public final class History {
+    private final Config config;
+    private final Schema schema;
+    private final LongSupplier clockNanos;
+    private final EventHistory events;
+    private final List<ShardHistory> shards = new ArrayList<>();
+
+    public History(Config config, LongSupplier clockNanos) {
+        this.config = config;
+        this.schema = Schema.fromConfig(config);
+        this.clockNanos = clockNanos;
+        this.events = new EventHistory(schema);
+        TableLayout layout = TableSettings.fromConfig(config).createLayout(schema, true);
+        var memory = new TableMemory();
+        for (int shard = 0; shard <= schema.getDenseShard(); shard++) {
+            RowHistory rows = shard == schema.getDenseShard()
+                    ? null
+                    : new RowHistory(schema, shard, ShardTable.createEmpty(layout, memory));
+            shards.add(new ShardHistory(shard, schema.partitionCount(), rows));
+        }
+    }
+
+    public Config getConfig() {
+        return config;
+    }
+
+    public Schema getSchema() {
+        return schema;
+    }
+
+    public long getNanos() {
+        return clockNanos.getAsLong();
+    }
+
+    public EventHistory getEvents() {
+        return events;
+    }
+
+    public ShardHistory getShard(int shard) {
+        return shards.get(shard);
+    }
+
+    /** Returns a row at a version of its shard. */
+    public RowValue getRow(RowKey key, long version) {
+        return getShard(key.selectShard(schema)).getRow(key, version);
+    }
+
+    public ByteString getEncodedNetwork(long denseVersion) {
+        return getShard(schema.getDenseShard()).getDenseStep(denseVersion).getRows();
+    }
+
+    /** Returns the number of events that the latest dense network has been trained on. */
+    public long getDenseEventCount() {
+        Step step = getShard(schema.getDenseShard()).getDenseStep(Long.MAX_VALUE);
+        return ShardFormat.parseMessage(DenseTrainingState.parser(), step.getOptimizer()).getEventCount();
+    }
+
+    public List<CommittedBatch> addEventEntry(int partition, ByteString entry) {
+        return events.addEntry(partition, entry);
+    }
+
+    public CommittedStep addStep(int shard, ByteString entry) {
+        return getShard(shard).addStep(ShardFormat.parseStep(entry), events, getNanos());
+    }
+}

@@ -1,0 +1,106 @@
+package dev.tuvalu.simulation.history;
+
+import com.google.common.collect.Maps;
+import com.google.common.primitives.Shorts;
+import dev.tuvalu.core.data.KeyBatch;
+import dev.tuvalu.core.data.RowBatch;
+import dev.tuvalu.core.data.Schema;
+import dev.tuvalu.shard.proto.Step;
+import dev.tuvalu.simulation.history.CommittedStep.RowChange;
+import dev.tuvalu.table.RowReader;
+import dev.tuvalu.table.ShardTable;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** The reference copy of one sparse shard, with the value of each row at every version. */
+final class RowHistory {
+    private final Schema schema;
+    private final int shard;
+    private final ShardTable table;
+    private final RowReader reader = new RowReader();
+    private final Map<RowKey, NavigableMap<Long, RowValue>> valuesByKey = new HashMap<>();
+    private final Set<RowKey> presentKeys = new LinkedHashSet<>();
+
+    RowHistory(Schema schema, int shard, ShardTable table) {
+        this.schema = schema;
+        this.shard = shard;
+        this.table = table;
+    }
+
+    RowValue getRow(RowKey key, long version) {
+        Map.Entry<Long, RowValue> entry =
+                valuesByKey.getOrDefault(key, Collections.emptyNavigableMap()).floorEntry(version);
+        return entry == null ? RowValue.ABSENT : entry.getValue();
+    }
+
+    /** Applies a step whose watermarks newly cover {@code batches}. */
+    List<RowChange> applyStep(Step step, List<CommittedBatch> batches) {
+        table.applyStep(step.getVersion(), step.getClockMillis(), step.getRows(), step.getOptimizer());
+        Map<RowKey, Integer> eventCounts = countEvents(batches);
+        var changes = new ArrayList<RowChange>();
+        readRows(List.copyOf(eventCounts.keySet()))
+                .forEach((key, value) -> changes.add(changeRow(key, value, eventCounts.getOrDefault(key, 0))));
+        if (table.getRowCount() != presentKeys.size()) {
+            Maps.filterValues(readRows(List.copyOf(presentKeys)), value -> !value.isPresent())
+                    .forEach((key, value) -> changes.add(changeRow(key, value, 0)));
+        }
+        return changes;
+    }
+
+    private RowChange changeRow(RowKey key, RowValue value, int coveredEventCount) {
+        long version = table.getMaxVersion();
+        var change = new RowChange(key, getRow(key, version), value, coveredEventCount);
+        valuesByKey.computeIfAbsent(key, _ -> new TreeMap<>()).put(version, value);
+        if (value.isPresent()) {
+            presentKeys.add(key);
+        } else {
+            presentKeys.remove(key);
+        }
+        return change;
+    }
+
+    private Map<RowKey, Integer> countEvents(List<CommittedBatch> batches) {
+        var eventCounts = new LinkedHashMap<RowKey, Integer>();
+        for (CommittedBatch batch : batches) {
+            for (int feature = 0; feature < schema.getFeatureCount(); feature++) {
+                for (int event = 0; event < batch.events().getSize(); event++) {
+                    var key = new RowKey(feature, batch.events().getColumn(feature)[event]);
+                    if (key.selectShard(schema) == shard) {
+                        eventCounts.merge(key, 1, Integer::sum);
+                    }
+                }
+            }
+        }
+        return eventCounts;
+    }
+
+    private Map<RowKey, RowValue> readRows(List<RowKey> keys) {
+        if (keys.isEmpty()) {
+            return Map.of();
+        }
+        var keyBatch = new KeyBatch();
+        keys.forEach(key -> keyBatch.add(key.feature(), key.id()));
+        var rows = new RowBatch(schema.dimension());
+        rows.reserveRows(keys.size());
+        var tables = new ShardTable[schema.shardCount()];
+        tables[shard] = table;
+        reader.readRows(tables, keyBatch, rows, new long[tables.length], true);
+        var values = new LinkedHashMap<RowKey, RowValue>();
+        List<Short> weights = Shorts.asList(rows.getWeights());
+        int rowLength = rows.getRowLength();
+        for (int index = 0; index < keys.size(); index++) {
+            var value = new RowValue(
+                    weights.subList(index * rowLength, (index + 1) * rowLength), rows.getEventCounts()[index]);
+            values.put(keys.get(index), rows.getPresence()[index] ? value : RowValue.ABSENT);
+        }
+        return values;
+    }
+}

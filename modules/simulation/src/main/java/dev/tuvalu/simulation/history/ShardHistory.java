@@ -1,0 +1,72 @@
+package dev.tuvalu.simulation.history;
+
+import static com.google.common.base.Verify.verify;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.primitives.Longs;
+import dev.tuvalu.api.Token;
+import dev.tuvalu.shard.proto.Step;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Every step that one delta log has committed, truncated ones included. */
+public final class ShardHistory {
+    private final int shard;
+    private final List<long[]> watermarksByVersion = new ArrayList<>();
+    private final Timeline heads = new Timeline();
+    private final NavigableMap<Long, Step> denseSteps = new TreeMap<>();
+
+    /** Null for the dense shard. */
+    private final @Nullable RowHistory rows;
+
+    ShardHistory(int shard, int partitionCount, @Nullable RowHistory rows) {
+        this.shard = shard;
+        this.rows = rows;
+        watermarksByVersion.add(new long[partitionCount]);
+    }
+
+    public long getHead() {
+        return watermarksByVersion.size() - 1L;
+    }
+
+    public long getHeadBefore(long nanos) {
+        return heads.getMaxBefore(nanos);
+    }
+
+    public boolean isTokenCovered(Token token, long version) {
+        return token.isCoveredBy(watermarksByVersion.get((int) version));
+    }
+
+    RowValue getRow(RowKey key, long version) {
+        return requireNonNull(rows).getRow(key, version);
+    }
+
+    /** Returns the last step up to {@code version} that carries the dense network. */
+    Step getDenseStep(long version) {
+        return requireNonNull(denseSteps.floorEntry(version)).getValue();
+    }
+
+    CommittedStep addStep(Step step, EventHistory events, long nanos) {
+        verify(
+                step.getVersion() == getHead() + 1,
+                "The delta log has forked or skipped a version: shard=%s, stepVersion=%s, head=%s",
+                shard,
+                step.getVersion(),
+                getHead());
+        long[] watermarks = Longs.toArray(step.getWatermarksList());
+        List<CommittedBatch> batches = events.listBatches(watermarksByVersion.getLast(), watermarks);
+        watermarksByVersion.add(watermarks);
+        heads.recordValue(nanos, step.getVersion());
+        if (rows == null && !step.getRows().isEmpty()) {
+            denseSteps.put(step.getVersion(), step);
+        }
+        return new CommittedStep(
+                shard,
+                step.getVersion(),
+                batches.stream().mapToLong(batch -> batch.events().getSize()).sum(),
+                rows == null ? List.of() : rows.applyStep(step, batches));
+    }
+}

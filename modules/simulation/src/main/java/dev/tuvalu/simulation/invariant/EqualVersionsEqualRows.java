@@ -1,0 +1,86 @@
+package dev.tuvalu.simulation.invariant;
+
+import static com.google.common.base.Verify.verify;
+
+import com.google.common.primitives.Floats;
+import com.google.protobuf.ByteString;
+import dev.tuvalu.api.v1.Column;
+import dev.tuvalu.api.v1.RowsRequest;
+import dev.tuvalu.api.v1.RowsResponse;
+import dev.tuvalu.api.v1.ScoreRequest;
+import dev.tuvalu.api.v1.ScoreResponse;
+import dev.tuvalu.core.data.RowBatch;
+import dev.tuvalu.core.data.Schema;
+import dev.tuvalu.model.DenseNetwork;
+import dev.tuvalu.model.ModelSettings;
+import dev.tuvalu.model.Scorer;
+import dev.tuvalu.simulation.history.History;
+import dev.tuvalu.simulation.history.RowKey;
+import dev.tuvalu.simulation.history.RowValue;
+import java.util.List;
+
+/**
+ * Every row and score equals that of the reference copy at the reported versions. So all copies agree, expired rows
+ * included, and no response mixes two steps of a shard.
+ */
+final class EqualVersionsEqualRows implements Invariant {
+    private final History history;
+    private final Schema schema;
+    private final ModelSettings modelSettings;
+    private final Scorer scorer;
+
+    EqualVersionsEqualRows(History history) {
+        this.history = history;
+        this.schema = history.getSchema();
+        this.modelSettings = ModelSettings.fromConfig(history.getConfig());
+        this.scorer = new Scorer(schema, modelSettings);
+    }
+
+    @Override
+    public void checkRows(ObservedRead read, RowsRequest request, RowsResponse response) {
+        int dimension = schema.dimension();
+        for (int index = 0; index < request.getIdsCount(); index++) {
+            var key = new RowKey(schema.findFeature(request.getFeature()), request.getIds(index));
+            RowValue expected = getExpectedRow(read, key);
+            boolean isEqual = response.getPresent(index) == expected.isPresent()
+                    && response.getBiases(index) == expected.getWeight(dimension) * RowBatch.WEIGHT_UNIT
+                    && (read.isReplica() || response.getEventCounts(index) == expected.eventCount());
+            for (int element = 0; element < dimension; element++) {
+                isEqual &= response.getEmbeddings(index * dimension + element)
+                        == expected.getWeight(element) * RowBatch.WEIGHT_UNIT;
+            }
+            verify(isEqual, "Wrong row at index=%s: key=%s, expected=%s, read=%s", index, key, expected, read);
+        }
+    }
+
+    /** Requires the request's columns to be in schema order. */
+    @Override
+    public void checkScores(ObservedRead read, ScoreRequest request, ScoreResponse response) {
+        var rows = new RowBatch(schema.dimension());
+        rows.reserveRows(request.getColumnsList().stream().mapToInt(Column::getIdsCount).sum());
+        int rowIndex = 0;
+        for (int feature = 0; feature < schema.getFeatureCount(); feature++) {
+            for (long id : request.getColumns(feature).getIdsList()) {
+                RowValue row = getExpectedRow(read, new RowKey(feature, id));
+                for (int element = 0; element < rows.getRowLength(); element++) {
+                    rows.getWeights()[rowIndex * rows.getRowLength() + element] = row.getWeight(element);
+                }
+                rows.getPresence()[rowIndex++] = row.isPresent();
+            }
+        }
+        ByteString network = history.getEncodedNetwork(response.getDenseVersion());
+        var scores = new float[request.getColumnsList().getLast().getIdsCount()];
+        scorer.scoreCandidates(DenseNetwork.decode(schema, modelSettings, network), rows, scores.length, scores);
+        List<Float> expected = Floats.asList(scores);
+        verify(
+                response.getScoresList().equals(expected),
+                "Wrong scores=%s: expected=%s, read=%s",
+                response.getScoresList(),
+                expected,
+                read);
+    }
+
+    private RowValue getExpectedRow(ObservedRead read, RowKey key) {
+        return history.getRow(key, read.getVersion(key.selectShard(schema)));
+    }
+}

@@ -1,0 +1,56 @@
+package dev.tuvalu.simulation.invariant;
+
+import static com.google.common.base.Verify.verify;
+
+import dev.tuvalu.api.Fingerprint;
+import dev.tuvalu.simulation.history.CommittedBatch;
+import dev.tuvalu.simulation.history.CommittedStep;
+import dev.tuvalu.simulation.history.CommittedStep.RowChange;
+import dev.tuvalu.simulation.history.History;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * The event logs hold each batch once, and each step adds exactly the events between its watermarks and the previous
+ * step's: to the event count of every row, and to that of the dense network.
+ */
+final class ExactlyOnce implements Invariant {
+    private final History history;
+    private final Set<Fingerprint> loggedBatches = new HashSet<>();
+    private long expectedDenseEventCount;
+
+    ExactlyOnce(History history) {
+        this.history = history;
+    }
+
+    @Override
+    public void checkBatch(CommittedBatch batch) {
+        verify(
+                loggedBatches.add(batch.fingerprint()),
+                "A batch is logged twice: partition=%s, endOffset=%s",
+                batch.partition(),
+                batch.endOffset());
+    }
+
+    @Override
+    public void checkStep(CommittedStep step) {
+        for (RowChange change : step.changes()) {
+            verify(
+                    change.coveredEventCount() == 0
+                            || change.after().eventCount() == change.before().eventCount() + change.coveredEventCount(),
+                    "Wrong event count: shard=%s, version=%s, change=%s",
+                    step.shard(),
+                    step.version(),
+                    change);
+        }
+        if (step.shard() == history.getSchema().getDenseShard()) {
+            expectedDenseEventCount += step.coveredEventCount();
+            verify(
+                    history.getDenseEventCount() == expectedDenseEventCount,
+                    "Wrong dense event count: version=%s, eventCount=%s, expected %s",
+                    step.version(),
+                    history.getDenseEventCount(),
+                    expectedDenseEventCount);
+        }
+    }
+}

@@ -1,0 +1,41 @@
+package dev.tuvalu.simulation.invariant;
+
+import dev.tuvalu.api.Token;
+import dev.tuvalu.api.v1.RowsRequest;
+import dev.tuvalu.api.v1.RowsResponse;
+import dev.tuvalu.api.v1.ScoreRequest;
+import dev.tuvalu.api.v1.ScoreResponse;
+import dev.tuvalu.api.v1.SendEventsRequest;
+import dev.tuvalu.simulation.history.CommittedBatch;
+import dev.tuvalu.simulation.history.CommittedStep;
+import dev.tuvalu.simulation.history.History;
+import java.util.List;
+
+/** A guarantee. Each method receives one kind of observation after the history has recorded it, and throws on a violation. */
+public interface Invariant {
+    /** Creates one instance of every invariant. */
+    static List<Invariant> createInvariants(History history) {
+        return List.of(
+                new DurableAcknowledgement(history),
+                new ExactlyOnce(history),
+                new NoEarlyExpiry(history),
+                new MonotonicShardVersion(history),
+                new EqualVersionsEqualRows(history),
+                new TokenReflected(history),
+                new NoSilentStaleness(history));
+    }
+
+    default void checkBatch(CommittedBatch batch) {}
+
+    default void checkStep(CommittedStep step) {}
+
+    default void checkAcknowledgement(SendEventsRequest request, Token token) {}
+
+    default void checkBarrier(long requestNanos, Token barrier) {}
+
+    default void checkRead(ObservedRead read) {}
+
+    default void checkRows(ObservedRead read, RowsRequest request, RowsResponse response) {}
+
+    default void checkScores(ObservedRead read, ScoreRequest request, ScoreResponse response) {}
+}

@@ -1,0 +1,56 @@
+package dev.tuvalu.simulation.invariant;
+
+import static com.google.common.base.Verify.verify;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import dev.tuvalu.simulation.history.CommittedBatch;
+import dev.tuvalu.simulation.history.CommittedStep;
+import dev.tuvalu.simulation.history.CommittedStep.RowChange;
+import dev.tuvalu.simulation.history.History;
+import dev.tuvalu.simulation.history.RowKey;
+import dev.tuvalu.table.TableSettings;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Without a row capacity, a step removes a row only when more than its TTL has passed since its last event was logged. */
+final class NoEarlyExpiry implements Invariant {
+    private final History history;
+    private final boolean hasRowCapacity;
+    private final Map<RowKey, List<Long>> loggedNanosByKey = new HashMap<>();
+    private final Multiset<RowKey> trainedEventCounts = HashMultiset.create();
+
+    NoEarlyExpiry(History history) {
+        this.history = history;
+        this.hasRowCapacity = TableSettings.fromConfig(history.getConfig()).maxRows() > 0;
+    }
+
+    @Override
+    public void checkBatch(CommittedBatch batch) {
+        for (int feature = 0; feature < history.getSchema().getFeatureCount(); feature++) {
+            for (int event = 0; event < batch.events().getSize(); event++) {
+                var key = new RowKey(feature, batch.events().getColumn(feature)[event]);
+                loggedNanosByKey.computeIfAbsent(key, _ -> new ArrayList<>()).add(history.getNanos());
+            }
+        }
+    }
+
+    @Override
+    public void checkStep(CommittedStep step) {
+        for (RowChange change : step.changes()) {
+            RowKey key = change.key();
+            trainedEventCounts.add(key, change.coveredEventCount());
+            if (!change.after().isPresent() && !hasRowCapacity) {
+                // When n events have been trained, in any order, the latest of them was not logged before the nth.
+                long loggedNanos = requireNonNull(loggedNanosByKey.get(key)).get(trainedEventCounts.count(key) - 1);
+                Duration idleTime = Duration.ofNanos(history.getNanos() - loggedNanos);
+                Duration ttl = history.getSchema().features().get(key.feature()).ttl();
+                verify(idleTime.compareTo(ttl) > 0, "%s expired after idleTime=%s; ttl=%s", key, idleTime, ttl);
+            }
+        }
+    }
+}
