@@ -46,7 +46,7 @@ final class SegmentLoader {
     }
 
     private void fetchSegments(int firstSegment, int endSegment, String donor) {
-        if (stopped || firstSegment == endSegment) {
+        if (!isLoading() || firstSegment == endSegment) {
             return;
         }
         var request = FetchSegmentsRequest.newBuilder()
@@ -60,17 +60,27 @@ final class SegmentLoader {
             penalties.penalizePeer(donor);
             copy.getLoop().schedule(RETRY_DELAY, () -> fetchSegments(firstSegment, endSegment, selectDonor()));
         };
+        ShardCopy.Transfer transfer = copy.beginTransfer();
         copy.getLoop()
                 .onComplete(
                         cluster.call(donor, ShardMethods.FETCH_SEGMENTS, request, FETCH_TIMEOUT),
                         chunk -> {
-                            if (!stopped && copy.importChunk(chunk)) {
+                            transfer.close();
+                            if (isLoading() && transfer.importChunk(chunk)) {
                                 fetchSegments(firstSegment + chunk.getSegmentsCount(), endSegment, donor);
                             } else {
                                 retry.run();
                             }
                         },
-                        error -> retry.run());
+                        error -> {
+                            transfer.close();
+                            retry.run();
+                        });
+    }
+
+    /** The steps of one lane's transfer can also bring forward a chunk that another lane has rejected as too old. */
+    private boolean isLoading() {
+        return !stopped && !copy.isComplete();
     }
 
     /** Picks at random within the best tier that has a donor without a penalty; the empty name when none exists. */

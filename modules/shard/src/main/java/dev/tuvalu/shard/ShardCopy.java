@@ -32,6 +32,30 @@ public final class ShardCopy {
     /** A step and the wall-clock time of its commit, which only metrics use. */
     record TimedStep(Step step, long commitEpochMillis) {}
 
+    /** The steps that a chunk in transit may lack: the window's at the time of its request, and all later ones. */
+    final class Transfer {
+        private final long startVersion = window.getStartOffset();
+        private final List<TimedStep> steps = new ArrayList<>(window.readEntries(startVersion, Integer.MAX_VALUE));
+
+        /** Installs the chunk and brings it to the stream's version; returns false when it is too old for that. */
+        boolean importChunk(SegmentChunk chunk) {
+            long oldestVersion = installSegments(chunk);
+            if (oldestVersion < startVersion) {
+                return false;
+            }
+            steps.stream()
+                    .skip(oldestVersion - startVersion)
+                    .forEach(timed -> getState().applyStep(timed.step()));
+            publishIfComplete();
+            return true;
+        }
+
+        /** Stops collecting steps. */
+        void close() {
+            transfers.remove(this);
+        }
+    }
+
     private record Waiter(
             Predicate<ShardSnapshot> condition, CompletableFuture<Boolean> result, EventLoop.Timer timer) {}
 
@@ -40,6 +64,7 @@ public final class ShardCopy {
     private final ShardStateFactory stateFactory;
     private final EntryWindow<TimedStep> window;
     private final List<Waiter> waiters = new ArrayList<>();
+    private final List<Transfer> transfers = new ArrayList<>();
     private final List<DigestJob> digestJobs = new ArrayList<>();
     private @Nullable ShardState state;
     private Step lastStep = Step.getDefaultInstance();
@@ -113,7 +138,9 @@ public final class ShardCopy {
                 shard,
                 step.getVersion(),
                 getVersion());
-        window.add(new TimedStep(step, commitEpochMillis));
+        var timed = new TimedStep(step, commitEpochMillis);
+        window.add(timed);
+        transfers.forEach(transfer -> transfer.steps.add(timed));
         getState().applyStep(step);
         lastStep = step;
         publishIfComplete();
@@ -133,25 +160,15 @@ public final class ShardCopy {
         return chunk.build();
     }
 
-    /**
-     * Installs segments and brings those behind the stream forward from the window. Returns false when one is older
-     * than the window, in which case the chunk must be imported again from a newer source.
-     */
-    public boolean importChunk(SegmentChunk chunk) {
+    /** Installs segments at their own versions, and returns the oldest of those. */
+    public long installSegments(SegmentChunk chunk) {
         ShardState target = getState();
         long oldestVersion = Long.MAX_VALUE;
         for (int index = 0; index < chunk.getSegmentsCount(); index++) {
             target.importSegment(chunk.getSegments(index));
             oldestVersion = Math.min(oldestVersion, target.getSegmentVersion(chunk.getFirstSegment() + index));
         }
-        if (oldestVersion < window.getStartOffset()) {
-            return false;
-        }
-        if (oldestVersion < getVersion()) {
-            window.readEntries(oldestVersion, Integer.MAX_VALUE).forEach(timed -> target.applyStep(timed.step()));
-        }
-        publishIfComplete();
-        return true;
+        return oldestVersion;
     }
 
     /** Completes with true once a snapshot meets {@code condition}, or with false after {@code timeout}. */
@@ -170,6 +187,12 @@ public final class ShardCopy {
             }
         });
         return result;
+    }
+
+    /** Starts collecting steps for a chunk that is about to be requested. The request's timeout bounds their size. */
+    Transfer beginTransfer() {
+        transfers.add(new Transfer());
+        return transfers.getLast();
     }
 
     EntryWindow<TimedStep> getWindow() {

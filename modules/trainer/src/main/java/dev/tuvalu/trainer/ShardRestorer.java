@@ -91,7 +91,7 @@ final class ShardRestorer {
         }
         awaitResult(reader.readNextChunk(), bytes -> {
             checkState(
-                    copy.importChunk(ShardFormat.parseChunk(bytes)),
+                    copy.installSegments(ShardFormat.parseChunk(bytes)) >= reader.getOldestVersion(),
                     "A segment is older than its checkpoint: shard=%s, oldestVersion=%s",
                     copy.getShard(),
                     reader.getOldestVersion());
