@@ -1,5 +1,7 @@
 package dev.tuvalu.trainer;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.google.common.collect.Lists;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
@@ -85,7 +87,10 @@ final class DeltaLog {
         }
         replayCount++;
         loop.onComplete(result, response -> replayCount--, error -> replayCount--);
-        loop.onComplete(readHead(), head -> readStepsBelow(head, request, result), result::completeExceptionally);
+        // Steps need no proof that they are the latest, and waiting for one would keep the follower behind the window.
+        CompletableFuture<Long> committedEnd =
+                owner != null ? completedFuture(owner.getCommittedVersion()) : readHead();
+        loop.onComplete(committedEnd, head -> readStepsBelow(head, request, result), result::completeExceptionally);
     }
 
     private CompletableFuture<Long> readCurrentHead() {

@@ -119,6 +119,10 @@ final class ShardOwner {
                 .build();
     }
 
+    long getCommittedVersion() {
+        return copy.getVersion();
+    }
+
     /**
      * Returns the current version once an append that starts after this call has succeeded. Memory alone proves nothing,
      * because another owner may have fenced this one and committed more steps.
