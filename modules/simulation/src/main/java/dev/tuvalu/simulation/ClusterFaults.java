@@ -23,7 +23,8 @@ final class ClusterFaults {
         JOIN
     }
 
-    private static final ImmutableList<Role> ROLES = ImmutableList.of(Role.INGEST, Role.TRAINER, Role.REPLICA, Role.COORDINATOR);
+    private static final ImmutableList<Role> ROLES =
+            ImmutableList.of(Role.INGEST, Role.TRAINER, Role.REPLICA, Role.COORDINATOR);
     private static final Duration MAX_SEND_DELAY = Duration.ofSeconds(40);
     private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(100);
 
@@ -43,7 +44,8 @@ final class ClusterFaults {
         this.random = simulator.getRandom();
         this.meanInterval = meanInterval;
         this.maxFaultDuration = maxFaultDuration;
-        this.nodeFaults = FaultInjector.startFaults(simulator, simulator.listProcesses(), meanInterval, maxFaultDuration);
+        this.nodeFaults =
+                FaultInjector.startFaults(simulator, simulator.listProcesses(), meanInterval, maxFaultDuration);
         scheduleFault();
     }
 
@@ -94,7 +96,8 @@ final class ClusterFaults {
     /** Both sides keep their access to the storage, so each can have writers. */
     private void splitNetwork() {
         List<SimulatedProcess> others = new ArrayList<>(simulator.listProcesses());
-        List<SimulatedProcess> side = others.stream().filter(_ -> random.nextInt(3) == 0).toList();
+        List<SimulatedProcess> side =
+                others.stream().filter(_ -> random.nextInt(3) == 0).toList();
         others.removeAll(side);
         Consumer<Boolean> setSplit = isSplit -> side.forEach(
                 first -> others.forEach(second -> simulator.getNetwork().setPartitioned(first, second, isSplit)));
@@ -106,7 +109,8 @@ final class ClusterFaults {
     private void delayMessages(SimulatedNode sender) {
         Consumer<Duration> setDelay = delay -> cluster.listNodes().stream()
                 .filter(target -> target.getRole() != Role.COORDINATOR)
-                .forEach(target -> simulator.getNetwork().setExtraDelay(sender.getProcess(), target.getProcess(), delay));
+                .forEach(target ->
+                        simulator.getNetwork().setExtraDelay(sender.getProcess(), target.getProcess(), delay));
         setDelay.accept(drawDuration(random.nextBoolean() ? MAX_SEND_DELAY : Duration.ofSeconds(1)));
         runLater(drawDuration(maxFaultDuration.multipliedBy(2)), () -> setDelay.accept(Duration.ZERO));
     }

@@ -11,13 +11,13 @@ import dev.tuvalu.core.cluster.ClusterView;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.core.proto.ShardAssignment;
+import dev.tuvalu.simulator.Simulator;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The liveness checks of a cluster whose faults have ended. Nodes that have crashed are ignored. */
@@ -26,6 +26,8 @@ public final class Convergence {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
     private static final Duration STABLE_PERIOD = Duration.ofSeconds(4);
+    private static final Duration CHECK_INTERVAL = Duration.ofMillis(190);
+    private static final Duration MAX_LAG = Duration.ofMillis(1500);
     private static final int DIGEST_LEAD_VERSIONS = 2;
 
     private final SimulatedCluster cluster;
@@ -36,21 +38,25 @@ public final class Convergence {
         this.schema = cluster.getHistory().getSchema();
     }
 
-    /** Runs until every live node is a ready member and the placement has stopped changing. */
+    /** Runs until, for a whole period under one placement, every live node is a ready member with current copies. */
     public void awaitStableCluster() {
+        Simulator simulator = cluster.getSimulator();
         var version = new AtomicLong();
-        var stableSinceNanos = new AtomicLong();
+        var stableSinceNanos = new AtomicLong(simulator.getNanos());
         cluster.runUntil(
-                "every node is ready under a stable placement",
+                "every node is ready and current under a stable placement",
                 () -> {
-                    long nowNanos = cluster.getSimulator().getNanos();
+                    simulator.runFor(CHECK_INTERVAL);
                     ClusterView view = cluster.getView();
                     long latestVersion = view.getPlacement().getVersion();
-                    if (version.getAndSet(latestVersion) != latestVersion) {
-                        stableSinceNanos.set(nowNanos);
+                    if (version.getAndSet(latestVersion) != latestVersion
+                            || !streamLiveNodes()
+                                    .allMatch(node -> node.isReady()
+                                            && node.isCurrent(MAX_LAG)
+                                            && view.findMember(node.getName()) != null)) {
+                        stableSinceNanos.set(simulator.getNanos());
                     }
-                    return nowNanos - stableSinceNanos.get() > STABLE_PERIOD.toNanos()
-                            && streamLiveNodes().allMatch(node -> node.isReady() && view.findMember(node.getName()) != null);
+                    return simulator.getNanos() - stableSinceNanos.get() > STABLE_PERIOD.toNanos();
                 },
                 TIMEOUT);
     }
@@ -63,7 +69,7 @@ public final class Convergence {
                 () -> traffic.getAcknowledgedEventCount() == traffic.getSentEventCount(),
                 TIMEOUT);
         Token acknowledged = cluster.getHistory().getEvents().getAcknowledgedBefore(Long.MAX_VALUE);
-        cluster.runUntil("every batch is trained", () -> isTrained(acknowledged), TIMEOUT);
+        cluster.runUntil("every batch is trained", () -> cluster.getHistory().isTrained(acknowledged), TIMEOUT);
         long trainedEventCount = cluster.getHistory().getDenseEventCount();
         verify(
                 trainedEventCount == traffic.getSentEventCount(),
@@ -75,12 +81,6 @@ public final class Convergence {
         verifyDigests();
     }
 
-    private boolean isTrained(Token token) {
-        return IntStream.rangeClosed(0, schema.getDenseShard())
-                .mapToObj(cluster.getHistory()::getShard)
-                .allMatch(shard -> shard.isTokenCovered(token, shard.getHead()));
-    }
-
     /** The invariants compare the values. */
     private void verifyRows(Requests requests, Token token) {
         for (Schema.Feature feature : schema.features()) {
@@ -90,7 +90,8 @@ public final class Convergence {
             var responses = new LinkedHashMap<String, CompletableFuture<RowsResponse>>();
             streamLiveNodes()
                     .filter(node -> node.getRole() == Role.TRAINER || node.getRole() == Role.REPLICA)
-                    .forEach(node -> responses.put(node.getName(), cluster.getClient().getRows(node, request)));
+                    .forEach(node ->
+                            responses.put(node.getName(), cluster.getClient().getRows(node, request)));
             responses.forEach((node, future) -> {
                 RowsResponse response = cluster.awaitResult(future, TIMEOUT);
                 verify(response.getTokenReflected() && !response.getStale(), "%s is behind token=%s", node, token);
@@ -106,7 +107,8 @@ public final class Convergence {
                     .setShard(shard)
                     .setStartVersion(cluster.getHistory().getShard(shard).getHead() + DIGEST_LEAD_VERSIONS)
                     .build();
-            digestsByShard.add(Stream.of(List.of(assignment.getOwner()), assignment.getStandbysList(), assignment.getReplicasList())
+            digestsByShard.add(Stream.of(
+                            List.of(assignment.getOwner()), assignment.getStandbysList(), assignment.getReplicasList())
                     .flatMap(List::stream)
                     .map(holder -> cluster.getNode(holder).getAdmin().getDigest(request))
                     .toList());
@@ -116,7 +118,12 @@ public final class Convergence {
             for (CompletableFuture<DigestResponse> future : digests) {
                 DigestResponse digest = cluster.awaitResult(future, TIMEOUT);
                 verify(
-                        digest.equals(digest.hasOptimizerDigest() ? expected : expected.toBuilder().clearOptimizerDigest().build()),
+                        digest.equals(
+                                digest.hasOptimizerDigest()
+                                        ? expected
+                                        : expected.toBuilder()
+                                                .clearOptimizerDigest()
+                                                .build()),
                         "A copy has digest=%s; its owner has %s",
                         digest,
                         expected);

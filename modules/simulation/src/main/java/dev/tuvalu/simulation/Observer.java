@@ -97,7 +97,8 @@ final class Observer {
                 check.accept(invariant);
             } catch (RuntimeException error) {
                 throw new AssertionError(
-                        "%s is violated: %s".formatted(invariant.getClass().getSimpleName(), error.getMessage()), error);
+                        "%s is violated: %s".formatted(invariant.getClass().getSimpleName(), error.getMessage()),
+                        error);
             }
         }
     }

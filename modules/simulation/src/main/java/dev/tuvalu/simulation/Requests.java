@@ -37,16 +37,18 @@ public final class Requests {
     }
 
     public ScoreRequest.Builder drawScoreRequest() {
-        var request = ScoreRequest.newBuilder();
-        for (Schema.Feature feature : schema.features()) {
-            int idCount = feature.side() == Schema.Side.REQUEST ? 1 : CANDIDATE_COUNT;
-            request.addColumns(Column.newBuilder().setFeature(feature.name()).addAllIds(drawIds(idCount)));
-        }
-        return request;
+        return createScoreRequest(() -> drawIds(CANDIDATE_COUNT));
+    }
+
+    /** Creates a request with enough candidates to include each shard. */
+    public ScoreRequest.Builder createFullScoreRequest() {
+        return createScoreRequest(
+                () -> LongStream.range(0, 3L * schema.shardCount()).boxed().toList());
     }
 
     public RowsRequest.Builder drawRowsRequest() {
-        String feature = schema.features().get(random.nextInt(schema.getFeatureCount())).name();
+        String feature =
+                schema.features().get(random.nextInt(schema.getFeatureCount())).name();
         return RowsRequest.newBuilder().setFeature(feature).addAllIds(drawIds(random.nextInt(1, 12)));
     }
 
@@ -54,7 +56,9 @@ public final class Requests {
     public RowsRequest.Builder createFullRowsRequest(String feature) {
         return RowsRequest.newBuilder()
                 .setFeature(feature)
-                .addAllIds(LongStream.range(0, ID_COUNT + 16L * schema.shardCount()).boxed().toList());
+                .addAllIds(LongStream.range(0, ID_COUNT + 16L * schema.shardCount())
+                        .boxed()
+                        .toList());
     }
 
     private SendEventsRequest.Builder createBatch(int eventCount, Supplier<List<Long>> createColumn) {
@@ -72,7 +76,18 @@ public final class Requests {
         return request;
     }
 
+    private ScoreRequest.Builder createScoreRequest(Supplier<List<Long>> createColumn) {
+        var request = ScoreRequest.newBuilder();
+        for (Schema.Feature feature : schema.features()) {
+            List<Long> ids = feature.side() == Schema.Side.REQUEST ? drawIds(1) : createColumn.get();
+            request.addColumns(Column.newBuilder().setFeature(feature.name()).addAllIds(ids));
+        }
+        return request;
+    }
+
     private List<Long> drawIds(int count) {
-        return Stream.generate(() -> random.nextLong(1 + random.nextLong(ID_COUNT))).limit(count).toList();
+        return Stream.generate(() -> random.nextLong(1 + random.nextLong(ID_COUNT)))
+                .limit(count)
+                .toList();
     }
 }

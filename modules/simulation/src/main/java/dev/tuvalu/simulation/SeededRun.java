@@ -11,7 +11,8 @@ public final class SeededRun {
     private static final Duration FAULT_PERIOD = Duration.ofSeconds(20);
 
     /** The totals of a run that has passed. Equal seeds give equal results. */
-    public record Result(long simulatorEventCount, long trainedEventCount, long answeredReadCount, ByteString network) {}
+    public record Result(
+            long simulatorEventCount, long trainedEventCount, long answeredReadCount, ByteString network) {}
 
     private SeededRun() {}
 
@@ -22,14 +23,17 @@ public final class SeededRun {
         try {
             return runCluster(new SimulatedCluster(seed, spec));
         } catch (RuntimeException | AssertionError error) {
-            throw new AssertionError("Rerun with -Dsimulation.seed=%d: %s\n%s".formatted(seed, error.getMessage(), spec), error);
+            throw new AssertionError(
+                    "Rerun with -Dsimulation.seed=%d: %s\n%s".formatted(seed, error.getMessage(), spec), error);
         }
     }
 
     private static Result runCluster(SimulatedCluster cluster) {
         Simulator simulator = cluster.getSimulator();
         RandomGenerator random = simulator.getRandom();
-        simulator.getNetwork().setDelayRange(Duration.ofNanos(50_000), Duration.ofMillis(random.nextBoolean() ? 1 : 10));
+        simulator
+                .getNetwork()
+                .setDelayRange(Duration.ofNanos(50_000), Duration.ofMillis(random.nextBoolean() ? 1 : 10));
         var traffic = new Traffic(cluster);
         traffic.start();
         simulator.runFor(Duration.ofMillis(random.nextLong(4000)));

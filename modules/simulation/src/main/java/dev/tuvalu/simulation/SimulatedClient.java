@@ -36,7 +36,8 @@ public final class SimulatedClient {
     public CompletableFuture<Token> sendEvents(SimulatedNode node, SendEventsRequest request) {
         return callNode(
                 node,
-                services -> requireNonNull(services.ingest()).sendEvents(request).thenApply(SimulatedClient::parseToken),
+                services ->
+                        requireNonNull(services.ingest()).sendEvents(request).thenApply(SimulatedClient::parseToken),
                 (_, token) -> observer.observeAcknowledgement(request, token));
     }
 
@@ -88,7 +89,8 @@ public final class SimulatedClient {
 
     private static TuvaluException requireRetryable(Throwable error) {
         if (error instanceof TuvaluException failure
-                && Set.of(ErrorCode.UNAVAILABLE, ErrorCode.OVERLOADED, ErrorCode.STALE).contains(failure.getCode())) {
+                && Set.of(ErrorCode.UNAVAILABLE, ErrorCode.OVERLOADED, ErrorCode.STALE)
+                        .contains(failure.getCode())) {
             return failure;
         }
         throw new AssertionError("A valid request failed permanently: " + error, error);

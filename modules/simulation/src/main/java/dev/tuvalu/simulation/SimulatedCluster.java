@@ -48,7 +48,8 @@ public final class SimulatedCluster {
 
     /** Starts a node whose name is its role and the next free index, such as {@code replica-3}. */
     public SimulatedNode addNode(Role role) {
-        String name = role.name().toLowerCase(Locale.ROOT) + "-" + listNodes(role).size();
+        String name =
+                role.name().toLowerCase(Locale.ROOT) + "-" + listNodes(role).size();
         nodes.add(new SimulatedNode(simulator, config, name, role, COORDINATORS));
         return nodes.getLast();
     }
@@ -74,7 +75,10 @@ public final class SimulatedCluster {
     }
 
     public SimulatedNode getNode(String name) {
-        return nodes.stream().filter(node -> node.getName().equals(name)).findAny().orElseThrow();
+        return nodes.stream()
+                .filter(node -> node.getName().equals(name))
+                .findAny()
+                .orElseThrow();
     }
 
     /** Draws a node of the role, which may have crashed. */
@@ -95,7 +99,8 @@ public final class SimulatedCluster {
         long deadlineNanos = simulator.getNanos() + timeout.toNanos();
         while (!condition.getAsBoolean()) {
             if (simulator.getNanos() >= deadlineNanos) {
-                throw new AssertionError("Expected within timeout=%s: %s\n%s".formatted(timeout, description, describeState()));
+                throw new AssertionError(
+                        "Expected within timeout=%s: %s\n%s".formatted(timeout, description, describeState()));
             }
             simulator.runFor(Duration.ofMillis(10));
         }
@@ -113,12 +118,16 @@ public final class SimulatedCluster {
     private String describeState() {
         var printer = TextFormat.printer().emittingSingleLine(true);
         return nodes.stream()
-                .filter(node -> node.getRole() != Role.COORDINATOR && node.getProcess().isAlive())
+                .filter(node ->
+                        node.getRole() != Role.COORDINATOR && node.getProcess().isAlive())
                 .map(node -> printer.printToString(node.getAdmin().getStatus()))
                 .collect(Collectors.joining(
                         "\n",
                         "timeMillis=%d, placement: %s\n"
-                                .formatted(simulator.getNanos() / 1_000_000, printer.printToString(getView().getPlacement())),
+                                .formatted(
+                                        simulator.getNanos() / 1_000_000,
+                                        printer.printToString(getView().getPlacement().toBuilder()
+                                                .clearMembers())),
                         ""));
     }
 }

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import com.typesafe.config.Config;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.api.v1.StatusResponse;
 import dev.tuvalu.core.cluster.ClusterView;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.Role;
@@ -17,10 +18,12 @@ import dev.tuvalu.simulator.SimulatedProcess;
 import dev.tuvalu.simulator.Simulator;
 import dev.tuvalu.table.TableMemory;
 import io.micrometer.core.instrument.Counter;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One simulated process that runs a production role, assembled again at each restart. */
@@ -68,6 +71,15 @@ public final class SimulatedNode {
 
     public boolean isReady() {
         return process.isAlive() && (services == null || services.admin().isReady());
+    }
+
+    /** Returns whether all of the node's copies are complete and within {@code maxLag}, which readiness does not imply. */
+    public boolean isCurrent(Duration maxLag) {
+        StatusResponse status = services == null
+                ? StatusResponse.getDefaultInstance()
+                : services.admin().getStatus();
+        return Stream.concat(status.getShardsList().stream(), Stream.of(status.getDense()))
+                .noneMatch(shard -> shard.getState().equals("loading") || shard.getLagMs() > maxLag.toMillis());
     }
 
     /** Returns the sum of the named counters since the latest start. */

@@ -98,7 +98,8 @@ public final class Traffic {
     private void sendUntilAcknowledged(SendEventsRequest request, CompletableFuture<Token> acknowledged, int attempt) {
         if (!acknowledged.isDone()) {
             List<SimulatedNode> nodes = cluster.listNodes(Role.INGEST);
-            var _ = client.sendEvents(nodes.get(attempt % nodes.size()), request).thenAccept(acknowledged::complete);
+            var _ = client.sendEvents(nodes.get(attempt % nodes.size()), request)
+                    .thenAccept(acknowledged::complete);
             simulator.schedule(RETRY_INTERVAL, () -> sendUntilAcknowledged(request, acknowledged, attempt + 1));
         }
     }

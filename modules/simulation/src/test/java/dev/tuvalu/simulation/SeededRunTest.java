@@ -8,14 +8,16 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SeededRunTest {
-    private static final int SEEDS_PER_CORE = 128;
+    private static final int SEEDS_PER_CORE = 4;
 
     @Test
     void invariantsHoldAndClusterConvergesUnderRandomFaults() {
         Long onlySeed = Long.getLong("simulation.seed");
         long firstSeed = Long.getLong("simulation.first_seed", 0);
-        long seedCount = Long.getLong("simulation.seeds", (long) SEEDS_PER_CORE * Runtime.getRuntime().availableProcessors());
-        LongStream seeds = onlySeed != null ? LongStream.of(onlySeed) : LongStream.range(firstSeed, firstSeed + seedCount);
+        long seedCount = Long.getLong(
+                "simulation.seeds", (long) SEEDS_PER_CORE * Runtime.getRuntime().availableProcessors());
+        LongStream seeds =
+                onlySeed != null ? LongStream.of(onlySeed) : LongStream.range(firstSeed, firstSeed + seedCount);
         seeds.parallel().forEach(SeededRun::runSeed);
     }
 

@@ -1,9 +1,11 @@
 package dev.tuvalu.simulator;
 
+import com.google.protobuf.MessageLite;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 
 /**
  * Delivers messages between processes after independent random delays, so that they can be reordered. A link is one
@@ -19,6 +21,12 @@ public final class SimulatedNetwork {
         long extraDelayNanos;
         long bytesPerSecond = Long.MAX_VALUE;
         long busyUntilNanos;
+
+        /** Queues a message that reaches the link at {@code nowNanos}, and returns how long it takes to pass. */
+        long enqueueMessage(long nowNanos, int sizeBytes) {
+            busyUntilNanos = Math.max(busyUntilNanos, nowNanos) + sizeBytes * 1_000_000_000L / bytesPerSecond;
+            return busyUntilNanos - nowNanos + extraDelayNanos;
+        }
     }
 
     private static final class Endpoint {
@@ -26,6 +34,8 @@ public final class SimulatedNetwork {
         /** The outgoing links that have conditions, by target. */
         final Map<String, Link> links = new HashMap<>();
 
+        final Link inbound = new Link();
+        Predicate<MessageLite> isRequestDropped = _ -> false;
         boolean isolated;
         long sentMessages;
         long sentBytes;
@@ -82,11 +92,23 @@ public final class SimulatedNetwork {
         getLink(source, target).bytesPerSecond = bytesPerSecond;
     }
 
+    /** Limits the rate at which a process receives; the messages of all senders queue behind each other. */
+    public void setReceiveBandwidth(SimulatedProcess process, long bytesPerSecond) {
+        getEndpoint(process.getName()).inbound.bytesPerSecond = bytesPerSecond;
+    }
+
+    /** Drops the requests of {@code source} that match {@code isDropped}. */
+    public void dropRequests(SimulatedProcess source, Predicate<MessageLite> isDropped) {
+        getEndpoint(source.getName()).isRequestDropped = isDropped;
+    }
+
     /** Ends message loss and removes the conditions of every link and process. */
     public void heal() {
         lossProbability = 0;
         for (Endpoint endpoint : endpoints.values()) {
             endpoint.isolated = false;
+            endpoint.isRequestDropped = _ -> false;
+            endpoint.inbound.bytesPerSecond = Long.MAX_VALUE;
             endpoint.links.clear();
         }
     }
@@ -105,6 +127,10 @@ public final class SimulatedNetwork {
 
     SimulatedProcess getProcess(String address) {
         return getEndpoint(address).process;
+    }
+
+    boolean isRequestDropped(String sourceAddress, MessageLite request) {
+        return getEndpoint(sourceAddress).isRequestDropped.test(request);
     }
 
     /** Runs {@code delivery} when the message arrives. A message from or to an unknown address is lost. */
@@ -126,10 +152,9 @@ public final class SimulatedNetwork {
         long delayNanos = simulator.getRandom().nextLong(minDelayNanos, maxDelayNanos + 1);
         Link link = source.links.get(targetAddress);
         if (link != null) {
-            long startNanos = Math.max(link.busyUntilNanos, simulator.getNanos());
-            link.busyUntilNanos = startNanos + sizeBytes * 1_000_000_000L / link.bytesPerSecond;
-            delayNanos += link.busyUntilNanos - simulator.getNanos() + link.extraDelayNanos;
+            delayNanos += link.enqueueMessage(simulator.getNanos(), sizeBytes);
         }
+        delayNanos += target.inbound.enqueueMessage(simulator.getNanos(), sizeBytes);
         simulator.scheduleNanos(delayNanos, () -> {
             if (isConnected(source, target)) {
                 target.receivedMessages++;

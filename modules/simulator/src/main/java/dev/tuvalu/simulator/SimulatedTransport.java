@@ -71,6 +71,9 @@ final class SimulatedTransport implements Transport {
         EventLoop.Timer timer =
                 ioLoop.schedule(timeout, () -> call.result.completeExceptionally(call.createFailure("Timeout")));
         var _ = call.result.whenComplete((_, _) -> timer.cancel());
+        if (network.isRequestDropped(address, request)) {
+            return call.result;
+        }
         network.sendMessage(address, target, request.getSerializedSize(), () -> {
             SimulatedProcess process = network.getProcess(target);
             if (process.isAlive()) {

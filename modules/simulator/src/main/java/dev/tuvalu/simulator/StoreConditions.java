@@ -20,6 +20,7 @@ public final class StoreConditions {
 
     private final Simulator simulator;
     private final Set<String> disconnectedNames = new HashSet<>();
+    private final Set<String> suspendedNames = new HashSet<>();
     private boolean unavailable;
     private double failureProbability;
     private long minDelayNanos = 200_000;
@@ -54,6 +55,11 @@ public final class StoreConditions {
         }
     }
 
+    /** Leaves every later operation of the process without an effect and without a response. */
+    public void suspendClient(SimulatedProcess process) {
+        suspendedNames.add(process.getName());
+    }
+
     /** Ends every outage and the random failures. */
     public void heal() {
         unavailable = false;
@@ -68,7 +74,7 @@ public final class StoreConditions {
     /** Runs {@code operation} at the store. It reports a refusal by throwing a {@link TuvaluException}. */
     <T> CompletableFuture<T> submitOperation(Client client, Supplier<T> operation) {
         var result = new CompletableFuture<T>();
-        if (client.ioLoop().isStopped()) {
+        if (client.ioLoop().isStopped() || suspendedNames.contains(client.name())) {
             return result;
         }
         operationCount++;

@@ -51,7 +51,8 @@ public final class EventHistory {
     List<CommittedBatch> addEntry(int partition, ByteString bytes) {
         List<List<CommittedBatch>> entries = entriesByPartition.get(partition);
         var entry = new ArrayList<CommittedBatch>();
-        for (StoredBatch stored : ShardFormat.parseMessage(EventEntry.parser(), bytes).getBatchesList()) {
+        for (StoredBatch stored :
+                ShardFormat.parseMessage(EventEntry.parser(), bytes).getBatchesList()) {
             var events = new EventBatch(schema.getFeatureCount());
             events.addAll(stored);
             var fingerprint = new Fingerprint(stored.getFingerprintHigh(), stored.getFingerprintLow());
@@ -74,7 +75,8 @@ public final class EventHistory {
                     fromOffsets[partition],
                     toOffsets[partition],
                     entries.size());
-            entries.subList((int) fromOffsets[partition], (int) toOffsets[partition]).forEach(covered::addAll);
+            entries.subList((int) fromOffsets[partition], (int) toOffsets[partition])
+                    .forEach(covered::addAll);
         }
         return covered;
     }

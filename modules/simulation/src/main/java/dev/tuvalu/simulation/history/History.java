@@ -2,6 +2,7 @@ package dev.tuvalu.simulation.history;
 
 import com.google.protobuf.ByteString;
 import com.typesafe.config.Config;
+import dev.tuvalu.api.Token;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.shard.ShardFormat;
 import dev.tuvalu.shard.proto.DenseTrainingState;
@@ -57,6 +58,11 @@ public final class History {
         return shards.get(shard);
     }
 
+    /** Returns whether the latest step of every shard covers {@code token}. */
+    public boolean isTrained(Token token) {
+        return shards.stream().allMatch(shard -> shard.isTokenCovered(token, shard.getHead()));
+    }
+
     /** Returns a row at a version of its shard. */
     public RowValue getRow(RowKey key, long version) {
         return getShard(key.selectShard(schema)).getRow(key, version);
@@ -69,7 +75,8 @@ public final class History {
     /** Returns the number of events that the latest dense network has been trained on. */
     public long getDenseEventCount() {
         Step step = getShard(schema.getDenseShard()).getDenseStep(Long.MAX_VALUE);
-        return ShardFormat.parseMessage(DenseTrainingState.parser(), step.getOptimizer()).getEventCount();
+        return ShardFormat.parseMessage(DenseTrainingState.parser(), step.getOptimizer())
+                .getEventCount();
     }
 
     public List<CommittedBatch> addEventEntry(int partition, ByteString entry) {

@@ -57,7 +57,8 @@ final class EqualVersionsEqualRows implements Invariant {
     @Override
     public void checkScores(ObservedRead read, ScoreRequest request, ScoreResponse response) {
         var rows = new RowBatch(schema.dimension());
-        rows.reserveRows(request.getColumnsList().stream().mapToInt(Column::getIdsCount).sum());
+        rows.reserveRows(
+                request.getColumnsList().stream().mapToInt(Column::getIdsCount).sum());
         int rowIndex = 0;
         for (int feature = 0; feature < schema.getFeatureCount(); feature++) {
             for (long id : request.getColumns(feature).getIdsList()) {

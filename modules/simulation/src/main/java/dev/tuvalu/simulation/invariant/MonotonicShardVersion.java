@@ -24,7 +24,8 @@ final class MonotonicShardVersion implements Invariant {
     @Override
     public void checkRead(ObservedRead read) {
         read.versions().forEach((shard, version) -> {
-            Timeline reported = reportedVersions.computeIfAbsent(new ReplicaShard(read.node(), shard), _ -> new Timeline());
+            Timeline reported =
+                    reportedVersions.computeIfAbsent(new ReplicaShard(read.node(), shard), _ -> new Timeline());
             long minVersion = read.isReplica() ? reported.getMaxBefore(read.requestNanos()) : 0;
             long head = history.getShard(shard).getHead();
             verify(

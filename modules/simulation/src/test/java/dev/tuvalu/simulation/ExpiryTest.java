@@ -1,0 +1,100 @@
+package dev.tuvalu.simulation;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tuvalu.api.Token;
+import dev.tuvalu.core.proto.Role;
+import java.util.TreeSet;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class ExpiryTest {
+    private static final ClusterSpec SHORT_TTL = ClusterSpec.DEFAULT.withOverrides("feature_defaults.ttl=5s");
+
+    @Test
+    void massExpiryEmptiesEveryCopyAfterTheTtlAndNotBefore() {
+        var scenario = Scenario.startIdle(SHORT_TTL);
+        scenario.trainRange(0, 10_000);
+
+        scenario.simulator.runFor(ofMillis(4500));
+        assertThat(scenario.cluster.listNodes(Role.REPLICA)).allMatch(replica -> Scenario.countRows(replica) == 40_000);
+        scenario.simulator.runFor(ofSeconds(3));
+
+        assertThat(scenario.cluster.listNodes(Role.REPLICA)).allMatch(replica -> Scenario.countRows(replica) == 0);
+        scenario.verifyConvergence();
+    }
+
+    @Test
+    void rowCountStaysFlatUnderAStreamOfNewIds() {
+        var scenario = Scenario.startIdle(SHORT_TTL);
+
+        for (int second = 0; second < 25; second++) {
+            scenario.sendBatch(
+                    LongStream.range(100L * second, 100L * (second + 1)).toArray());
+            scenario.simulator.runFor(ofSeconds(1));
+            assertThat(Scenario.countRows(scenario.cluster.drawNode(Role.REPLICA)))
+                    .isLessThanOrEqualTo(4 * 100 * 7);
+        }
+        scenario.verifyConvergence();
+    }
+
+    @Test
+    void idsThatReturnAroundTheirExpiryEitherContinueOrStartAfresh() {
+        var scenario = Scenario.startIdle(SHORT_TTL);
+        int idCount = 400;
+        scenario.trainRange(0, idCount);
+        scenario.simulator.runFor(ofSeconds(5));
+
+        // One ID returns in about every step, throughout the scan that expires the others.
+        var eventCounts = new TreeSet<Long>();
+        for (long id = 0; id < idCount / 4; id++) {
+            Token token = scenario.sendBatch(id);
+            eventCounts.add(scenario.readClip(scenario.cluster.getNode("trainer-0"), id, token)
+                    .getEventCounts(0));
+        }
+
+        assertThat(eventCounts).containsExactly(1L, 2L);
+        scenario.verifyConvergence();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"TRAINER", "INGEST"})
+    void outageLongerThanTheTtlExpiresNothing(Role role) {
+        var scenario = Scenario.startIdle(SHORT_TTL);
+        scenario.trainRange(7, 8);
+
+        scenario.crashNodes(role);
+        scenario.simulator.runFor(ofSeconds(30));
+        scenario.restartNodes(role);
+
+        Token token = scenario.sendBatch(7);
+        scenario.cluster.runUntil(
+                "the batch is trained", () -> scenario.cluster.getHistory().isTrained(token), Scenario.TIMEOUT);
+        assertThat(scenario.readClip(scenario.cluster.getNode("trainer-0"), 7, token)
+                        .getEventCounts(0))
+                .isEqualTo(2);
+    }
+
+    @Test
+    void rowCapacityEvictsIdleRowsAndKeepsAnActiveOne() {
+        var scenario = Scenario.startIdle(ClusterSpec.DEFAULT.withOverrides("table.max_rows=2000"));
+        long activeId = -1;
+
+        for (int round = 0; round < 50; round++) {
+            scenario.sendBatch(activeId);
+            scenario.trainRange(50L * round, 50L * (round + 1));
+            scenario.simulator.runFor(ofMillis(300));
+            assertThat(Scenario.countRows(scenario.cluster.drawNode(Role.REPLICA)))
+                    .isLessThanOrEqualTo(2000);
+        }
+
+        assertThat(scenario.readClip(scenario.cluster.getNode("trainer-0"), activeId, Token.EMPTY)
+                        .getEventCounts(0))
+                .isEqualTo(50);
+        scenario.verifyConvergence();
+    }
+}

@@ -1,0 +1,88 @@
+package dev.tuvalu.simulation;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tuvalu.api.v1.ScoreRequest;
+import dev.tuvalu.api.v1.StatusResponse;
+import dev.tuvalu.core.proto.Role;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MembershipChangeTest {
+    private static final ClusterSpec SPEC = ClusterSpec.DEFAULT.withReplicas(6).withOverrides("cluster.shards=8");
+
+    @ParameterizedTest
+    @ValueSource(strings = {"serving.relay_fanout=2", "serving.copies=1", "serving.copies=2"})
+    void rollingRestartFailsNoRequestAndKeepsFreshnessUnder1Second(String override) {
+        var scenario = Scenario.startWithTraffic(SPEC.withOverrides(override));
+        var serving = new ArrayList<>(scenario.cluster.listNodes(Role.REPLICA));
+        List<Throwable> failures = scenario.collectScoringFailures(() -> serving);
+
+        for (SimulatedNode node : scenario.cluster.listNodes()) {
+            boolean wasServing = serving.remove(node);
+            while (node.getRole() != Role.COORDINATOR
+                    && !node.getAdmin().drainNode().getDrained()) {
+                assertFreshness(scenario, serving, "draining " + node);
+            }
+            node.getProcess().restart();
+            do {
+                assertFreshness(scenario, serving, "restarting " + node);
+            } while (!node.isReady());
+            if (wasServing) {
+                serving.add(node);
+            }
+            assertThat(failures).as("failures at " + node).isEmpty();
+        }
+        scenario.verifyConvergence();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"INGEST", "TRAINER", "REPLICA"})
+    void joiningNodeReceivesWorkWithoutAFailedRequest(Role role) {
+        var scenario = Scenario.startWithTraffic(SPEC.withOverrides("serving.copies=2", "cluster.partitions=4"));
+        List<SimulatedNode> replicas = scenario.cluster.listNodes(Role.REPLICA);
+        List<Throwable> failures = scenario.collectScoringFailures(() -> replicas);
+
+        SimulatedNode node = scenario.cluster.addNode(role);
+
+        assertThat(scenario.measureMaxVisibility(replicas, ofSeconds(10))).isLessThan(ofSeconds(1));
+        StatusResponse status = node.getAdmin().getStatus();
+        assertThat(status.getShardsCount() + status.getPartitionsCount()).isPositive();
+        assertThat(failures).isEmpty();
+        scenario.verifyConvergence();
+    }
+
+    @Test
+    void pausedReplicaDelaysPartitionedReadsByLessThan50Milliseconds() {
+        var scenario = Scenario.startWithTraffic(SPEC.withOverrides("serving.copies=2"));
+        SimulatedNode paused = scenario.cluster.getNode("replica-0");
+
+        paused.getProcess().pause();
+
+        for (int round = 0; round < 50; round++) {
+            for (SimulatedNode replica : scenario.listReplicasExcept(paused)) {
+                ScoreRequest request =
+                        scenario.requests.createFullScoreRequest().build();
+                scenario.cluster.awaitResult(
+                        scenario.cluster.getClient().scoreCandidates(replica, request), ofMillis(40));
+            }
+            scenario.simulator.runFor(ofMillis(50));
+        }
+    }
+
+    private static void assertFreshness(Scenario scenario, List<SimulatedNode> replicas, String phase) {
+        assertThat(scenario.simulator.getNanos())
+                .as(phase)
+                .isLessThan(Duration.ofMinutes(3).toNanos());
+        assertThat(scenario.measureMaxVisibility(replicas, ofSeconds(1)))
+                .as(phase)
+                .isLessThan(ofSeconds(1));
+    }
+}

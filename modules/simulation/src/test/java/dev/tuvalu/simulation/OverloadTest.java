@@ -1,0 +1,77 @@
+package dev.tuvalu.simulation;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.Token;
+import dev.tuvalu.api.v1.SendEventsRequest;
+import dev.tuvalu.core.cluster.ClusterView;
+import dev.tuvalu.core.proto.Role;
+import dev.tuvalu.simulation.history.ShardHistory;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class OverloadTest {
+    @Test
+    void ingestRefusesAtTheBacklogLimitAndAcceptsAgainOnceItHasDrained() {
+        var scenario = Scenario.startWithTraffic(ClusterSpec.DEFAULT.withOverrides("ingest.max_backlog=8KiB"));
+        SendEventsRequest request = scenario.requests.drawBatch(1).build();
+        SimulatedNode ingest = scenario.cluster.getNode("ingest-0");
+
+        scenario.crashNodes(Role.TRAINER);
+        scenario.simulator.runFor(ofSeconds(15));
+
+        Scenario.assertFailsWith(
+                ErrorCode.OVERLOADED,
+                () -> scenario.cluster.awaitResult(
+                        scenario.cluster.getClient().sendEvents(ingest, request), Scenario.TIMEOUT));
+        scenario.restartNodes(Role.TRAINER);
+        scenario.verifyConvergence();
+        assertThat(ingest.getAdmin().getStatus().getPartitionsList())
+                .allMatch(partition -> partition.getBacklogBytes() == 0);
+    }
+
+    @Test
+    void ingestRefusesNewBatchesRatherThanForgetAFingerprint() {
+        var scenario = Scenario.startIdle(
+                ClusterSpec.DEFAULT.withOverrides("cluster.partitions=1", "ingest.max_fingerprints=3"));
+        SimulatedNode ingest = scenario.cluster.getNode("ingest-0");
+        List<SendEventsRequest> batches = Stream.generate(
+                        () -> scenario.requests.drawBatch(1).build())
+                .limit(4)
+                .toList();
+        Consumer<SendEventsRequest> sendBatch = batch ->
+                scenario.cluster.awaitResult(scenario.cluster.getClient().sendEvents(ingest, batch), Scenario.TIMEOUT);
+
+        batches.subList(0, 3).forEach(sendBatch);
+
+        Scenario.assertFailsWith(ErrorCode.OVERLOADED, () -> sendBatch.accept(batches.getLast()));
+        sendBatch.accept(batches.getFirst());
+    }
+
+    @Test
+    void otherShardsKeepTrainingWhileOneCannotCommit() {
+        var scenario = Scenario.startWithTraffic(ClusterSpec.DEFAULT);
+        scenario.crashNodes(Role.COORDINATOR);
+        ClusterView view = scenario.cluster.getView();
+        String stalledOwner = view.getShard(0).getOwner();
+
+        scenario.simulator
+                .getLedgerStore()
+                .getConditions()
+                .setDisconnected(scenario.cluster.getNode(stalledOwner).getProcess(), true);
+        scenario.simulator.runFor(ofSeconds(5));
+        Token token = scenario.sendBatch(1);
+        scenario.simulator.runFor(ofMillis(500));
+
+        for (int shard = 0; shard < view.getPlacement().getShardsCount(); shard++) {
+            ShardHistory history = scenario.cluster.getHistory().getShard(shard);
+            assertThat(history.isTokenCovered(token, history.getHead()))
+                    .isEqualTo(!view.getShard(shard).getOwner().equals(stalledOwner));
+        }
+    }
+}
