@@ -78,7 +78,7 @@ public final class Convergence {
                 traffic.getSentEventCount());
         awaitStableCluster();
         verifyRows(traffic.getRequests(), acknowledged);
-        verifyDigests();
+        cluster.runUntil("digests under one placement", this::tryVerifyDigests, TIMEOUT);
     }
 
     /** The invariants compare the values. */
@@ -99,10 +99,12 @@ public final class Convergence {
         }
     }
 
-    private void verifyDigests() {
+    /** Returns false when the end of a quarantine or of a grace period has moved copies meanwhile. */
+    private boolean tryVerifyDigests() {
+        ClusterView view = cluster.getView();
         var digestsByShard = new ArrayList<List<CompletableFuture<DigestResponse>>>();
         for (int shard = 0; shard <= schema.getDenseShard(); shard++) {
-            ShardAssignment assignment = cluster.getView().getShard(shard);
+            ShardAssignment assignment = view.getShard(shard);
             var request = DigestRequest.newBuilder()
                     .setShard(shard)
                     .setStartVersion(cluster.getHistory().getShard(shard).getHead() + DIGEST_LEAD_VERSIONS)
@@ -113,10 +115,18 @@ public final class Convergence {
                     .map(holder -> cluster.getNode(holder).getAdmin().getDigest(request))
                     .toList());
         }
+        cluster.runUntil(
+                "every digest",
+                () -> digestsByShard.stream().flatMap(List::stream).allMatch(CompletableFuture::isDone),
+                TIMEOUT);
+        if (!view.getPlacement().equals(cluster.getView().getPlacement())) {
+            awaitStableCluster();
+            return false;
+        }
         for (List<CompletableFuture<DigestResponse>> digests : digestsByShard) {
-            DigestResponse expected = cluster.awaitResult(digests.getFirst(), TIMEOUT);
+            DigestResponse expected = digests.getFirst().join();
             for (CompletableFuture<DigestResponse> future : digests) {
-                DigestResponse digest = cluster.awaitResult(future, TIMEOUT);
+                DigestResponse digest = future.join();
                 verify(
                         digest.equals(
                                 digest.hasOptimizerDigest()
@@ -129,6 +139,7 @@ public final class Convergence {
                         expected);
             }
         }
+        return true;
     }
 
     private Stream<SimulatedNode> streamLiveNodes() {

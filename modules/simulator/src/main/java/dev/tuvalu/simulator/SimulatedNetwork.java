@@ -16,6 +16,11 @@ public final class SimulatedNetwork {
     /** The traffic of one process over all its starts, without the messages that it sends to itself. */
     public record Traffic(long sentMessages, long sentBytes, long receivedMessages, long receivedBytes) {}
 
+    /** Observes each request and response that one process sends to another, also if it is then lost. */
+    public interface MessageListener {
+        void handleMessage(String source, String target, String methodName, int sizeBytes);
+    }
+
     private static final class Link {
         boolean blocked;
         long extraDelayNanos;
@@ -52,6 +57,7 @@ public final class SimulatedNetwork {
     private long minDelayNanos = 50_000;
     private long maxDelayNanos = 500_000;
     private double lossProbability;
+    private MessageListener messageListener = (_, _, _, _) -> {};
 
     SimulatedNetwork(Simulator simulator) {
         this.simulator = simulator;
@@ -61,6 +67,10 @@ public final class SimulatedNetwork {
     public void setDelayRange(Duration minDelay, Duration maxDelay) {
         minDelayNanos = minDelay.toNanos();
         maxDelayNanos = maxDelay.toNanos();
+    }
+
+    public void setMessageListener(MessageListener messageListener) {
+        this.messageListener = messageListener;
     }
 
     public void setLossProbability(double lossProbability) {
@@ -134,7 +144,7 @@ public final class SimulatedNetwork {
     }
 
     /** Runs {@code delivery} when the message arrives. A message from or to an unknown address is lost. */
-    void sendMessage(String sourceAddress, String targetAddress, int sizeBytes, Runnable delivery) {
+    void sendMessage(String sourceAddress, String targetAddress, String methodName, int sizeBytes, Runnable delivery) {
         Endpoint source = endpoints.get(sourceAddress);
         Endpoint target = endpoints.get(targetAddress);
         if (source == null || target == null) {
@@ -144,6 +154,7 @@ public final class SimulatedNetwork {
             simulator.scheduleNanos(0, delivery);
             return;
         }
+        messageListener.handleMessage(sourceAddress, targetAddress, methodName, sizeBytes);
         source.sentMessages++;
         source.sentBytes += sizeBytes;
         if (!isConnected(source, target) || simulator.drawBoolean(lossProbability)) {

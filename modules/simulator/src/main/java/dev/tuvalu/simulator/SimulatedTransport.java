@@ -36,12 +36,18 @@ final class SimulatedTransport implements Transport {
             network.sendMessage(
                     target,
                     address,
+                    method.name(),
                     response.getSerializedSize(),
                     () -> ioLoop.execute(() -> result.complete(response)));
         }
 
         void sendFailure(TuvaluException failure) {
-            network.sendMessage(target, address, 0, () -> ioLoop.execute(() -> result.completeExceptionally(failure)));
+            network.sendMessage(
+                    target,
+                    address,
+                    method.name(),
+                    0,
+                    () -> ioLoop.execute(() -> result.completeExceptionally(failure)));
         }
 
         TuvaluException createFailure(String reason) {
@@ -74,7 +80,7 @@ final class SimulatedTransport implements Transport {
         if (network.isRequestDropped(address, request)) {
             return call.result;
         }
-        network.sendMessage(address, target, request.getSerializedSize(), () -> {
+        network.sendMessage(address, target, method.name(), request.getSerializedSize(), () -> {
             SimulatedProcess process = network.getProcess(target);
             if (process.isAlive()) {
                 process.getTransport().acceptCall(call);
