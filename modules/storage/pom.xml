@@ -47,9 +47,56 @@
       <scope>runtime</scope>
     </dependency>
     <dependency>
+      <groupId>dev.tuvalu</groupId>
+      <artifactId>tuvalu-log</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.tuvalu</groupId>
+      <artifactId>tuvalu-transport</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>org.awaitility</groupId>
       <artifactId>awaitility</artifactId>
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <profiles>
+    <profile>
+      <!-- The tests on real processes take minutes, so a build that only depends on this module leaves them out. -->
+      <id>process-tests</id>
+      <activation>
+        <property>
+          <name>processTests</name>
+        </property>
+      </activation>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-failsafe-plugin</artifactId>
+            <version>3.6.1</version>
+            <configuration>
+              <argLine>${runtime.flags} --add-opens=java.base/java.io=ALL-UNNAMED</argLine>
+              <redirectTestOutputToFile>true</redirectTestOutputToFile>
+              <!-- ZooKeeper's security settings are global, so each class gets a JVM of its own. -->
+              <reuseForks>false</reuseForks>
+              <forkCount>0.125C</forkCount>
+            </configuration>
+            <executions>
+              <execution>
+                <goals>
+                  <goal>integration-test</goal>
+                  <goal>verify</goal>
+                </goals>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

@@ -28,7 +28,7 @@ final class BookKeeperConfigurations {
         client.setMetadataServiceUri("zk://" + String.join(";", settings.zooKeeperServers()) + settings.ledgerRoot());
         // BookKeeper ignores the path of the URI when it is given a ZooKeeper handle.
         client.setProperty("zkLedgersRootPath", settings.ledgerRoot());
-        client.setZkTimeout(SessionRace.SESSION_TIMEOUT_MILLIS);
+        client.setZkTimeout(DisposableSession.TIMEOUT_MILLIS);
         client.setNettyMaxFrameSizeBytes(MAX_FRAME_BYTES);
         client.setUseV2WireProtocol(true);
         client.setNumIOThreads(2);
@@ -142,10 +142,15 @@ final class BookKeeperConfigurations {
 
     private static void configureRepair(ServerConfiguration bookie, ServerSettings server) {
         bookie.setLostBookieRecoveryDelay((int) server.repairDelay().toSeconds());
+        // A writer has this long to leave a degraded ledger before auto-recovery fences it.
+        bookie.setOpenLedgerRereplicationGracePeriod(
+                Long.toString(server.repairDelay().toMillis()));
         bookie.setAuditorPeriodicBookieCheckInterval(60);
+        // This check fences an open ledger whose third copy lags, and CopyRepair finds every gap that it would.
+        bookie.setAuditorPeriodicCheckInterval(0);
         bookie.setReplicationRateByBytes(COPY_BYTES_PER_SECOND);
         bookie.setRwRereplicateBackoffMs(1_000);
-        bookie.setLockReleaseOfFailedLedgerGracePeriod("30000");
+        bookie.setLockReleaseOfFailedLedgerGracePeriod("15000");
     }
 
     private static void configureClientSecurity(ClientConfiguration client, StorageSettings settings) {
@@ -160,7 +165,7 @@ final class BookKeeperConfigurations {
             client.setUseV2WireProtocol(false);
             client.setTLSProviderFactoryClass(TLSContextFactory.class.getName());
             client.setTLSClientAuthentication(true);
-            client.setHostnameVerificationEnabled(false);
+            client.setHostnameVerificationEnabled(true);
             client.setTLSKeyStoreType(TlsSettings.STORE_TYPE);
             client.setTLSKeyStore(tls.keyStore().toString());
             client.setTLSKeyStorePasswordPath(tls.passwordFile().toString());

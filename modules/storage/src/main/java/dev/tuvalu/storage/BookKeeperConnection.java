@@ -15,13 +15,18 @@ import org.apache.bookkeeper.proto.BookieClient;
 import org.apache.zookeeper.ZooKeeper;
 
 /** A BookKeeper client with its placement policy and health monitor. Its methods block. */
-record BookKeeperConnection(BookKeeper client, MachineAwarePlacement placement, BookieHealthMonitor health) {
+record BookKeeperConnection(
+        BookKeeper client, MachineAwarePlacement placement, BookieHealthMonitor health, boolean supportsBatchReads) {
     static BookKeeperConnection open(ClientConfiguration configuration, ZooKeeper zooKeeper)
             throws BKException, IOException, InterruptedException {
         BookKeeper client = new BookKeeper(configuration, zooKeeper);
         var placement = (MachineAwarePlacement) client.getClientCtx().getPlacementPolicy();
         BookieClient bookieClient = client.getClientCtx().getBookieClient();
-        return new BookKeeperConnection(client, placement, new BookieHealthMonitor(bookieClient, placement));
+        return new BookKeeperConnection(
+                client,
+                placement,
+                new BookieHealthMonitor(bookieClient, placement),
+                configuration.getUseV2WireProtocol());
     }
 
     List<Long> listLedgerIds() throws Exception {

@@ -16,8 +16,6 @@ import java.util.concurrent.CompletableFuture;
 import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.LedgerHandle;
 import org.apache.bookkeeper.client.api.DigestType;
-import org.apache.bookkeeper.client.api.LedgerEntries;
-import org.apache.bookkeeper.client.api.LedgerEntry;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.client.api.ReadHandle;
 import org.apache.zookeeper.ZooKeeper;
@@ -30,7 +28,6 @@ final class BookKeeperLedgerStore implements LedgerStore {
     /** Connections are authenticated, and BookKeeper would store a password beside the ledger in clear text. */
     private static final byte[] NO_PASSWORD = {};
 
-    private static final int MAX_ENTRIES_PER_READ = 1024;
     private static final int MAX_ATTEMPTS = 4;
     private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
@@ -106,7 +103,8 @@ final class BookKeeperLedgerStore implements LedgerStore {
                 readHandles.put(ledgerId, handle);
             }
             try {
-                return readBatch((LedgerHandle) handle, firstEntry, maxCount, maxBytes);
+                LedgerReader reader = new LedgerReader((LedgerHandle) handle, firstEntry, maxCount, maxBytes);
+                return bookKeeper.supportsBatchReads() ? reader.readBatch() : reader.readSingly();
             } catch (BKException e) {
                 readHandles.invalidate(ledgerId);
                 throw e;
@@ -172,23 +170,6 @@ final class BookKeeperLedgerStore implements LedgerStore {
                 .withDigestType(DigestType.CRC32C)
                 .withPassword(NO_PASSWORD)
                 .execute());
-    }
-
-    private static List<ByteString> readBatch(LedgerHandle handle, long firstEntry, int maxCount, int maxBytes)
-            throws Exception {
-        List<ByteString> batch = new ArrayList<>();
-        long batchBytes = 0;
-        try (LedgerEntries entries = await(handle.batchReadUnconfirmedAsync(
-                firstEntry, Math.min(maxCount, MAX_ENTRIES_PER_READ), Math.clamp(maxBytes, 1, MAX_ENTRY_BYTES)))) {
-            for (LedgerEntry entry : entries) {
-                batchBytes += entry.getEntryBuffer().readableBytes();
-                if (!batch.isEmpty() && batchBytes > maxBytes) {
-                    break;
-                }
-                batch.add(ByteString.copyFrom(entry.getEntryNioBuffer()));
-            }
-        }
-        return batch;
     }
 
     /** Closing a read handle only removes its metadata listener; reads in flight continue. */

@@ -15,7 +15,6 @@ import org.apache.bookkeeper.zookeeper.ExponentialBackOffWithDeadlinePolicy;
 import org.apache.bookkeeper.zookeeper.ZooKeeperClient;
 import org.apache.bookkeeper.zookeeper.ZooKeeperWatcherBase;
 import org.apache.zookeeper.KeeperException;
-import org.apache.zookeeper.Testable;
 import org.apache.zookeeper.WatchedEvent;
 import org.apache.zookeeper.Watcher.Event.EventType;
 import org.apache.zookeeper.Watcher.Event.KeeperState;
@@ -39,19 +38,19 @@ final class FailoverZooKeeper extends ZooKeeperClient {
     private final ZooKeeperWatcherBase watchers;
     private final PeriodicTask stallDetector;
     /** The current session; null during a replacement. */
-    private final AtomicReference<@Nullable Testable> session = new AtomicReference<>();
+    private final AtomicReference<@Nullable DisposableSession> session = new AtomicReference<>();
 
     private final CompletableFuture<Void> closed = new CompletableFuture<>();
 
     /** Returns without waiting for a connection. */
     static FailoverZooKeeper open(StorageSettings settings) throws IOException {
-        return new FailoverZooKeeper(settings, new ZooKeeperWatcherBase(SessionRace.SESSION_TIMEOUT_MILLIS, false));
+        return new FailoverZooKeeper(settings, new ZooKeeperWatcherBase(DisposableSession.TIMEOUT_MILLIS, false));
     }
 
     private FailoverZooKeeper(StorageSettings settings, ZooKeeperWatcherBase watchers) throws IOException {
         super(
                 settings.getConnectString(),
-                SessionRace.SESSION_TIMEOUT_MILLIS,
+                DisposableSession.TIMEOUT_MILLIS,
                 watchers,
                 new BoundExponentialBackoffRetryPolicy(0, 0, Integer.MAX_VALUE),
                 // The backoff reaches 100 times its base.
@@ -62,20 +61,21 @@ final class FailoverZooKeeper extends ZooKeeperClient {
                 /* allowReadOnlyMode= */ false);
         this.servers = settings.zooKeeperServers();
         this.watchers = watchers;
-        session.set(getTestable());
         watchers.addChildWatcher(event -> {
             if (event.getState() == KeeperState.Disconnected) {
                 expireSession(session.get());
             }
         });
         stallDetector = PeriodicTask.start("zookeeper-stall-detector", PROBE_INTERVAL, this::replaceStalledSession);
+        // The superclass has begun a session of its own, which is not disposable.
+        process(DisposableSession.EXPIRY_EVENT);
     }
 
-    /** Called by the superclass, on a thread of its own, after a session has expired. */
+    /** Called by the superclass, on a thread of its own, after it has closed an expired session. */
     @Override
     protected ZooKeeper createZooKeeper() throws IOException {
         session.set(null);
-        ZooKeeper winner;
+        DisposableSession winner;
         try {
             winner = SessionRace.connectToAny(servers, closed)
                     .orElseThrow(() -> new InterruptedIOException("The client is closed"));
@@ -83,7 +83,7 @@ final class FailoverZooKeeper extends ZooKeeperClient {
             throw new InterruptedIOException("The client is closed");
         }
         watchers.process(new WatchedEvent(EventType.None, KeeperState.SyncConnected, null));
-        session.set(winner.getTestable());
+        session.set(winner);
         winner.register(watchers);
         return winner;
     }
@@ -101,7 +101,7 @@ final class FailoverZooKeeper extends ZooKeeperClient {
      * session that was requested after the probe is created before the probe's answer.
      */
     private void replaceStalledSession() throws InterruptedException, ExecutionException {
-        Testable probedSession = session.get();
+        DisposableSession probedSession = session.get();
         if (probedSession == null) {
             return;
         }
@@ -126,10 +126,9 @@ final class FailoverZooKeeper extends ZooKeeperClient {
         }
     }
 
-    private void expireSession(@Nullable Testable expected) {
+    private void expireSession(@Nullable DisposableSession expected) {
         if (expected != null && session.compareAndSet(expected, null)) {
-            // Unlike close(), this fails the pending calls without waiting for the server.
-            expected.injectSessionExpiration();
+            expected.expire();
         }
     }
 }

@@ -7,14 +7,11 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import org.apache.zookeeper.KeeperException;
-import org.apache.zookeeper.ZooKeeper;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Connects to every ZooKeeper server at once and keeps the first session that works. */
 final class SessionRace {
-    static final int SESSION_TIMEOUT_MILLIS = 5_000;
-
     private static final Logger LOG = LoggerFactory.getLogger(SessionRace.class);
     /** Frequent attempts cover the duration of an election; a longer outage gets one attempt per second. */
     private static final int FREQUENT_ATTEMPT_COUNT = 30;
@@ -25,10 +22,11 @@ final class SessionRace {
     private SessionRace() {}
 
     /** Blocks until a session works, or returns empty once {@code cancellation} completes. */
-    static Optional<ZooKeeper> connectToAny(List<String> servers, CompletableFuture<?> cancellation)
+    static Optional<DisposableSession> connectToAny(List<String> servers, CompletableFuture<?> cancellation)
             throws InterruptedException {
-        CompletableFuture<Optional<ZooKeeper>> winner = new CompletableFuture<>();
-        var _ = winner.applyToEither(cancellation.thenApply(_ -> Optional.<ZooKeeper>empty()), winner::complete);
+        CompletableFuture<Optional<DisposableSession>> winner = new CompletableFuture<>();
+        var _ = winner.applyToEither(
+                cancellation.thenApply(_ -> Optional.<DisposableSession>empty()), winner::complete);
         servers.forEach(server -> Thread.startVirtualThread(() -> connectUntilDecided(server, winner)));
         try {
             return winner.get();
@@ -39,7 +37,7 @@ final class SessionRace {
         }
     }
 
-    private static void connectUntilDecided(String server, CompletableFuture<Optional<ZooKeeper>> winner) {
+    private static void connectUntilDecided(String server, CompletableFuture<Optional<DisposableSession>> winner) {
         try {
             for (int attempt = 0; !winner.isDone() && !offerSession(server, winner); attempt++) {
                 Thread.sleep(attempt < FREQUENT_ATTEMPT_COUNT ? SHORT_RETRY_DELAY : LONG_RETRY_DELAY);
@@ -50,9 +48,9 @@ final class SessionRace {
     }
 
     /** Returns whether {@code server} created a session. */
-    private static boolean offerSession(String server, CompletableFuture<Optional<ZooKeeper>> winner)
+    private static boolean offerSession(String server, CompletableFuture<Optional<DisposableSession>> winner)
             throws IOException, InterruptedException {
-        ZooKeeper candidate = new ZooKeeper(server, SESSION_TIMEOUT_MILLIS, _ -> {});
+        DisposableSession candidate = new DisposableSession(server);
         try {
             candidate.exists("/", false);
         } catch (KeeperException e) {
@@ -61,7 +59,7 @@ final class SessionRace {
                 LOG.error("ZooKeeper at {} refused this node's credentials; check security.secret_file", server);
                 Thread.sleep(LONG_RETRY_DELAY);
             }
-            candidate.getTestable().injectSessionExpiration();
+            candidate.close();
             return false;
         }
         if (!winner.complete(Optional.of(candidate))) {

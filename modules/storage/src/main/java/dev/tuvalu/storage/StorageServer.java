@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * BookieDisk}), and then listens. A failure after {@link #start} has returned ends the process with status 1.
  *
  * <p>The JVM needs {@code -Xmx256m}, and {@code -XX:MaxDirectMemorySize} of {@code storage.write_cache} plus 640 MiB.
- * {@code --add-opens=java.base/java.io=ALL-UNNAMED} lets the journal release its page cache.
+ * {@code --add-opens=java.base/java.io=ALL-UNNAMED} is required too, because BookKeeper reads file descriptors by reflection.
  */
 public final class StorageServer implements AutoCloseable {
     /**
@@ -116,12 +116,10 @@ public final class StorageServer implements AutoCloseable {
                 registry,
                 new ZooKeeperMetadataStore(registry.getZooKeeper(), storageSettings.metadataRoot()));
         DiskCounter counter = prepareDiskWithRetries(disk, registry);
-        // The constructor of the server binds the port, but requests are refused until it starts.
+        Thread.sleep(MIN_RESTART_DURATION.minusNanos(System.nanoTime() - lockedAtNanos));
         EmbeddedServer server = EmbeddedServer.builder(new BookieConfiguration(configuration))
                 .metadataDriver(registry)
                 .build();
-        Thread.sleep(MIN_RESTART_DURATION.minusNanos(System.nanoTime() - lockedAtNanos));
-
         LifecycleComponentStack components = server.getLifecycleComponentStack();
         components.setExceptionHandler((_, error) -> handleFailure(error));
         components.start();

@@ -65,7 +65,7 @@ final class ZooKeeperSecurity {
                 System.setProperty(
                         prefix + store + ".passwordPath", tls.passwordFile().toString());
             });
-            // The trust store and the cluster secret identify a peer, so one certificate can serve every node.
+            // ZooKeeper's own check relies on reverse DNS. Netty still verifies the server's name for clients.
             System.setProperty(prefix + "hostnameVerification", "false");
         }
     }

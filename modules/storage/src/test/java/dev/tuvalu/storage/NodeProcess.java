@@ -112,6 +112,7 @@ final class NodeProcess {
     }
 
     void backUpDisk() throws IOException, InterruptedException {
+        runCommand("rm", "-rf", resolveSibling(".backup").toString());
         runCommand(
                 "cp", "-Rp", dataDirectory.toString(), resolveSibling(".backup").toString());
     }

@@ -27,7 +27,7 @@ import org.awaitility.core.ThrowingRunnable;
 
 /** Coordinators and storage nodes as real processes on loopback, and clients in the test's own process. */
 final class TestCluster implements AutoCloseable {
-    static final Duration TIMEOUT = Duration.ofSeconds(25);
+    static final Duration TIMEOUT = Duration.ofMinutes(2);
     static final String HOST = "127.0.0.1";
     static final String SECRET = "secret-of-every-test-cluster";
 

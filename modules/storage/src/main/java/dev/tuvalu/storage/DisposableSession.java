@@ -1,0 +1,45 @@
+package dev.tuvalu.storage;
+
+import java.io.IOException;
+import org.apache.zookeeper.WatchedEvent;
+import org.apache.zookeeper.Watcher.Event.EventType;
+import org.apache.zookeeper.Watcher.Event.KeeperState;
+import org.apache.zookeeper.ZooDefs;
+import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.proto.ReplyHeader;
+import org.apache.zookeeper.proto.RequestHeader;
+
+/** A session with one ZooKeeper server, which can be ended without waiting for that server. */
+final class DisposableSession extends ZooKeeper {
+    static final int TIMEOUT_MILLIS = 5_000;
+    static final WatchedEvent EXPIRY_EVENT = new WatchedEvent(EventType.None, KeeperState.Expired, null);
+
+    DisposableSession(String server) throws IOException {
+        super(server, TIMEOUT_MILLIS, _ -> {});
+    }
+
+    /** Ends the session and tells its watchers, which then register on the next one. */
+    void expire() {
+        getTestable().queueEvent(EXPIRY_EVENT);
+        close();
+    }
+
+    /**
+     * Fails every pending and later call. Marking the connection closed is not enough: a connection attempt that
+     * completes afterwards would mark it open again, with no thread left to serve its queue.
+     */
+    @Override
+    public synchronized void close() {
+        cnxn.queuePacket(
+                new RequestHeader(0, ZooDefs.OpCode.closeSession),
+                new ReplyHeader(),
+                null,
+                null,
+                null,
+                null,
+                null,
+                null,
+                null);
+        Thread.startVirtualThread(cnxn::disconnect);
+    }
+}

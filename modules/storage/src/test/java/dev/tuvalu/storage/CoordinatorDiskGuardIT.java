@@ -1,0 +1,153 @@
+package dev.tuvalu.storage;
+
+import static dev.tuvalu.storage.TestCluster.retryUntilSuccess;
+import static dev.tuvalu.storage.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.tuvalu.core.storage.MetadataStore;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.awaitility.Awaitility;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Coordinators that return with an empty, old or copied disk. Every start has {@code node.create_cluster=true}. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class CoordinatorDiskGuardIT {
+    private static final String PATH = "/value";
+    private static final Duration OBSERVATION_PERIOD = Duration.ofSeconds(4);
+
+    private static TestCluster cluster;
+    private MetadataStore metadata;
+    private NodeProcess intact;
+    private NodeProcess lagging;
+    private NodeProcess damaged;
+
+    enum Damage {
+        EMPTY_DISK,
+        OLD_COPY,
+        OLD_SNAPSHOT
+    }
+
+    @BeforeAll
+    static void createCluster(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
+        cluster = new TestCluster(directory, 3, 0);
+    }
+
+    @BeforeEach
+    void startNodes() throws Exception {
+        metadata = cluster.startAll().connect().metadata();
+        intact = cluster.getCoordinators().get(0);
+        lagging = cluster.getCoordinators().get(1);
+        damaged = cluster.getCoordinators().get(2);
+        writeValue("old");
+    }
+
+    @AfterEach
+    void closeClients() throws Exception {
+        cluster.closeClients();
+    }
+
+    @AfterAll
+    static void stopCluster() throws Exception {
+        cluster.close();
+    }
+
+    /** The last write is on two coordinators. One is damaged and the other is down, so a majority lacks it. */
+    @ParameterizedTest
+    @EnumSource
+    void damagedCoordinatorDoesNotVote(Damage damage) throws Exception {
+        damaged.pause();
+        damaged.backUpDisk();
+        damaged.resume();
+        if (damage == Damage.OLD_SNAPSHOT) {
+            // Only a counter that a peer has recorded reveals a snapshot; the damaged node's writes need that peer.
+            intact.kill();
+            damaged.waitForCounterIncrement();
+            damaged.waitForCounterIncrement();
+            intact.start().waitUntilReady();
+        }
+        lagging.kill();
+        writeValue("acknowledged");
+        cluster.killAll();
+        switch (damage) {
+            case EMPTY_DISK -> damaged.wipeDisk();
+            case OLD_COPY -> damaged.restoreBackup();
+            case OLD_SNAPSHOT -> damaged.restoreBackupAsSnapshot();
+        }
+        lagging.start();
+        damaged.start().waitForLog("caught up");
+        assertNoQuorum(lagging, damaged);
+
+        cluster.startAll();
+        assertThat(readValue()).isEqualTo("acknowledged");
+        intact.kill();
+        assertThat(readValue()).isEqualTo("acknowledged");
+    }
+
+    @Test
+    @Order(Integer.MAX_VALUE) // It leaves the cluster unusable.
+    void twoEmptyCoordinatorsDoNotCreateAnotherCluster() throws Exception {
+        cluster.killAll();
+        lagging.wipeDisk();
+        damaged.wipeDisk();
+        lagging.start();
+        damaged.start().waitForLog("is empty");
+        assertNoQuorum(lagging, damaged);
+        intact.start();
+        assertNoQuorum(intact, lagging, damaged);
+    }
+
+    @Test
+    void anyTwoIntactCoordinatorsRestartTheCluster() throws Exception {
+        lagging.kill();
+        writeValue("acknowledged");
+        cluster.killAll();
+        lagging.start();
+        intact.start();
+        assertThat(readValue()).isEqualTo("acknowledged");
+    }
+
+    @Test
+    void copyOfAllCoordinatorsStarts() throws Exception {
+        cluster.killAll();
+        for (NodeProcess coordinator : cluster.getCoordinators()) {
+            coordinator.backUpDisk();
+            coordinator.restoreBackup();
+        }
+        cluster.startAll();
+        assertThat(readValue()).isEqualTo("old");
+    }
+
+    private void writeValue(String value) {
+        waitUntil(() -> metadata.compareAndSet(
+                        PATH, metadata.readLinearizable(PATH).get().version(), ByteString.copyFromUtf8(value))
+                .get());
+    }
+
+    private String readValue() {
+        return retryUntilSuccess(() -> metadata.readLinearizable(PATH)).value().toStringUtf8();
+    }
+
+    private static void assertNoQuorum(NodeProcess... coordinators) {
+        Awaitility.await()
+                .dontCatchUncaughtExceptions()
+                .during(OBSERVATION_PERIOD)
+                .atMost(TestCluster.TIMEOUT)
+                .untilAsserted(() -> assertThat(coordinators).allSatisfy(coordinator -> {
+                    assertThat(coordinator.isAlive()).isTrue();
+                    assertThat(coordinator.isReady()).isFalse();
+                }));
+    }
+}

@@ -1,0 +1,154 @@
+package dev.tuvalu.storage;
+
+import static dev.tuvalu.storage.TestCluster.waitUntil;
+import static dev.tuvalu.storage.TestLedgers.LABEL;
+import static dev.tuvalu.storage.TestLedgers.appendEntries;
+import static dev.tuvalu.storage.TestLedgers.assertHasEntries;
+import static dev.tuvalu.storage.TestLedgers.assertRecoversEntries;
+import static dev.tuvalu.storage.TestLedgers.createLedger;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.tuvalu.core.storage.LedgerStore;
+import dev.tuvalu.core.storage.LedgerStore.LedgerWriter;
+import io.netty.buffer.PooledByteBufAllocator;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Storage nodes that pause, die, restart or fill up, and keep their disks. */
+class StorageNodeFailureIT {
+    private static final ByteString ONE_MIB = ByteString.copyFrom(new byte[1 << 20]);
+
+    private static TestCluster cluster;
+    private LedgerStore ledgers;
+
+    @BeforeAll
+    static void createCluster(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws IOException {
+        cluster = new TestCluster(directory, 1, 4, "storage.repair_delay = 1h");
+    }
+
+    @BeforeEach
+    void startNodes() throws Exception {
+        ledgers = cluster.startAll().connect().ledgers();
+    }
+
+    @AfterEach
+    void closeClients() throws Exception {
+        cluster.closeClients();
+    }
+
+    @AfterAll
+    static void stopCluster() throws Exception {
+        cluster.close();
+    }
+
+    @Test
+    void pausedNodeDegradesItsLedgersAndIsAvoided() throws Exception {
+        LedgerWriter writer = createLedger(ledgers, 10);
+        NodeProcess paused = cluster.readEnsemble(writer.getLedgerId()).getFirst();
+        paused.pause();
+        appendEntries(writer, 10, 20);
+        waitUntil(() -> assertThat(writer.isDegraded()).isTrue());
+        assertRecoversEntries(ledgers, writer.getLedgerId(), 20);
+        for (int index = 0; index < 10; index++) {
+            assertThat(cluster.readEnsemble(createLedger(ledgers, 1).getLedgerId()))
+                    .doesNotContain(paused);
+        }
+    }
+
+    @Test
+    void pausedNodeHoldsABoundedSendQueue() throws Exception {
+        LedgerWriter writer = createLedger(ledgers, 1);
+        cluster.readEnsemble(writer.getLedgerId()).getFirst().pause();
+        long bytesBefore = PooledByteBufAllocator.DEFAULT.metric().usedDirectMemory();
+        for (int index = 0; index < 300; index++) {
+            writer.append(ONE_MIB).join();
+        }
+        assertThat(PooledByteBufAllocator.DEFAULT.metric().usedDirectMemory() - bytesBefore)
+                .isLessThan(2L * BookKeeperConfigurations.MAX_SEND_QUEUE_BYTES);
+        ledgers.delete(writer.getLedgerId()).join();
+    }
+
+    @Test
+    void deletionFreesDiskSpaceThatALiveLedgerShares() throws Exception {
+        LedgerWriter large = createLedger(ledgers, 0);
+        LedgerWriter small = createLedger(ledgers, 0);
+        for (int index = 0; index < 200; index++) {
+            large.append(ONE_MIB).join();
+            appendEntries(small, index, index + 1);
+        }
+        List<NodeProcess> ensemble = cluster.readEnsemble(large.getLedgerId());
+        waitUntil(() -> assertThat(measureEntryLogBytes(ensemble.getFirst())).isGreaterThan(190 << 20));
+        ledgers.delete(large.getLedgerId()).join();
+        for (NodeProcess node : ensemble) {
+            waitUntil(() -> assertThat(measureEntryLogBytes(node)).isLessThan(80 << 20));
+        }
+        assertRecoversEntries(ledgers, small.getLedgerId(), 200);
+    }
+
+    @Test
+    void restartedNodeFetchesTheEntriesThatItMissed() throws Exception {
+        LedgerWriter writer = createLedger(ledgers, 100);
+        List<NodeProcess> ensemble = cluster.readEnsemble(writer.getLedgerId());
+        NodeProcess restarted = ensemble.getFirst();
+        // Without a spare node, auto-recovery cannot replace the restarted one.
+        for (NodeProcess node : cluster.getStorageNodes()) {
+            if (node.equals(restarted) || !ensemble.contains(node)) {
+                node.kill();
+            }
+        }
+        appendEntries(writer, 100, 200);
+        writer.close().join();
+        restarted.start().waitForLog("missing entries of ledger " + writer.getLedgerId());
+
+        ensemble.get(1).kill();
+        ensemble.get(2).kill();
+        assertHasEntries(ledgers, writer.getLedgerId(), 200);
+    }
+
+    @Test
+    void restartTakesOverOneSecond() throws Exception {
+        NodeProcess node = cluster.getStorageNodes().getFirst();
+        node.kill();
+        long killedAtNanos = System.nanoTime();
+        node.start().waitUntilReady();
+        assertThat(Duration.ofNanos(System.nanoTime() - killedAtNanos)).isGreaterThan(Duration.ofSeconds(1));
+    }
+
+    @Test
+    void fullDisksRefuseNewLedgersAndKeepTheirData() throws Exception {
+        LedgerWriter writer = createLedger(ledgers, 10);
+        List<NodeProcess> fullNodes = cluster.readEnsemble(writer.getLedgerId()).subList(0, 2);
+        for (NodeProcess node : fullNodes) {
+            node.stop();
+            node.start("storage.min_free_space = 1PiB");
+        }
+        fullNodes.forEach(NodeProcess::waitUntilReady);
+        waitUntil(() -> assertThatThrownBy(() -> ledgers.create(LABEL).join())
+                .hasMessageMatching(".*storage.min_free_space: \\[storage-.*, storage-.*"));
+        assertRecoversEntries(ledgers, writer.getLedgerId(), 10);
+        for (NodeProcess node : fullNodes) {
+            node.kill();
+        }
+    }
+
+    private static long measureEntryLogBytes(NodeProcess node) throws IOException {
+        try (Stream<Path> files = Files.list(node.getDataDirectory().resolve("bookie/ledgers/current"))) {
+            return files.filter(file -> file.toString().endsWith(".log"))
+                    .mapToLong(file -> file.toFile().length())
+                    .sum();
+        }
+    }
+}
