@@ -1,0 +1,149 @@
+"""The command line: python3 -m checker record|check|run. See docs/history-checker.md."""
+
+import argparse
+import math
+import shutil
+import signal
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+from checker.history import CheckerError, Header, HistoryWriter, read_faults, read_history
+from checker.local.cluster import LocalCluster, find_free_base_port, read_cluster_access
+from checker.local.schedule import TOPOLOGIES, ScheduleSettings, run_schedule
+from checker.recording.connection import ClusterAccess
+from checker.recording.recorder import RecordingSettings, record_history
+from checker.report import report_history
+
+
+def record_cluster(arguments: argparse.Namespace) -> bool:
+    if arguments.dir:
+        access = read_cluster_access(arguments.dir)
+    elif arguments.api_token_file:
+        access = ClusterAccess(arguments.url, arguments.api_token_file.read_text().strip(), arguments.ca_certificate)
+    else:
+        raise CheckerError("--url requires --api-token-file")
+
+    def wait_for_end(history: HistoryWriter) -> list[str]:
+        print(f"Recording for {arguments.seconds:g} s from Unix time {history.header.start_unix_s:.3f}", flush=True)
+        time.sleep(arguments.seconds)
+        return []
+
+    record_history(access, _get_recording_settings(arguments), arguments.history, wait_for_end)
+    return True
+
+
+def check_history(arguments: argparse.Namespace) -> bool:
+    records = read_history(arguments.history)
+    if arguments.faults:
+        assert isinstance(records[0], Header)
+        records += read_faults(arguments.faults, records[0])
+    return report_history(records, arguments.enforce_timing)
+
+
+def run_local_faults(arguments: argparse.Namespace) -> bool:
+    directory = arguments.dir or Path(tempfile.mkdtemp(prefix="tuvalu-checker-"))
+    directory.mkdir(parents=True, exist_ok=True)
+    if any(directory.iterdir()):
+        raise CheckerError(f"--dir {directory} is not empty")
+    schedule = ScheduleSettings(
+        seed=arguments.seed,
+        topology=arguments.topology,
+        base_port=arguments.base_port or find_free_base_port(),
+        overrides=arguments.set,
+        fault_names=arguments.faults,
+        duration_s=arguments.seconds,
+    )
+    print(f"Seed {schedule.seed}, {schedule.topology} topology; the history and logs are in {directory}", flush=True)
+    history_path = directory / "history.jsonl.gz"
+    cluster = LocalCluster(arguments.tuvalu, directory / "cluster")
+    run_schedule(cluster, schedule, _get_recording_settings(arguments), history_path)
+    has_passed = report_history(read_history(history_path), arguments.enforce_timing)
+    if has_passed and not arguments.dir:
+        shutil.rmtree(directory)
+    return has_passed
+
+
+def _get_recording_settings(arguments: argparse.Namespace) -> RecordingSettings:
+    return RecordingSettings(
+        arguments.batch_rate, arguments.read_rate, arguments.max_lag, arguments.ttl, arguments.timeout
+    )
+
+
+def _parse_positive_number(text: str) -> float:
+    if not float(text) > 0:
+        raise argparse.ArgumentTypeError(f"{text} is not above 0")
+    return float(text)
+
+
+def _add_recording_options(
+    parser: argparse.ArgumentParser, duration_s: float, max_lag_s: float, ttl_s: float | None
+) -> None:
+    for option, default, description in (
+        ("--seconds", duration_s, "the duration of the traffic"),
+        ("--batch-rate", 40, "new batches per second"),
+        ("--read-rate", 200, "sampled reads per second, over all nodes"),
+        ("--max-lag", max_lag_s, "the cluster's serving.max_lag, in seconds"),
+        ("--ttl", ttl_s, "the cluster's features.category.ttl, in seconds, if rows expire during the run"),
+        ("--timeout", 120, "seconds for each step of the final read"),
+    ):
+        parser.add_argument(
+            option,
+            type=_parse_positive_number,
+            default=default,
+            metavar="N",
+            help=f"{description} (default: {default})",
+        )
+
+
+def _create_parser() -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(prog="python3 -m checker", description="Checks Tuvalu's promises from outside.")
+    commands = parser.add_subparsers(required=True)
+
+    record = commands.add_parser("record", help="record a history from a running cluster")
+    record.set_defaults(run_command=record_cluster)
+    record.add_argument("history", type=Path, help="the file to write, gzipped JSON Lines")
+    target = record.add_mutually_exclusive_group(required=True)
+    target.add_argument("--dir", type=Path, help="the directory of a local cluster")
+    target.add_argument("--url", action="append", help="a node's public URL; repeatable")
+    record.add_argument("--api-token-file", type=Path, help="required with --url")
+    record.add_argument("--ca-certificate", type=Path, help="a private certificate authority, in PEM")
+    _add_recording_options(record, duration_s=60, max_lag_s=30, ttl_s=None)
+
+    check = commands.add_parser("check", help="check a history against each promise")
+    check.set_defaults(run_command=check_history)
+    check.add_argument("history", type=Path)
+    check.add_argument("--faults", type=Path, help="a JSON Lines file with the times of injected faults")
+
+    run = commands.add_parser("run", help="start a local cluster, inject faults, record and check")
+    run.set_defaults(run_command=run_local_faults)
+    run.add_argument("faults", nargs="*", help="fault names, in order (default: every fault, in the seed's order)")
+    run.add_argument("--seed", type=int, default=1, help="selects the order, nodes and durations (default: 1)")
+    run.add_argument("--topology", choices=TOPOLOGIES, default="full")
+    run.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="passed to tuvalu up")
+    run.add_argument("--dir", type=Path, help="an empty directory (default: temporary, kept after a failure)")
+    run.add_argument("--base-port", type=int, help="default: a free range")
+    run.add_argument("--tuvalu", type=Path, default=Path(__file__).resolve().parents[1] / "tuvalu", metavar="PATH")
+    _add_recording_options(run, duration_s=math.inf, max_lag_s=5, ttl_s=10)
+
+    for command in (check, run):
+        command.add_argument("--enforce-timing", action="store_true", help="also fail on a missed time limit")
+    return parser
+
+
+def main() -> int:
+    arguments = _create_parser().parse_args()
+    # SIGTERM then unwinds the stack like SIGINT, which closes the history and stops a local cluster.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    try:
+        return 0 if arguments.run_command(arguments) else 1
+    except (CheckerError, OSError) as error:
+        print(f"checker: {error}", file=sys.stderr)
+        return 1
+    except KeyboardInterrupt:
+        return 130
+
+
+if __name__ == "__main__":
+    sys.exit(main())

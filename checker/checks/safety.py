@@ -1,0 +1,54 @@
+"""The list of safety checks, and their evaluation."""
+
+from collections.abc import Callable
+from typing import NamedTuple
+
+from checker.checks import availability, durability, expiry, freshness, versions
+from checker.checks.index import HistoryIndex, Outcomes
+
+
+class Check(NamedTuple):
+    promise: str
+    statement: str
+    get_outcomes: Callable[[HistoryIndex], Outcomes]
+
+
+class CheckResult(NamedTuple):
+    check: Check
+    comparison_count: int
+    violations: list[str]
+
+
+CHECKS = (
+    Check("P1", "An acknowledged batch is saved", durability.check_acknowledged_batches_saved),
+    Check("P1", "Any other batch is saved whole or not at all", durability.check_unacknowledged_batches_whole),
+    Check("P2", "Reads and refused batches allocate no row", durability.check_rows_have_events),
+    Check("P2", "Event counts are within their bounds", durability.check_event_count_bounds),
+    Check("P2", "Final event counts are exact", durability.check_final_event_counts),
+    Check("P2", "Only an event changes a row", durability.check_values_change_only_by_events),
+    Check("P4", "Equal versions have equal rows", versions.check_equal_rows_at_equal_versions),
+    Check("P4", "Steps apply in order", versions.check_steps_in_order),
+    Check("P4", "Steps apply atomically", versions.check_atomic_steps),
+    Check("P4", "Equal versions give equal scores", versions.check_equal_scores_at_equal_versions),
+    Check("P5", "Responses have complete version vectors", versions.check_version_vectors),
+    Check("P5", "A replica never rolls back", versions.check_no_rollback),
+    Check("P6", "Old results are flagged as stale", freshness.check_stale_flags),
+    Check("P6", "A lagging copy is not used", freshness.check_lagging_copies_unused),
+    Check("P6", "age_ms is an upper bound", freshness.check_reported_ages),
+    Check("Tokens", "A reflected token's batches are visible", freshness.check_batch_tokens),
+    Check("Tokens", "A barrier covers earlier acknowledgements", freshness.check_barriers),
+    Check("P8", "Absent rows have one default value", expiry.check_default_values),
+    Check("P8", "No row expires early", expiry.check_no_early_expiry),
+    Check("P8", "A returning ID starts without its old events", expiry.check_expired_events_forgotten),
+    Check("F3", "Idle rows expire on every node", expiry.check_idle_rows_expire),
+    Check("Errors", "Refusals are explicit and documented", availability.check_explicit_refusals),
+    Check("F2", "Every node recovers after the faults", availability.check_recovery),
+)
+
+
+def run_checks(index: HistoryIndex) -> list[CheckResult]:
+    results = []
+    for check in CHECKS:
+        outcomes = list(check.get_outcomes(index))
+        results.append(CheckResult(check, len(outcomes), [outcome for outcome in outcomes if outcome]))
+    return results

@@ -1,0 +1,85 @@
+"""Control of a local cluster, through the tuvalu command and the pids in cluster.json."""
+
+import contextlib
+import json
+import os
+import random
+import signal
+import socket
+import subprocess
+from pathlib import Path
+from typing import Any
+
+from checker.history import CheckerError
+from checker.recording.connection import ClusterAccess
+from checker.recording.final_read import retry_until_success
+
+_PORT_COUNT = 200
+_COMMAND_TIMEOUT_S = 400
+_EXIT_TIMEOUT_S = 60
+
+
+def read_cluster_access(directory: Path) -> ClusterAccess:
+    description = _read_description(directory)
+    return ClusterAccess([node["url"] for node in description["nodes"] if "url" in node], description["api_token"])
+
+
+def find_free_base_port() -> int:
+    """Returns the start of an unused port range below Linux's ephemeral ports."""
+    base_ports = range(10_000, 20_000, _PORT_COUNT)
+    for base_port in random.sample(base_ports, len(base_ports)):
+        with contextlib.suppress(OSError):
+            for port in range(base_port, base_port + _PORT_COUNT):
+                socket.create_server(("127.0.0.1", port)).close()
+            return base_port
+    raise CheckerError(f"no {_PORT_COUNT} consecutive ports are free from {base_ports.start} to {base_ports.stop}")
+
+
+class LocalCluster:
+    def __init__(self, executable: Path, directory: Path) -> None:
+        self._executable = executable
+        self.directory = directory
+
+    def run_command(self, name: str, *arguments: str) -> None:
+        command = [str(self._executable), name, "--dir", str(self.directory), *arguments]
+        description = " ".join(["tuvalu", name, *arguments])
+        try:
+            result = subprocess.run(command, capture_output=True, text=True, timeout=_COMMAND_TIMEOUT_S, check=False)
+        except subprocess.TimeoutExpired as error:
+            raise CheckerError(f"{description} did not end within {_COMMAND_TIMEOUT_S} s") from error
+        if result.returncode != 0:
+            raise CheckerError(f"{description} exited with {result.returncode}: {result.stdout}{result.stderr}".strip())
+
+    def get_node_names(self, role: str | None = None) -> list[str]:
+        return [node["name"] for node in _read_description(self.directory)["nodes"] if role in (None, node["role"])]
+
+    def get_data_directory(self, name: str) -> Path:
+        return Path(self._read_node(name)["data_directory"])
+
+    def is_running(self, name: str) -> bool:
+        """Compares the process's start time too, because another process may have received the node's pid."""
+        node = self._read_node(name)
+        try:
+            fields = Path(f"/proc/{node['pid']}/stat").read_text().rpartition(")")[2].split()
+        except (FileNotFoundError, ProcessLookupError):
+            return False
+        state, thread_count, start_time = fields[0], fields[17], fields[19]
+        has_exited = state == "Z" and thread_count == "1"
+        return not has_exited and start_time == node["process_start"].rpartition("/")[2]
+
+    def signal_nodes(self, names: list[str], signal_number: signal.Signals) -> None:
+        pids = [self._read_node(name)["pid"] for name in names if self.is_running(name)]
+        for pid in pids:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal_number)
+
+    def terminate_nodes(self, names: list[str], signal_number: signal.Signals = signal.SIGKILL) -> None:
+        self.signal_nodes(names, signal_number)
+        retry_until_success(lambda: not any(map(self.is_running, names)), _EXIT_TIMEOUT_S, f"termination of {names}")
+
+    def _read_node(self, name: str) -> Any:
+        return next(node for node in _read_description(self.directory)["nodes"] if node["name"] == name)
+
+
+def _read_description(directory: Path) -> Any:
+    return json.loads((directory / "cluster.json").read_text(encoding="utf-8"))

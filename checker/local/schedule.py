@@ -1,0 +1,84 @@
+"""A seeded sequence of faults on a new local cluster, under recorded traffic."""
+
+import random
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+from checker.history import SECOND_US, CheckerError, Fault, HistoryWriter
+from checker.local.cluster import LocalCluster, read_cluster_access
+from checker.local.faults import FaultInjector
+from checker.recording.recorder import RecordingSettings, record_history
+from checker.workload import EXPIRING_FEATURE
+
+TOPOLOGIES = {
+    "full": ["--replicas", "3"],
+    "partitioned": ["--replicas", "4", "--set", "serving.copies=2"],
+}
+_FAULT_INTERVAL_S = 4
+
+
+@dataclass(frozen=True)
+class ScheduleSettings:
+    """Injects each of fault_names once, or every fault if it is empty. No fault starts after duration_s."""
+
+    seed: int
+    topology: str
+    base_port: int
+    overrides: list[str]
+    fault_names: list[str]
+    duration_s: float
+
+
+def run_schedule(cluster: LocalCluster, schedule: ScheduleSettings, recording: RecordingSettings, path: Path) -> None:
+    """Starts cluster, records its history under faults into path, and stops it."""
+    generator = random.Random(schedule.seed)
+    faults = FaultInjector(cluster, generator, recording.max_lag_s).get_faults()
+    if unknown_names := set(schedule.fault_names) - faults.keys():
+        raise CheckerError(f"unknown faults {sorted(unknown_names)}; expected some of {', '.join(faults)}")
+    fault_names = schedule.fault_names or generator.sample(list(faults), len(faults))
+
+    def inject_faults(history: HistoryWriter) -> list[str]:
+        failures = []
+        try:
+            for name in fault_names:
+                time.sleep(_FAULT_INTERVAL_S)
+                start_us = history.get_time_us()
+                if start_us > schedule.duration_s * SECOND_US:
+                    break
+                print(f"{start_us / SECOND_US:6.1f} s: {name}", flush=True)
+                failures += _find_exited_nodes(cluster, start_us)
+                fault = Fault(description=name, start_us=start_us, end_us=start_us)
+                try:
+                    faults[name](fault)
+                finally:
+                    fault.end_us = history.get_time_us()
+                    if fault.is_single_failure:
+                        fault.description += f" ({fault.nodes[0]})"
+                    history.append_record(fault)
+            time.sleep(_FAULT_INTERVAL_S)
+            failures += _find_exited_nodes(cluster, history.get_time_us())
+            cluster.run_command("verify")
+        except CheckerError as error:
+            failures.append(f"at {history.get_time_us() / SECOND_US:.1f} s, {error}")
+        return failures
+
+    overrides = [
+        f"serving.max_lag={recording.max_lag_s}s",
+        "serving.relay_fanout=2",
+        "checkpoint.interval=10s",
+        *([f"features.{EXPIRING_FEATURE}.ttl={recording.ttl_s}s"] if recording.ttl_s else []),
+        *schedule.overrides,
+    ]
+    options = [*TOPOLOGIES[schedule.topology], *(f"--set={override}" for override in overrides)]
+    try:
+        cluster.run_command("up", "--base-port", str(schedule.base_port), *options)
+        record_history(read_cluster_access(cluster.directory), recording, path, inject_faults)
+    finally:
+        if (cluster.directory / "cluster.json").exists():
+            cluster.run_command("down")
+
+
+def _find_exited_nodes(cluster: LocalCluster, time_us: int) -> list[str]:
+    names = [name for name in cluster.get_node_names() if not cluster.is_running(name)]
+    return [f"{name} exited by itself before {time_us / SECOND_US:.1f} s" for name in names]

@@ -1,0 +1,1 @@
+"""Clients that call a cluster and record each call. Each client is one thread; all share one HistoryWriter."""

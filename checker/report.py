@@ -1,0 +1,87 @@
+"""The text report of a checked history."""
+
+import math
+from collections import Counter
+from datetime import UTC, datetime
+
+from checker.checks.index import HistoryIndex
+from checker.checks.safety import CheckResult, run_checks
+from checker.checks.timing import Timing, measure_timings
+from checker.history import SECOND_US, Read, Record
+
+_MAX_EVIDENCE_COUNT = 5
+
+
+def report_history(records: list[Record], enforce_timing: bool) -> bool:
+    """Checks records, prints the report, and returns whether the history passed."""
+    index = HistoryIndex(records)
+    results = run_checks(index)
+    timings = measure_timings(index)
+    violation_count = sum(len(result.violations) for result in results)
+    missed_count = sum(len(timing.get_missed_limits()) for timing in timings)
+    has_passed = violation_count == 0 and not (enforce_timing and missed_count)
+    verdict = (
+        f"{'PASSED' if has_passed else 'FAILED'}: {violation_count} safety violations, "
+        f"{missed_count} missed time limits{'' if enforce_timing else ' (not enforced)'}"
+    )
+    sections = [_format_summary(index), _format_results(results), _format_timings(timings)]
+    sections += [_format_evidence(result) for result in results if result.violations]
+    print(*sections, verdict, sep="\n\n")
+    return has_passed
+
+
+def _format_summary(index: HistoryIndex) -> str:
+    header = index.header
+    start = datetime.fromtimestamp(header.start_unix_s, UTC).isoformat(timespec="milliseconds")
+    outcomes = Counter(call.error.partition(":")[0] or str(call.status) for call in index.calls)
+    stale_count = sum(isinstance(call, Read) and call.stale for call in index.calls)
+    return (
+        f"Times are seconds since {start}. The ID of feature[i] is {header.id_base} + i.\n"
+        f"Batches: {len(index.first_sent_us)} sent, {len(index.acknowledged_us)} acknowledged, "
+        f"{len(index.sends) - len(index.first_sent_us)} retries and duplicates\n"
+        f"Calls: {', '.join(f'{count} {outcome}' for outcome, count in outcomes.most_common())}; "
+        f"{stale_count} flagged as stale\n"
+        f"Final read: {', '.join(index.footer.final_nodes if index.footer else [])}"
+    )
+
+
+def _format_results(results: list[CheckResult]) -> str:
+    rows = [
+        [result.check.promise, result.check.statement, str(result.comparison_count), str(len(result.violations))]
+        for result in results
+    ]
+    return _format_table(["Promise", "Check", "Comparisons", "Violations"], rows)
+
+
+def _format_timings(timings: list[Timing]) -> str:
+    rows = [
+        [
+            f"{timing.fault.start_us / SECOND_US:.1f}-{timing.fault.end_us / SECOND_US:.1f}" if timing.fault else "",
+            timing.fault.description if timing.fault else "Outside faults",
+            *(
+                "-" if math.isnan(value_s) else f"{value_s * 1000:.0f}"
+                for value_s in (
+                    timing.max_acknowledgement_s,
+                    timing.max_visibility_s,
+                    timing.p99_visibility_s,
+                    timing.p99_scoring_s,
+                )
+            ),
+            str(timing.failed_score_count),
+            ", ".join(timing.get_missed_limits()),
+        ]
+        for timing in timings
+    ]
+    titles = ["Time, s", "Fault", "Ack max, ms", "Visible max, ms", "Visible p99, ms", "Score p99, ms"]
+    return _format_table([*titles, "Refused scores", "Missed limits"], rows)
+
+
+def _format_evidence(result: CheckResult) -> str:
+    title = f"Violations of {result.check.promise}, {result.check.statement}:"
+    return "\n  ".join([title, *result.violations[:_MAX_EVIDENCE_COUNT]])
+
+
+def _format_table(titles: list[str], rows: list[list[str]]) -> str:
+    widths = [max(map(len, column)) for column in zip(titles, *rows, strict=True)]
+    lines = [titles, ["-" * width for width in widths], *rows]
+    return "\n".join("| " + " | ".join(map(str.ljust, line, widths)) + " |" for line in lines)
