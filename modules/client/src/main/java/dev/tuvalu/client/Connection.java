@@ -36,7 +36,7 @@ final class Connection implements AutoCloseable {
     private static final int KEEPALIVE_SECONDS = 10;
     private static final int MAX_RESPONSE_BYTES = 256 << 20;
 
-    /** Replaces gRPC deadlines, which set a timer on an I/O thread of both the client and the server for each call. */
+    /** Replaces gRPC deadlines, whose timers wake an I/O thread and cost a sixth of a call's CPU time. */
     private static final Timer TIMEOUTS =
             new HashedWheelTimer(new DefaultThreadFactory("tuvalu-client-timeouts", true), 20, MILLISECONDS);
 

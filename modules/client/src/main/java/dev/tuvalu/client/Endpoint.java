@@ -8,14 +8,14 @@ import java.util.function.Function;
 /**
  * One node, with this client's observations of its load and health. Thread-safe.
  *
- * <p>An endpoint becomes suspected when a call to it is late or finds it unavailable. It stops being suspected when any
- * call succeeds, or when a probe finds it ready.
+ * <p>An endpoint becomes suspected when a call finds it unavailable, or is late while no other call is answered. It stops being suspected when any call succeeds, or when a probe finds it ready.
  */
 final class Endpoint implements AutoCloseable {
     private final NodeClient client;
     private final AtomicInteger inFlightCount = new AtomicInteger();
     private final AtomicBoolean probing = new AtomicBoolean();
     private volatile boolean suspected;
+    private volatile long lastResponseNanos = System.nanoTime();
 
     Endpoint(NodeClient client) {
         this.client = client;
@@ -26,8 +26,8 @@ final class Endpoint implements AutoCloseable {
         inFlightCount.incrementAndGet();
         var _ = result.whenComplete((_, error) -> {
             inFlightCount.decrementAndGet();
-            if (error == null && suspected) {
-                suspected = false;
+            if (error == null) {
+                recordResponse(true);
             }
         });
         return result;
@@ -45,12 +45,22 @@ final class Endpoint implements AutoCloseable {
         suspected = true;
     }
 
+    void markSuspectedIfSilentSince(long startNanos) {
+        if (lastResponseNanos - startNanos < 0) {
+            suspected = true;
+        }
+    }
+
+    long getSilenceNanos(long nowNanos) {
+        return nowNanos - lastResponseNanos;
+    }
+
     /** Requests a suspected node's status, unless an earlier probe is unanswered. */
     void probeIfSuspected() {
         if (suspected && probing.compareAndSet(false, true)) {
             var _ = client.getStatus().whenComplete((status, error) -> {
-                if (error == null && status.getReady()) {
-                    suspected = false;
+                if (error == null) {
+                    recordResponse(status.getReady());
                 }
                 probing.set(false);
             });
@@ -60,5 +70,10 @@ final class Endpoint implements AutoCloseable {
     @Override
     public void close() {
         client.close();
+    }
+
+    private void recordResponse(boolean isReady) {
+        lastResponseNanos = System.nanoTime();
+        suspected = !isReady;
     }
 }

@@ -1,5 +1,6 @@
 package dev.tuvalu.client;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
@@ -30,7 +31,16 @@ record EndpointGroup(List<Endpoint> readyEndpoints, List<Endpoint> allEndpoints)
         if (selected == null && previous != null && !previous.isSuspected() && isAllowed.test(previous)) {
             selected = previous;
         }
-        return selected != null ? selected : selectLessLoaded(allEndpoints, isAllowed);
+        return selected != null ? selected : selectLastResponder(isAllowed);
+    }
+
+    /** Among suspected nodes, one that is waiting for a new leader still answers probes, and a paused one does not. */
+    private @Nullable Endpoint selectLastResponder(Predicate<Endpoint> filter) {
+        long nowNanos = System.nanoTime();
+        return allEndpoints.stream()
+                .filter(filter)
+                .min(Comparator.comparingLong(endpoint -> endpoint.getSilenceNanos(nowNanos)))
+                .orElse(null);
     }
 
     /** Compares two random members, which balances nearly as well as a full scan and does not herd clients. */

@@ -52,6 +52,7 @@ final class RetryingCall<R> {
     private @Nullable Endpoint previous;
     private @Nullable TuvaluException lastError;
     private @Nullable Timeout timer;
+    private long previousStartNanos;
     private int failureCount;
     private boolean outcomeUnknown;
 
@@ -97,7 +98,7 @@ final class RetryingCall<R> {
         }
         boolean isHedge = previous != null && unanswered.contains(previous);
         if (previous != null && isHedge) {
-            previous.markSuspected();
+            previous.markSuspectedIfSilentSince(previousStartNanos);
         }
         Endpoint endpoint = policy.selector().selectEndpoint(previous, unanswered);
         // The delay grows with the age of the call, so that a long outage causes few attempts.
@@ -107,6 +108,7 @@ final class RetryingCall<R> {
             return null;
         }
         previous = endpoint;
+        previousStartNanos = System.nanoTime();
         unanswered.add(endpoint);
         return endpoint;
     }

@@ -182,7 +182,7 @@ public final class TuvaluClient implements AutoCloseable {
                 settings.readTimeout().toNanos() + MILLISECONDS.toNanos(waitMillis));
     }
 
-    /** Any ingest node forwards a batch to its leader, so another node is a valid target while the leader is suspected. */
+    /** Every ingest node forwards batches to their leaders, so a suspected leader can be bypassed. */
     private @Nullable Endpoint selectLeader(Fingerprint fingerprint, @Nullable Endpoint previous) {
         Routes routes = tracker.getRoutes();
         int partitionCount = routes.topology().getPartitionLeadersCount();

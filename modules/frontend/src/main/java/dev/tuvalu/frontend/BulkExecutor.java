@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
 
 /** Keeps large messages off the I/O threads. Its queue is bounded by the reservations of the queued requests. */
 final class BulkExecutor implements Executor, AutoCloseable {
-    /** About 0.3 ms of decoding and scoring, against about 0.02 ms for the two thread switches. */
+    /** About 2,000 candidates in protobuf, or 700 in JSON: under a millisecond of work. */
     private static final int MAX_INLINE_BYTES = 48 << 10;
 
     private final ThreadPoolExecutor pool;
