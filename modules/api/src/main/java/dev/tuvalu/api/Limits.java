@@ -15,5 +15,8 @@ public final class Limits {
 
     public static final int MAX_WAIT_MILLIS = 60_000;
 
+    /** The wait of a request that has a min_token and no max_wait_ms. */
+    public static final int DEFAULT_WAIT_MILLIS = 40;
+
     private Limits() {}
 }

@@ -114,13 +114,15 @@ public final class TuvaluClient implements AutoCloseable {
     }
 
     public CompletableFuture<ScoreResponse> scoreCandidates(ScoreRequest request) {
-        Policy policy = createReadPolicy(request.getMinToken(), request.getMaxWaitMs());
+        Policy policy = createReadPolicy(
+                request.getMinToken(), request.hasMaxWaitMs() ? request.getMaxWaitMs() : Limits.DEFAULT_WAIT_MILLIS);
         return startCall(readBytes, policy, request, node -> node.scoreCandidates(request));
     }
 
     /** Reads rows from a replica. Event counts are on trainers only: use a {@link NodeClient} for them. */
     public CompletableFuture<RowsResponse> getRows(RowsRequest request) {
-        Policy policy = createReadPolicy(request.getMinToken(), request.getMaxWaitMs());
+        Policy policy = createReadPolicy(
+                request.getMinToken(), request.hasMaxWaitMs() ? request.getMaxWaitMs() : Limits.DEFAULT_WAIT_MILLIS);
         return startCall(readBytes, policy, request, node -> node.getRows(request));
     }
 
