@@ -1,0 +1,1 @@
+"""Unit tests of the checker. They need no cluster."""
