@@ -52,12 +52,9 @@ final class BookKeeperConfigurations {
         // BookieHealthMonitor learns of every failed request from this threshold.
         client.setBookieErrorThresholdPerInterval(1);
 
-        // Recovery asks all copies at once, so a bulk read can wait longer before it duplicates its request.
-        client.setEnableParallelRecoveryRead(true);
-        client.setRecoveryReadBatchSize(8);
+        // recoveryReadBatchSize stays 1: in a larger batch, one entry's answer suppresses speculation for the others.
         client.setReorderReadSequenceEnabled(true);
-        client.setSpeculativeReadTimeout(250);
-        client.setFirstSpeculativeReadTimeout(250);
+        client.setFirstSpeculativeReadTimeout(150);
 
         configureClientSecurity(client, settings);
         return client;

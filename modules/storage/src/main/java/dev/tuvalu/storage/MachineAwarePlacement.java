@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
 import org.apache.bookkeeper.client.BKException.BKNotEnoughBookiesException;
 import org.apache.bookkeeper.client.BookiesHealthInfo;
 import org.apache.bookkeeper.client.DistributionSchedule.WriteSet;
@@ -85,12 +86,19 @@ public final class MachineAwarePlacement implements EnsemblePlacementPolicy {
         return PlacementResult.of(chosen.getFirst(), PlacementPolicyAdherence.MEETS_STRICT);
     }
 
+    /** A bookie that has just stalled is not yet suspected, but its unanswered requests already accumulate. */
     @Override
     public WriteSet reorderReadSequence(List<BookieId> ensemble, BookiesHealthInfo health, WriteSet sequence) {
-        for (int index = sequence.size() - 2; index >= 0; index--) {
-            if (suspectedBookies.contains(ensemble.get(sequence.get(index)))) {
-                sequence.moveAndShift(index, sequence.size() - 1);
-            }
+        long[] costs = ensemble.stream()
+                .mapToLong(bookie ->
+                        suspectedBookies.contains(bookie) ? Long.MAX_VALUE : health.getBookiePendingRequests(bookie))
+                .toArray();
+        List<Integer> order = IntStream.range(0, sequence.size())
+                .mapToObj(sequence::get)
+                .sorted(Comparator.comparingLong(memberIndex -> costs[memberIndex]))
+                .toList();
+        for (int position = 0; position < order.size(); position++) {
+            sequence.set(position, order.get(position));
         }
         return sequence;
     }

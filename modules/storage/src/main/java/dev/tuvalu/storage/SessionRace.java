@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
 final class SessionRace {
     private static final Logger LOG = LoggerFactory.getLogger(SessionRace.class);
     /** Frequent attempts cover the duration of an election; a longer outage gets one attempt per second. */
-    private static final int FREQUENT_ATTEMPT_COUNT = 30;
+    private static final int FREQUENT_ATTEMPT_COUNT = 60;
 
     private static final Duration SHORT_RETRY_DELAY = Duration.ofMillis(50);
     private static final Duration LONG_RETRY_DELAY = Duration.ofSeconds(1);

@@ -11,18 +11,21 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import org.apache.bookkeeper.net.BookieId;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Prints the latency of appends and takeovers. It runs only when named with {@code -Dtest=StorageBenchmark}. */
 class StorageBenchmark {
     private static final int LEDGER_COUNT = 16;
-    private static final int APPENDS_PER_LEDGER = 400;
+    private static final int APPENDS_PER_LEDGER = 300;
     private static final long APPEND_INTERVAL_NANOS = Duration.ofMillis(25).toNanos();
 
     private interface Fault {
@@ -80,8 +83,10 @@ class StorageBenchmark {
             TestCluster cluster, LedgerStore ledgers, String description, List<NodeProcess> nodes, Fault fault)
             throws Exception {
         for (NodeProcess node : nodes) {
-            // The client must no longer suspect the node of the previous round.
-            Thread.sleep(Duration.ofSeconds(6));
+            // The node of the previous round must be used for new ledgers again.
+            while (cluster.getStorageNodes().size() > countUsedNodes(cluster, ledgers)) {
+                Thread.sleep(Duration.ofMillis(500));
+            }
             List<Long> ledgerIds = IntStream.range(0, 12)
                     .mapToObj(_ -> createLedger(ledgers, 20).getLedgerId())
                     .toList();
@@ -101,11 +106,19 @@ class StorageBenchmark {
         }
     }
 
+    private static long countUsedNodes(TestCluster cluster, LedgerStore ledgers) throws Exception {
+        Set<BookieId> usedNodes = new HashSet<>();
+        for (int index = 0; index < 8; index++) {
+            usedNodes.addAll(cluster.readEnsembleIds(createLedger(ledgers, 1).getLedgerId()));
+        }
+        return usedNodes.size();
+    }
+
     private static void printPercentiles(String description, List<Long> latencyNanos) {
         double[] millis =
                 latencyNanos.stream().mapToDouble(nanos -> nanos / 1e6).sorted().toArray();
         System.out.printf(
-                "%s: p50 %.1f ms, p99 %.1f ms, maximum %.1f ms%n",
+                "%s: p50 %.1f, p99 %.1f, maximum %.1f ms%n",
                 description, millis[millis.length / 2], millis[millis.length * 99 / 100], millis[millis.length - 1]);
     }
 }
