@@ -21,6 +21,18 @@ took (three rounds, no failed call):
 The 181 ms was the process's first shutdown and first failed call. Class loading and deoptimization are the likely cause,
 but that was not confirmed.
 
+Against a real local cluster (one run at a load of over 100; 1,000 scores/s and 200 batches/s; no failed call):
+
+| Fault | Slowest score, ms | Slowest acknowledgement, ms |
+|---|---|---|
+| None (four intervals) | 19-54 | 43-91 |
+| `SIGSTOP` to a replica | 91 | 66 |
+| `SIGKILL` to a replica | 25 | 86 |
+| `SIGSTOP` to an ingest node | 70 | 2,471 |
+| `SIGKILL` to an ingest node | 19 | 1,249 |
+
+At that load the noise exceeds the 50 ms bound, so this run does not show that a paused replica stays within it.
+
 The first version suspected a node whenever an attempt was late. Tracing a paused ingest leader showed the flaw: the healthy
 node that forwards the retry is late too, so both were suspected, and retries went to either. A node is now suspected only if
 it has answered nothing since the attempt began. When all are suspected, the one that answered last is chosen.
