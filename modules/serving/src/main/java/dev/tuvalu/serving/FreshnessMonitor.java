@@ -29,6 +29,7 @@ final class FreshnessMonitor {
     private static final Duration MAX_REQUEST_INTERVAL = Duration.ofMillis(500);
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(3);
 
+    private final String name;
     private final EventLoop loop;
     private final Cluster cluster;
     private final ShardStore store;
@@ -45,6 +46,7 @@ final class FreshnessMonitor {
             VersionFloors floors,
             Duration maxLag,
             IntConsumer onSlowSource) {
+        this.name = context.name();
         this.loop = context.controlLoop();
         this.cluster = cluster;
         this.store = store;
@@ -109,10 +111,14 @@ final class FreshnessMonitor {
         var requests = new LinkedHashMap<String, GetShardHeadsRequest.Builder>();
         for (int shard = 0; shard < proofs.size(); shard++) {
             if (store.findCopy(shard) != null || floors.getFloor(shard) == VersionFloors.UNKNOWN) {
-                requests.computeIfAbsent(
+                GetShardHeadsRequest.Builder request = requests.computeIfAbsent(
                                 cluster.getView().getShard(shard).getOwner(),
-                                owner -> GetShardHeadsRequest.newBuilder())
+                                owner -> GetShardHeadsRequest.newBuilder().setReplica(name))
                         .addShards(shard);
+                ShardSnapshot snapshot = store.findSnapshot(shard);
+                if (snapshot != null) {
+                    request.putCopyVersions(shard, snapshot.version());
+                }
             }
         }
         long requestedNanos = loop.getNanos();

@@ -62,6 +62,7 @@ public final class ShardCopy {
     private final int shard;
     private final EventLoop loop;
     private final ShardStateFactory stateFactory;
+    private final long windowBytes;
     private final EntryWindow<TimedStep> window;
     private final List<Waiter> waiters = new ArrayList<>();
     private final List<Transfer> transfers = new ArrayList<>();
@@ -74,6 +75,7 @@ public final class ShardCopy {
         this.shard = shard;
         this.loop = loop;
         this.stateFactory = stateFactory;
+        this.windowBytes = windowBytes;
         this.window = new EntryWindow<>(
                 loop, windowBytes, MAX_WINDOW_STEPS, timed -> timed.step().getSerializedSize());
     }
@@ -84,6 +86,10 @@ public final class ShardCopy {
 
     public EventLoop getLoop() {
         return loop;
+    }
+
+    public long getWindowBytes() {
+        return windowBytes;
     }
 
     public boolean hasOptimizerState() {

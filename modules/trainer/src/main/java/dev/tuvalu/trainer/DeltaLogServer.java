@@ -58,7 +58,13 @@ final class DeltaLogServer {
     }
 
     private CompletableFuture<GetShardHeadsResponse> getHeads(GetShardHeadsRequest request) {
-        return collectResults(request.getShardsList(), shard -> shard, (log, shard) -> log.readHead())
+        return collectResults(request.getShardsList(), shard -> shard, (log, shard) -> {
+                    ShardOwner owner = log.getOwner();
+                    if (owner != null && request.containsCopyVersions(shard)) {
+                        owner.recordReplicaVersion(request.getReplica(), request.getCopyVersionsOrThrow(shard));
+                    }
+                    return log.readHead();
+                })
                 .thenApply(heads ->
                         GetShardHeadsResponse.newBuilder().putAllVersions(heads).build());
     }

@@ -14,6 +14,7 @@ import dev.tuvalu.shard.proto.Step;
 import dev.tuvalu.trainer.proto.GradientRange;
 import dev.tuvalu.trainer.proto.ShardProgress;
 import dev.tuvalu.trainer.proto.ShardPush;
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -55,6 +56,8 @@ final class ShardOwner {
     private final StepBuilder builder;
     private final ShardClock clock;
     private final Checkpointer checkpointer;
+    private final FanOutThrottle throttle;
+    private final Counter throttledPushes;
     private final Timer stepStage;
     private final Timer commitStage;
     private final long[] acceptedWatermarks;
@@ -86,6 +89,8 @@ final class ShardOwner {
         this.acceptedWatermarks = committedWatermarks.clone();
         this.clock = new ShardClock(lastStep.getClockMillis(), committedWatermarks, loop.getNanos());
         this.checkpointer = new Checkpointer(context, copy, writer);
+        this.throttle = new FanOutThrottle(copy.getWindowBytes());
+        this.throttledPushes = context.getMetrics().counter("tuvalu.owner.throttled.pushes");
         this.stepStage = FreshnessStage.STEP.createTimer(context.getMetrics());
         this.commitStage = FreshnessStage.COMMIT.createTimer(context.getMetrics());
     }
@@ -101,10 +106,11 @@ final class ShardOwner {
         waitingHeadReads.forEach(HeadRead::fail);
     }
 
-    /** Accepts the ranges that continue the partition's watermark; returns null while the next step is full. */
+    /** Accepts the ranges that continue the partition's watermark; returns null while it takes none. */
     @Nullable
     ShardProgress acceptPush(int partition, ShardPush push) {
-        if (builder.isFull()) {
+        if (builder.isFull() || throttle.isThrottling(loop.getNanos())) {
+            throttledPushes.increment();
             return null;
         }
         for (GradientRange range : push.getRangesList()) {
@@ -117,6 +123,10 @@ final class ShardOwner {
                 .setAcceptedOffset(acceptedWatermarks[partition])
                 .setCommittedOffset(committedWatermarks[partition])
                 .build();
+    }
+
+    void recordReplicaVersion(String replica, long version) {
+        throttle.recordReport(replica, version, loop.getNanos());
     }
 
     long getCommittedVersion() {
@@ -194,6 +204,7 @@ final class ShardOwner {
         appending = false;
         committedWatermarks = watermarks;
         copy.addStep(step, FreshnessStage.getEpochMillis(context.getMetrics()));
+        throttle.recordStep(step.getVersion(), step.getRows().size());
         checkpointer.recordStep(step.getSerializedSize());
         scheduleStep();
     }

@@ -1,0 +1,54 @@
+package dev.tuvalu.trainer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class FanOutThrottleTest {
+    private static final int STEP_BYTES = 1 << 20;
+
+    /** Its limit is 8 steps, so after 100 steps version 92 is the oldest that is not behind. */
+    private final FanOutThrottle throttle = new FanOutThrottle(32L * STEP_BYTES);
+
+    @BeforeEach
+    void recordSteps() {
+        for (int version = 1; version <= 100; version++) {
+            throttle.recordStep(version, STEP_BYTES);
+        }
+    }
+
+    @Test
+    void throttlesUntilMostReplicasAreWithinTheLimit() {
+        throttle.recordReport("a", 91, 0);
+        throttle.recordReport("b", 91, 0);
+        throttle.recordReport("c", 100, 0);
+        assertThat(throttle.isThrottling(0)).isTrue();
+
+        throttle.recordReport("a", 92, 0);
+        assertThat(throttle.isThrottling(0)).isFalse();
+    }
+
+    @Test
+    void ignoresOneSlowReplicaOfTwo() {
+        throttle.recordReport("a", 10, 0);
+        throttle.recordReport("b", 100, 0);
+        assertThat(throttle.isThrottling(0)).isFalse();
+    }
+
+    @Test
+    void ignoresReplicaThatMakesNoProgress() {
+        throttle.recordReport("a", 10, 0);
+        throttle.recordReport("a", 10, 0);
+        assertThat(throttle.isThrottling(0)).isFalse();
+    }
+
+    @Test
+    void forgetsReplicaThatStopsReporting() {
+        throttle.recordReport("a", 10, 0);
+        long lifetimeNanos = TimeUnit.MILLISECONDS.toNanos(1500);
+        assertThat(throttle.isThrottling(lifetimeNanos)).isTrue();
+        assertThat(throttle.isThrottling(lifetimeNanos + 1)).isFalse();
+    }
+}
