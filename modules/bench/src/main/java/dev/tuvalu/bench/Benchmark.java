@@ -76,6 +76,7 @@ public final class Benchmark {
             return createReport(runLoads(createLoadContext()), List.of(), List.of());
         }
         rendezvous.waitForPhase(Phase.PRELOADED, settings.generatorCount(), PRELOAD_TIMEOUT);
+        waitForHealthyReplicas();
         long[] initialCounters = counterReader.readCounters(PRELOAD_TIMEOUT);
         ledger.countBatch(rendezvous.announcePhase(Phase.STARTED));
         LoadContext context = createLoadContext();
@@ -104,11 +105,21 @@ public final class Benchmark {
                 generatorIndex);
     }
 
+    /** Every replica that the test does not fault is healthy, so one that lags must not drop out of the measurement. */
+    private List<Topology.Node> waitForHealthyReplicas() {
+        return Calls.retryUntilSuccess(PRELOAD_TIMEOUT, () -> {
+            List<Topology.Node> replicas = connection.getTopology().getNodesList().stream()
+                    .filter(node -> node.getRole().equals("replica") && !node.getDraining())
+                    .filter(node -> !settings.faultedNodes().contains(node.getName()))
+                    .toList();
+            Calls.checkAvailable(!replicas.isEmpty(), "No replica is alive, apart from %s", settings.faultedNodes());
+            replicas.forEach(node -> Calls.checkAvailable(node.getReady(), "%s is not ready", node.getName()));
+            return replicas;
+        });
+    }
+
     private LoadContext createLoadContext() {
-        List<Topology.Node> healthyReplicas = connection.listReadyNodes("replica").stream()
-                .filter(replica -> !settings.faultedNodes().contains(replica.getName()))
-                .toList();
-        Calls.checkAvailable(!healthyReplicas.isEmpty(), "No replica is ready, apart from %s", settings.faultedNodes());
+        List<Topology.Node> healthyReplicas = waitForHealthyReplicas();
         Duration delay = START_DELAY.plusSeconds(settings.warmupSeconds());
         var interval = new TimedInterval(System.nanoTime() + delay.toNanos(), settings.seconds());
         return new LoadContext(connection, settings, generatorIndex, interval, healthyReplicas);

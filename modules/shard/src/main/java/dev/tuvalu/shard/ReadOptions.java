@@ -1,5 +1,6 @@
 package dev.tuvalu.shard;
 
+import dev.tuvalu.api.Limits;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.core.data.Schema;
 import java.time.Duration;
@@ -15,9 +16,6 @@ import org.jspecify.annotations.Nullable;
 public record ReadOptions(Token minToken, Duration maxWait, boolean allowStale, boolean withEventCounts) {
     public static final ReadOptions DEFAULT = new ReadOptions(Token.EMPTY, Duration.ZERO, false, false);
 
-    /** The wait of a public request that has a token but no {@code max_wait_ms}; it fits the 50 ms scoring bound. */
-    private static final int DEFAULT_WAIT_MILLIS = 40;
-
     /** Returns the options of a public request, whose {@code max_wait_ms} is null when it is not set. */
     public static ReadOptions parseOptions(
             Schema schema,
@@ -27,7 +25,7 @@ public record ReadOptions(Token minToken, Duration maxWait, boolean allowStale, 
             boolean withEventCounts) {
         Token token = Token.parse(minToken, "min_token");
         token.validatePartitions(schema.partitionCount(), "min_token");
-        int waitMillis = token.isEmpty() ? 0 : Objects.requireNonNullElse(maxWaitMillis, DEFAULT_WAIT_MILLIS);
+        int waitMillis = token.isEmpty() ? 0 : Objects.requireNonNullElse(maxWaitMillis, Limits.DEFAULT_WAIT_MILLIS);
         return new ReadOptions(token, Duration.ofMillis(waitMillis), allowStale, withEventCounts);
     }
 }
