@@ -1,5 +1,6 @@
 """The text report of a checked history."""
 
+import itertools
 import math
 from collections import Counter
 from datetime import UTC, datetime
@@ -7,7 +8,7 @@ from datetime import UTC, datetime
 from checker.checks.index import HistoryIndex
 from checker.checks.safety import CheckResult, run_checks
 from checker.checks.timing import Timing, measure_timings
-from checker.history import SECOND_US, Read, Record
+from checker.history import SECOND_US, Read, Record, RowsRead
 
 _MAX_EVIDENCE_COUNT = 5
 
@@ -35,12 +36,15 @@ def _format_summary(index: HistoryIndex) -> str:
     start = datetime.fromtimestamp(header.start_unix_s, UTC).isoformat(timespec="milliseconds")
     outcomes = Counter(call.error.partition(":")[0] or str(call.status) for call in index.calls)
     stale_count = sum(isinstance(call, Read) and call.stale for call in index.calls)
+    times_us = [call.completed_us for call in index.calls if isinstance(call, RowsRead) and call.purpose == "sample"]
+    gap_us, gap_end_us = max(((end - start, end) for start, end in itertools.pairwise(times_us)), default=(0, 0))
     return (
         f"Times are seconds since {start}. The ID of feature[i] is {header.id_base} + i.\n"
         f"Batches: {len(index.first_sent_us)} sent, {len(index.acknowledged_us)} acknowledged, "
         f"{len(index.sends) - len(index.first_sent_us)} retries and duplicates\n"
         f"Calls: {', '.join(f'{count} {outcome}' for outcome, count in outcomes.most_common())}; "
         f"{stale_count} flagged as stale\n"
+        f"Longest time in which no sampled read ended: {gap_us / SECOND_US:.1f} s, until {gap_end_us / SECOND_US:.1f} s\n"
         f"Final read: {', '.join(index.footer.final_nodes if index.footer else [])}"
     )
 
