@@ -44,7 +44,7 @@ def _format_summary(index: HistoryIndex) -> str:
         f"{len(index.sends) - len(index.first_sent_us)} retries and duplicates\n"
         f"Calls: {', '.join(f'{count} {outcome}' for outcome, count in outcomes.most_common())}; "
         f"{stale_count} flagged as stale\n"
-        f"Longest time in which no sampled read ended: {gap_us / SECOND_US:.1f} s, until {gap_end_us / SECOND_US:.1f} s\n"
+        f"Longest time without a read: {gap_us / SECOND_US:.1f} s, until {gap_end_us / SECOND_US:.1f} s\n"
         f"Final read: {', '.join(index.footer.final_nodes if index.footer else [])}"
     )
 

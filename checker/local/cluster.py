@@ -7,6 +7,7 @@ import random
 import signal
 import socket
 import subprocess
+from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any
 
@@ -39,6 +40,8 @@ class LocalCluster:
     def __init__(self, executable: Path, directory: Path) -> None:
         self._executable = executable
         self.directory = directory
+        self._stopped_names: set[str] = set()
+        self.unexpected_exits: list[str] = []
 
     def run_command(self, name: str, *arguments: str) -> None:
         command = [str(self._executable), name, "--dir", str(self.directory), *arguments]
@@ -49,6 +52,18 @@ class LocalCluster:
             raise CheckerError(f"{description} did not end within {_COMMAND_TIMEOUT_S} s") from error
         if result.returncode != 0:
             raise CheckerError(f"{description} exited with {result.returncode}: {result.stdout}{result.stderr}".strip())
+
+    def start_stopped_nodes(self) -> None:
+        """Returns when every node is ready. A node that was neither terminated nor drained is an unexpected exit."""
+        for name in self.get_node_names():
+            if name not in self._stopped_names and not self.is_running(name):
+                self.unexpected_exits.append(f"{name} exited by itself before {datetime.now(UTC):%H:%M:%S} UTC")
+        self._stopped_names.clear()
+        self.run_command("up")
+
+    def drain_node(self, name: str) -> None:
+        self._stopped_names.add(name)
+        self.run_command("drain", name)
 
     def get_node_names(self, role: str | None = None) -> list[str]:
         return [node["name"] for node in _read_description(self.directory)["nodes"] if role in (None, node["role"])]
@@ -74,6 +89,7 @@ class LocalCluster:
                 os.kill(pid, signal_number)
 
     def terminate_nodes(self, names: list[str], signal_number: signal.Signals = signal.SIGKILL) -> None:
+        self._stopped_names.update(filter(self.is_running, names))
         self.signal_nodes(names, signal_number)
         retry_until_success(lambda: not any(map(self.is_running, names)), _EXIT_TIMEOUT_S, f"termination of {names}")
 

@@ -1,4 +1,4 @@
-"""The faults that a schedule can inject. Each returns when every node is running and ready again."""
+"""The faults that a schedule can inject. Each returns when every node is ready again."""
 
 import functools
 import random
@@ -49,7 +49,7 @@ class FaultInjector:
         self._cluster.terminate_nodes([name])
         time.sleep(self._generator.choice((0, 1, 4)))
         self._cluster.run_command("start", name)
-        self._wait_until_ready()
+        self._cluster.start_stopped_nodes()
 
     def _pause_node(self, role: str, fault: Fault) -> None:
         self._pause_nodes([self._choose_node(role, fault)], self._generator.choice((1.5, 4, self._max_lag_s + 3)))
@@ -58,7 +58,7 @@ class FaultInjector:
         fault.nodes += self._cluster.get_node_names(role)
         self._cluster.terminate_nodes(fault.nodes)
         time.sleep(self._max_lag_s + 2 if role == "trainer" else 1)
-        self._wait_until_ready()
+        self._cluster.start_stopped_nodes()
 
     def _pause_all(self, role: str, fault: Fault) -> None:
         fault.nodes += self._cluster.get_node_names(role)
@@ -70,7 +70,7 @@ class FaultInjector:
         for name in fault.nodes:
             self._cluster.terminate_nodes([name])
             time.sleep(self._generator.uniform(0, 1.5))
-        self._wait_until_ready()
+        self._cluster.start_stopped_nodes()
 
     def _pause_several(self, fault: Fault) -> None:
         """The pauses are about as long as the failure timeout, so deposed writers resume during takeovers."""
@@ -80,7 +80,7 @@ class FaultInjector:
             self._cluster.signal_nodes(names, signal.SIGSTOP)
             time.sleep(self._generator.uniform(0.8, 2))
             self._cluster.signal_nodes(names, signal.SIGCONT)
-        self._wait_until_ready()
+        self._cluster.start_stopped_nodes()
 
     def _empty_disk(self, role: str, fault: Fault) -> None:
         name = self._choose_node(role, fault)
@@ -88,7 +88,7 @@ class FaultInjector:
         data_directory = self._cluster.get_data_directory(name)
         shutil.rmtree(data_directory)
         data_directory.mkdir()
-        self._wait_until_ready()
+        self._cluster.start_stopped_nodes()
 
     def _restore_old_disk(self, role: str, fault: Fault) -> None:
         """Copies the directory of a paused node, like a volume snapshot, and restores it after more writes."""
@@ -102,18 +102,19 @@ class FaultInjector:
         self._cluster.terminate_nodes([name])
         shutil.rmtree(data_directory)
         snapshot.rename(data_directory)
-        self._wait_until_ready()
+        self._cluster.start_stopped_nodes()
 
     def _drain_node(self, role: str, fault: Fault) -> None:
-        self._cluster.run_command("drain", self._choose_node(role, fault))
+        self._cluster.drain_node(self._choose_node(role, fault))
         time.sleep(2)
-        self._wait_until_ready()
+        self._cluster.start_stopped_nodes()
 
     def _join_node(self, role: str, fault: Fault) -> None:
         """Drains and restarts a node instead once the cluster has grown by _MAX_JOINED_COUNT nodes."""
         if self._joined_count == _MAX_JOINED_COUNT:
             self._drain_node(role, fault)
             return
+        self._cluster.start_stopped_nodes()
         self._joined_count += 1
         node_count = len(self._cluster.get_node_names(role))
         fault.nodes.append(f"{role}-{node_count}")
@@ -124,10 +125,10 @@ class FaultInjector:
             for name in self._cluster.get_node_names(role):
                 fault.nodes.append(name)
                 if role in _DRAINABLE_ROLES:
-                    self._cluster.run_command("drain", name)
+                    self._cluster.drain_node(name)
                 else:
                     self._cluster.terminate_nodes([name], signal.SIGTERM)
-                self._wait_until_ready()
+                self._cluster.start_stopped_nodes()
 
     def _choose_node(self, role: str, fault: Fault) -> str:
         name = self._generator.choice(self._cluster.get_node_names(role))
@@ -139,8 +140,4 @@ class FaultInjector:
         self._cluster.signal_nodes(names, signal.SIGSTOP)
         time.sleep(duration_s)
         self._cluster.signal_nodes(names, signal.SIGCONT)
-        self._wait_until_ready()
-
-    def _wait_until_ready(self) -> None:
-        """Also starts every node that is not running."""
-        self._cluster.run_command("up")
+        self._cluster.start_stopped_nodes()

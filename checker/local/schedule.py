@@ -39,7 +39,6 @@ def run_schedule(cluster: LocalCluster, schedule: ScheduleSettings, recording: R
     fault_names = schedule.fault_names or generator.sample(list(faults), len(faults))
 
     def inject_faults(history: HistoryWriter) -> list[str]:
-        failures = []
         try:
             for name in fault_names:
                 time.sleep(_FAULT_INTERVAL_S)
@@ -47,7 +46,6 @@ def run_schedule(cluster: LocalCluster, schedule: ScheduleSettings, recording: R
                 if start_us > schedule.duration_s * SECOND_US:
                     break
                 print(f"{start_us / SECOND_US:6.1f} s: {name}", flush=True)
-                failures += _find_exited_nodes(cluster, start_us)
                 fault = Fault(description=name, start_us=start_us, end_us=start_us)
                 try:
                     faults[name](fault)
@@ -57,11 +55,11 @@ def run_schedule(cluster: LocalCluster, schedule: ScheduleSettings, recording: R
                         fault.description += f" ({fault.nodes[0]})"
                     history.append_record(fault)
             time.sleep(_FAULT_INTERVAL_S)
-            failures += _find_exited_nodes(cluster, history.get_time_us())
+            cluster.start_stopped_nodes()
             cluster.run_command("verify")
         except CheckerError as error:
-            failures.append(f"at {history.get_time_us() / SECOND_US:.1f} s, {error}")
-        return failures
+            return [f"at {history.get_time_us() / SECOND_US:.1f} s, {error}", *cluster.unexpected_exits]
+        return cluster.unexpected_exits
 
     overrides = [
         f"serving.max_lag={recording.max_lag_s}s",
@@ -77,8 +75,3 @@ def run_schedule(cluster: LocalCluster, schedule: ScheduleSettings, recording: R
     finally:
         if (cluster.directory / "cluster.json").exists():
             cluster.run_command("down")
-
-
-def _find_exited_nodes(cluster: LocalCluster, time_us: int) -> list[str]:
-    names = [name for name in cluster.get_node_names() if not cluster.is_running(name)]
-    return [f"{name} exited by itself before {time_us / SECOND_US:.1f} s" for name in names]
