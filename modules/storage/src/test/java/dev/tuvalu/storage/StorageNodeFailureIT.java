@@ -9,6 +9,7 @@ import static dev.tuvalu.storage.TestLedgers.createLedger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.core.storage.LedgerStore;
 import dev.tuvalu.core.storage.LedgerStore.LedgerWriter;
@@ -27,7 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Storage nodes that pause, die, restart or fill up, and keep their disks. */
+/** Storage nodes that pause, die, restart, fill up or corrupt an entry, and keep their identity. */
 class StorageNodeFailureIT {
     private static final ByteString ONE_MIB = ByteString.copyFrom(new byte[1 << 20]);
 
@@ -144,11 +145,46 @@ class StorageNodeFailureIT {
         }
     }
 
+    @Test
+    void corruptCopyIsNeverReturned() throws Exception {
+        ByteString entry = ByteString.copyFromUtf8("an entry that appears nowhere else");
+        LedgerWriter writer = createLedger(ledgers, 0);
+        writer.append(entry).join();
+        writer.close().join();
+        List<NodeProcess> ensemble = cluster.readEnsemble(writer.getLedgerId());
+        for (NodeProcess node : ensemble.subList(0, 2)) {
+            node.stop();
+            corruptStoredEntry(node, entry);
+        }
+        cluster.startAll();
+        assertThat(ledgers.read(writer.getLedgerId(), 0, 1, 100).join()).containsExactly(entry);
+
+        ensemble.getLast().kill();
+        waitUntil(() -> assertThatThrownBy(
+                        () -> ledgers.read(writer.getLedgerId(), 0, 1, 100).join())
+                .hasMessageContaining("Cannot read entry 0 of ledger " + writer.getLedgerId()));
+    }
+
+    private static void corruptStoredEntry(NodeProcess node, ByteString entry) throws IOException {
+        for (Path file : listEntryLogs(node)) {
+            byte[] content = Files.readAllBytes(file);
+            int index = Bytes.indexOf(content, entry.toByteArray());
+            if (index >= 0) {
+                content[index] ^= 1;
+                Files.write(file, content);
+            }
+        }
+    }
+
     private static long measureEntryLogBytes(NodeProcess node) throws IOException {
+        return listEntryLogs(node).stream()
+                .mapToLong(file -> file.toFile().length())
+                .sum();
+    }
+
+    private static List<Path> listEntryLogs(NodeProcess node) throws IOException {
         try (Stream<Path> files = Files.list(node.getDataDirectory().resolve("bookie/ledgers/current"))) {
-            return files.filter(file -> file.toString().endsWith(".log"))
-                    .mapToLong(file -> file.toFile().length())
-                    .sum();
+            return files.filter(file -> file.toString().endsWith(".log")).toList();
         }
     }
 }
