@@ -24,6 +24,7 @@
     <module>modules/trainer</module>
     <module>modules/serving</module>
     <module>modules/controller</module>
+    <module>modules/monitoring</module>
     <module>modules/storage</module>
     <module>modules/transport</module>
     <module>modules/frontend</module>

@@ -19,7 +19,7 @@ class ArchitectureTest {
             .importPackages("dev.tuvalu");
 
     private static final String[] PROTOCOLS =
-            listPackages("log", "ingest", "shard", "trainer", "serving", "controller");
+            listPackages("log", "ingest", "shard", "trainer", "serving", "controller", "monitoring");
 
     private static final ImmutableSet<String> NONDETERMINISTIC_CALLS = ImmutableSet.of(
             "java.lang.System.nanoTime",

@@ -16,7 +16,6 @@ import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.core.storage.MetadataStore;
 import dev.tuvalu.core.storage.MetadataStore.VersionedValue;
-import io.micrometer.core.instrument.Gauge;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -87,11 +86,6 @@ public final class Controller {
         this.membership = new MembershipClient(context, cluster, self, controllerAddresses, () -> report);
         this.responder = new HeartbeatResponder(membership, () -> acting && isNamed());
         cluster.addListener(responder::sendHeldResponses);
-        Gauge.builder("tuvalu.controller.acting", () -> acting ? 1 : 0).register(context.metrics());
-        Gauge.builder(
-                        "tuvalu.controller.placement.version",
-                        () -> cluster.getView().getPlacement().getVersion())
-                .register(context.metrics());
     }
 
     public void start() {

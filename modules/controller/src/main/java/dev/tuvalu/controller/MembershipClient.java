@@ -11,6 +11,7 @@ import dev.tuvalu.core.proto.NodeReport;
 import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.NodeContext;
+import io.micrometer.core.instrument.Gauge;
 import java.util.List;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -37,7 +38,7 @@ public final class MembershipClient {
     private Plan plan = Plan.EMPTY;
     private ByteString storedPlan = ByteString.EMPTY;
     private long refusedVersion;
-    private long controllerHeardAtNanos;
+    private volatile long controllerHeardAtNanos;
     private volatile boolean drainRequested;
 
     /** Creates a client that calls {@code reportSupplier} on the control loop before each heartbeat. */
@@ -60,6 +61,10 @@ public final class MembershipClient {
         loop.execute(() -> {
             heartbeat.setIncarnation(loop.getRandom().nextLong());
             controllerHeardAtNanos = loop.getNanos();
+            Gauge.builder("tuvalu.controller.silence", () -> (loop.getNanos() - controllerHeardAtNanos) / 1e9)
+                    .description("Time since an acting controller last answered this node")
+                    .baseUnit("seconds")
+                    .register(context.metrics());
             sendHeartbeats();
         });
     }

@@ -6,6 +6,7 @@ import static io.netty.handler.codec.http.HttpMethod.POST;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Map.entry;
 
+import com.google.protobuf.Empty;
 import dev.tuvalu.api.v1.BarrierRequest;
 import dev.tuvalu.api.v1.DrainRequest;
 import dev.tuvalu.api.v1.StatusRequest;
@@ -16,6 +17,8 @@ import dev.tuvalu.frontend.HttpRoute.Call;
 import dev.tuvalu.frontend.HttpRoute.Resource;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.io.InputStream;
@@ -30,6 +33,10 @@ import org.jspecify.annotations.Nullable;
 /** Maps HTTP paths to their handlers. The status page is the class path directory status-page. Thread-safe. */
 final class HttpRoutes {
     private static final String PROMETHEUS_CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
+    /** The page holds the API token, so it may neither load from nor send to another origin, nor be framed. */
+    private static final String CONTENT_SECURITY_POLICY =
+            "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+
     private static final Pattern STATIC_FILE_PATH = Pattern.compile("/[a-z0-9-]+\\.(html|css|js|svg)");
 
     private final Map<String, HttpRoute> routesByPath;
@@ -61,6 +68,13 @@ final class HttpRoutes {
                                 GET,
                                 operations.topology,
                                 createEmptyDecoder(TopologyRequest.getDefaultInstance()),
+                                JsonResponses::writeMessage)),
+                entry(
+                        "/v1/overview",
+                        new Call<>(
+                                GET,
+                                operations.overview,
+                                createEmptyDecoder(Empty.getDefaultInstance()),
                                 JsonResponses::writeMessage)),
                 entry(
                         "/v1/digest",
@@ -97,14 +111,20 @@ final class HttpRoutes {
             }
             byte[] content = file.readAllBytes();
             String contentType = Objects.requireNonNull(URLConnection.guessContentTypeFromName(path));
-            return new Resource(
-                    Level.OPEN,
-                    false,
-                    () -> HttpResponses.createResponse(
-                            HttpResponseStatus.OK, contentType + "; charset=utf-8", content));
+            return new Resource(Level.OPEN, false, () -> createFileResponse(contentType, content));
         } catch (IOException error) {
             throw new UncheckedIOException("Cannot read the status page file " + path, error);
         }
+    }
+
+    private static FullHttpResponse createFileResponse(String contentType, byte[] content) {
+        FullHttpResponse response =
+                HttpResponses.createResponse(HttpResponseStatus.OK, contentType + "; charset=utf-8", content);
+        response.headers()
+                .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY)
+                .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_CACHE)
+                .set("x-content-type-options", "nosniff");
+        return response;
     }
 
     private static FullHttpResponse createHealthResponse(boolean isHealthy) {

@@ -5,27 +5,22 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import dev.tuvalu.api.ByteBudget;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.core.runtime.LatencyHistogram;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
-import java.time.Duration;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
-import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One call of the public interface, with its admission budget and metrics, independent of the protocol. */
 final class Operation<Q, R> {
     private static final Logger LOGGER = LoggerFactory.getLogger(Operation.class);
-    private static final Duration[] HISTOGRAM_BOUNDS = LongStream.of(
-                    100, 250, 500, 1_000, 2_500, 5_000, 10_000, 25_000, 50_000, 100_000, 250_000, 1_000_000, 5_000_000)
-            .mapToObj(micros -> Duration.ofNanos(micros * 1_000))
-            .toArray(Duration[]::new);
 
     private final String name;
     private final ByteBudget budget;
@@ -37,13 +32,17 @@ final class Operation<Q, R> {
         this.name = name;
         this.budget = budget;
         this.handler = handler;
-        successTimer = Timer.builder("tuvalu.api.request.duration")
-                .description("The time from the start of a successful request to its response")
+        successTimer = LatencyHistogram.buildTimer("tuvalu.api.request.duration")
+                .description("Time from the start of a successful request to its response")
                 .tag("operation", name)
-                .serviceLevelObjectives(HISTOGRAM_BOUNDS)
                 .register(metrics);
         for (ErrorCode code : ErrorCode.values()) {
-            errorCounters.put(code, metrics.counter("tuvalu.api.errors", "operation", name, "code", code.name()));
+            errorCounters.put(
+                    code,
+                    Counter.builder("tuvalu.api.errors")
+                            .description("Requests that were refused or failed")
+                            .tags("operation", name, "code", code.name())
+                            .register(metrics));
         }
     }
 

@@ -2,6 +2,7 @@ package dev.tuvalu.frontend;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.protobuf.Empty;
 import dev.tuvalu.api.ByteBudget;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.Limits;
@@ -21,6 +22,7 @@ import dev.tuvalu.api.v1.StatusResponse;
 import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.api.v1.TopologyRequest;
+import dev.tuvalu.core.proto.Overview;
 import dev.tuvalu.core.service.AdminService;
 import dev.tuvalu.core.service.IngestService;
 import dev.tuvalu.core.service.RowService;
@@ -37,6 +39,7 @@ final class Operations {
     final Operation<RowsRequest, RowsResponse> rows;
     final Operation<StatusRequest, StatusResponse> status;
     final Operation<TopologyRequest, Topology> topology;
+    final Operation<Empty, Overview> overview;
     final Operation<DigestRequest, DigestResponse> digest;
     final Operation<DrainRequest, DrainResponse> drain;
 
@@ -73,6 +76,7 @@ final class Operations {
         var adminBudget = new ByteBudget("the limit of administrative calls", Limits.MAX_REQUEST_BYTES);
         status = new Operation<>("status", adminBudget, metrics, _ -> completedFuture(admin.getStatus()));
         topology = new Operation<>("topology", adminBudget, metrics, _ -> completedFuture(admin.getTopology()));
+        overview = new Operation<>("overview", adminBudget, metrics, _ -> admin.getOverview());
         drain = new Operation<>("drain", adminBudget, metrics, _ -> completedFuture(admin.drainNode()));
         digest = new Operation<>("digest", adminBudget, metrics, request -> {
             validator.validateDigest(request);

@@ -14,6 +14,7 @@ import dev.tuvalu.api.v1.StatusResponse;
 import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.api.v1.VersionVector;
+import dev.tuvalu.core.proto.Overview;
 import dev.tuvalu.core.service.AdminService;
 import dev.tuvalu.core.service.IngestService;
 import dev.tuvalu.core.service.RowService;
@@ -90,6 +91,11 @@ final class FakeNode implements AdminService, IngestService, ScoringService, Row
     @Override
     public Topology getTopology() {
         return Topology.newBuilder().putActionLabels("skip", false).build();
+    }
+
+    @Override
+    public CompletableFuture<Overview> getOverview() {
+        return CompletableFuture.completedFuture(Overview.getDefaultInstance());
     }
 
     @Override

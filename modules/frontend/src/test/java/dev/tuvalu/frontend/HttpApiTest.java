@@ -5,6 +5,7 @@ import static dev.tuvalu.frontend.ServerFixture.EVENT;
 import static dev.tuvalu.frontend.ServerFixture.assertError;
 import static dev.tuvalu.frontend.ServerFixture.assertJson;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.Limits;
@@ -223,6 +224,7 @@ class HttpApiTest {
         "/metrics, 200",
         "/v1/status, 401",
         "/v1/topology, 401",
+        "/v1/overview, 401",
         "/v1/drain, 401",
         "/unknown, 401"
     })
@@ -250,6 +252,9 @@ class HttpApiTest {
         var response = fixture.sendRequest(fixture.createRequest("/test-file.css"));
         assertThat(response.body()).startsWith("body");
         assertThat(response.headers().firstValue("Content-Type")).hasValue("text/css; charset=utf-8");
+        assertThat(response.headers().firstValue("Content-Security-Policy"))
+                .get(STRING)
+                .contains("default-src 'self'");
     }
 
     @Test

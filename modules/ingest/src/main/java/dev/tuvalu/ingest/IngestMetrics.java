@@ -2,6 +2,7 @@ package dev.tuvalu.ingest;
 
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.core.runtime.FreshnessStage;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -37,22 +38,30 @@ final class IngestMetrics {
 
     IngestMetrics(MeterRegistry registry) {
         this.registry = registry;
-        events = registry.counter("tuvalu.ingest.events");
-        duplicates = registry.counter("tuvalu.ingest.duplicates");
+        events = Counter.builder("tuvalu.ingest.events")
+                .description("Events committed to the partitions that this node leads")
+                .register(registry);
+        duplicates = Counter.builder("tuvalu.ingest.duplicates")
+                .description("Batches recognized as retries of an earlier batch")
+                .register(registry);
         for (Refusal refusal : Refusal.values()) {
             refusals.put(
                     refusal,
-                    registry.counter(
-                            "tuvalu.ingest.refusals", "reason", refusal.name().toLowerCase(Locale.ROOT)));
+                    Counter.builder("tuvalu.ingest.refusals")
+                            .description("Batches refused because a budget was exhausted")
+                            .tag("reason", refusal.name().toLowerCase(Locale.ROOT))
+                            .register(registry));
         }
-        logStage = registry.timer("tuvalu.freshness.stage", "stage", "log");
+        logStage = FreshnessStage.LOG.createTimer(registry);
     }
 
     void registerGauges(List<Partition> partitions) {
         Gauge.builder("tuvalu.ingest.backlog", () -> sumProgress(partitions, Partition.Progress::backlogBytes))
+                .description("Size of the acknowledged but untrained events of the partitions that this node leads")
                 .baseUnit("bytes")
                 .register(registry);
         Gauge.builder("tuvalu.ingest.fingerprints", () -> sumProgress(partitions, Partition.Progress::fingerprintCount))
+                .description("Batches that this node remembers for deduplication")
                 .register(registry);
     }
 

@@ -12,9 +12,11 @@ import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.core.cluster.ClusterView;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.proto.Member;
+import dev.tuvalu.core.proto.Overview;
 import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.core.service.AdminService;
+import dev.tuvalu.monitoring.OverviewCollector;
 import dev.tuvalu.shard.ShardStore;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +30,7 @@ record NodeAdmin(
         Role role,
         Cluster cluster,
         MembershipClient membership,
+        OverviewCollector overviews,
         BooleanSupplier readiness,
         Supplier<StatusResponse.Builder> status,
         @Nullable ShardStore store)
@@ -71,6 +74,11 @@ record NodeAdmin(
                     .setRequestSide(feature.side() == Schema.Side.REQUEST));
         }
         return topology.build();
+    }
+
+    @Override
+    public CompletableFuture<Overview> getOverview() {
+        return overviews.getOverview();
     }
 
     @Override

@@ -18,9 +18,11 @@ import dev.tuvalu.table.TableMemory;
 import dev.tuvalu.table.TableSettings;
 import dev.tuvalu.transport.NettyTransport;
 import dev.tuvalu.transport.ThreadEventLoop;
+import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.util.ArrayDeque;
@@ -92,12 +94,12 @@ public final class Nodes implements AutoCloseable {
                 settings.createMember(transport.getAddress(), security.tls().isPresent()),
                 settings.coordinators());
         if (settings.role() == Role.COORDINATOR) {
-            assembler.startCoordinator(connectStorage());
+            assembler.startCoordinator(connectStorage(metrics));
             return assembler.getStarted();
         }
         NodeServices services = switch (settings.role()) {
-            case INGEST -> assembler.startIngest(connectStorage());
-            case TRAINER -> assembler.startTrainer(connectStorage(), createTableMemory());
+            case INGEST -> assembler.startIngest(connectStorage(metrics));
+            case TRAINER -> assembler.startTrainer(connectStorage(metrics), createTableMemory());
             default -> assembler.startReplica(createTableMemory());
         };
         var frontend = FrontendSettings.fromConfig(config, settings.host(), settings.getPublicPort());
@@ -109,13 +111,17 @@ public final class Nodes implements AutoCloseable {
         var metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         transport.bindTo(metrics);
         new ProcessorMetrics().bindTo(metrics);
+        new UptimeMetrics().bindTo(metrics);
+        new ResidentMemoryMetrics().bindTo(metrics);
         new JvmMemoryMetrics().bindTo(metrics);
         addResource(new JvmGcMetrics()).bindTo(metrics);
         return metrics;
     }
 
-    private Storage connectStorage() {
-        return addResource(StorageClient.connect(config)).getStorage();
+    private Storage connectStorage(MeterRegistry metrics) {
+        StorageClient client = addResource(StorageClient.connect(config));
+        client.registerMeters(metrics);
+        return client.getStorage();
     }
 
     private TableMemory createTableMemory() {

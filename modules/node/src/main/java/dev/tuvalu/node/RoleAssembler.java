@@ -12,13 +12,19 @@ import dev.tuvalu.frontend.NodeServices;
 import dev.tuvalu.ingest.IngestNode;
 import dev.tuvalu.log.LedgerCollector;
 import dev.tuvalu.log.LogSettings;
+import dev.tuvalu.monitoring.ClusterGauges;
+import dev.tuvalu.monitoring.NodeSampler;
+import dev.tuvalu.monitoring.OverviewCollector;
 import dev.tuvalu.serving.ReplicaNode;
+import dev.tuvalu.shard.ShardStore;
 import dev.tuvalu.table.TableMemory;
 import dev.tuvalu.trainer.LogSealer;
 import dev.tuvalu.trainer.TrainerNode;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Connects the protocols of each role. It does no I/O, so real processes and the simulator share it. */
 public final class RoleAssembler {
@@ -60,36 +66,34 @@ public final class RoleAssembler {
         MembershipClient membership = joinCluster(ingest::start, ingest::createReport);
         Supplier<StatusResponse.Builder> status =
                 () -> StatusResponse.newBuilder().addAllPartitions(ingest.listPartitions());
-        var admin = new NodeAdmin(context, self.getRole(), cluster, membership, ingest::isReady, status, null);
+        var admin = createAdmin(membership, ingest::isReady, status, null);
         return new NodeServices(admin, ingest, null, null);
     }
 
     public NodeServices startTrainer(Storage storage, TableMemory memory) {
         var trainer = new TrainerNode(context, cluster, storage, memory);
         MembershipClient membership = joinCluster(trainer::start, trainer::createReport);
-        var admin = new NodeAdmin(
-                context,
-                self.getRole(),
-                cluster,
-                membership,
-                trainer::isReady,
-                trainer::buildStatus,
-                trainer.getStore());
+        var admin = createAdmin(membership, trainer::isReady, trainer::buildStatus, trainer.getStore());
         return new NodeServices(admin, null, null, trainer.getRowService());
     }
 
     public NodeServices startReplica(TableMemory memory) {
         var replica = new ReplicaNode(context, cluster, memory);
         MembershipClient membership = joinCluster(replica::start, replica::createReport);
-        var admin = new NodeAdmin(
-                context,
-                self.getRole(),
-                cluster,
-                membership,
-                replica::isReady,
-                replica::buildStatus,
-                replica.getStore());
+        var admin = createAdmin(membership, replica::isReady, replica::buildStatus, replica.getStore());
         return new NodeServices(admin, null, replica.getService(), replica.getService());
+    }
+
+    private NodeAdmin createAdmin(
+            MembershipClient membership,
+            BooleanSupplier readiness,
+            Supplier<StatusResponse.Builder> status,
+            @Nullable ShardStore store) {
+        var overviews = new OverviewCollector(context, cluster);
+        var admin = new NodeAdmin(context, self.getRole(), cluster, membership, overviews, readiness, status, store);
+        ClusterGauges.registerGauges(context.metrics(), cluster, self.getRole(), readiness);
+        NodeSampler.registerHandler(context, admin::getStatus);
+        return admin;
     }
 
     private MembershipClient joinCluster(Runnable startRole, Supplier<NodeReport> createReport) {

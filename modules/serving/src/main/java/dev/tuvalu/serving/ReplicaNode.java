@@ -69,8 +69,8 @@ public final class ReplicaNode {
         RowServer.registerHandler(context, localReader, context.getModelLoops().getLast());
         StepServer.registerHandler(context.transport(), store);
         SegmentDonor.registerHandler(context, store);
-        registerGauge("tuvalu.serving.lag", FreshnessProof::lagProvedNanos);
-        registerGauge("tuvalu.serving.age", FreshnessProof::ageProvedNanos);
+        registerGauge("tuvalu.serving.lag", "every committed step", FreshnessProof::lagProvedNanos);
+        registerGauge("tuvalu.serving.age", "every acknowledged event", FreshnessProof::ageProvedNanos);
         cluster.addListener(this::applyPlacement);
         monitor.start();
     }
@@ -162,12 +162,15 @@ public final class ReplicaNode {
     }
 
     /** Registers the time since the oldest proof of any complete copy. */
-    private void registerGauge(String name, ToLongFunction<FreshnessProof> getProvedNanos) {
+    private void registerGauge(String name, String content, ToLongFunction<FreshnessProof> getProvedNanos) {
         Supplier<Number> getSeconds = () -> store.listCompleteShards().stream()
                         .mapToLong(shard -> context.getNanos() - getProvedNanos.applyAsLong(monitor.getProof(shard)))
                         .max()
                         .orElse(0)
                 / 1e9;
-        Gauge.builder(name, getSeconds).baseUnit("seconds").register(context.metrics());
+        Gauge.builder(name, getSeconds)
+                .description("Longest time since a local shard copy was proved to have " + content)
+                .baseUnit("seconds")
+                .register(context.metrics());
     }
 }

@@ -52,7 +52,9 @@ final class ReplicaReader {
                 .map(loop -> new PeerLoop(
                         loop, new PeerRowReader(loop, cluster, peersByShard, settings.hedgeDelay(), PEER_TIMEOUT)))
                 .toList();
-        this.peerReads = context.metrics().counter("tuvalu.serving.peer.reads");
+        this.peerReads = Counter.builder("tuvalu.serving.peer.reads")
+                .description("Requests that needed rows from other replicas")
+                .register(context.metrics());
     }
 
     /** Performs a read that has begun, and returns the response that {@code buildResponse} makes of it. */

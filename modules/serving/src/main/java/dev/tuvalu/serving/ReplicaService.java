@@ -43,7 +43,9 @@ public final class ReplicaService implements ScoringService, RowService {
         this.modelSettings = ModelSettings.fromConfig(context.config());
         this.reader = reader;
         this.pool = new RowReadPool(schema);
-        this.staleResponses = context.metrics().counter("tuvalu.serving.stale.responses");
+        this.staleResponses = Counter.builder("tuvalu.serving.stale.responses")
+                .description("Scoring responses that were flagged as stale")
+                .register(context.metrics());
     }
 
     @Override

@@ -34,7 +34,10 @@ public final class SegmentDonor {
     private SegmentDonor(NodeContext context, ShardStore store) {
         this.store = store;
         this.bytesPerSecond = ShardSettings.fromConfig(context.config()).donorBytesPerSecond();
-        this.sentBytes = context.metrics().counter("tuvalu.catch.up.sent.bytes");
+        this.sentBytes = Counter.builder("tuvalu.catch.up.sent")
+                .description("Size of the snapshot segments sent to loading peers")
+                .baseUnit("bytes")
+                .register(context.metrics());
         this.leaseEndNanos = Stream.<Map<String, Long>>generate(ConcurrentHashMap::new)
                 .limit(context.schema().shardCount() + 1)
                 .toList();

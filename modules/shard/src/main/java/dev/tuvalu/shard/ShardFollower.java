@@ -10,6 +10,7 @@ import dev.tuvalu.shard.proto.FetchStepsRequest;
 import dev.tuvalu.shard.proto.FetchStepsResponse;
 import dev.tuvalu.shard.proto.FetchStepsResponse.Outcome;
 import dev.tuvalu.shard.proto.Step;
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.Objects;
@@ -41,6 +42,7 @@ public final class ShardFollower {
     private final PeerPenalties penalties;
     private final Timer relayTimer;
     private final Timer applyTimer;
+    private final Counter reloads;
     private FollowRoute route = FollowRoute.NONE;
     private String source = "";
     private long requestNumber;
@@ -56,6 +58,9 @@ public final class ShardFollower {
         this.penalties = new PeerPenalties(loop::getNanos, Duration.ofSeconds(3));
         this.relayTimer = FreshnessStage.RELAY.createTimer(context.metrics());
         this.applyTimer = FreshnessStage.APPLY.createTimer(context.metrics());
+        this.reloads = Counter.builder("tuvalu.catch.up.reloads")
+                .description("Shard copies discarded because they were too far behind to replay")
+                .register(context.metrics());
     }
 
     /** Starts following, or continues under a new placement. */
@@ -139,7 +144,7 @@ public final class ShardFollower {
                     "Too far behind to replay; loading a snapshot: shard={}, version={}",
                     copy.getShard(),
                     copy.getVersion());
-            context.metrics().counter("tuvalu.catch.up.reloads").increment();
+            reloads.increment();
             discardCopy();
             fetchSteps();
         } else if (response.getOutcome() == Outcome.NOT_IN_MEMORY && source.equals(route.owner()) && !copy.isUnset()) {

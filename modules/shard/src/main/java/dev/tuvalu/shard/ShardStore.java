@@ -48,8 +48,15 @@ public final class ShardStore {
                 schema.getDenseShard(), layout, memory, encoded -> DenseNetwork.decode(schema, modelSettings, encoded));
         this.windowBytesPerShard = Math.max(1, settings.windowBytes() / schema.shardCount());
         this.copies = new AtomicReferenceArray<>(schema.shardCount() + 1);
-        Gauge.builder("tuvalu.table.rows", this, ShardStore::countRows).register(context.metrics());
+        Gauge.builder("tuvalu.table.memory.limit", memory, TableMemory::getLimitBytes)
+                .description("The value of table.max_memory; 0 is unlimited")
+                .baseUnit("bytes")
+                .register(context.metrics());
+        Gauge.builder("tuvalu.table.rows", this, ShardStore::countRows)
+                .description("Rows in this node's complete shard copies")
+                .register(context.metrics());
         Gauge.builder("tuvalu.table.memory", memory, TableMemory::getUsedBytes)
+                .description("Off-heap memory in use by this node's tables")
                 .baseUnit("bytes")
                 .register(context.metrics());
     }

@@ -4,12 +4,19 @@ import static dev.tuvalu.storage.BlockingCalls.await;
 
 import com.typesafe.config.Config;
 import dev.tuvalu.core.storage.Storage;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.conf.ClientConfiguration;
+import org.apache.bookkeeper.net.BookieId;
 import org.apache.bookkeeper.util.BookKeeperConstants;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.ZooKeeper;
@@ -66,6 +73,12 @@ public final class StorageClient implements AutoCloseable {
                 () -> await(connection).placement().getWritableBookies().size());
     }
 
+    /** Registers the gauges of this client's view of the storage nodes. They are NaN until it has connected. */
+    public void registerMeters(MeterRegistry registry) {
+        registerNodeGauge(registry, "writable", MachineAwarePlacement::getWritableBookies);
+        registerNodeGauge(registry, "read_only", MachineAwarePlacement::getReadOnlyBookies);
+    }
+
     @Override
     public void close() {
         try {
@@ -78,6 +91,17 @@ public final class StorageClient implements AutoCloseable {
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
+    }
+
+    private void registerNodeGauge(
+            MeterRegistry registry, String state, Function<MachineAwarePlacement, Set<BookieId>> getBookies) {
+        Supplier<Number> countNodes = () -> connection.state() == Future.State.SUCCESS
+                ? getBookies.apply(connection.resultNow().placement()).size()
+                : Double.NaN;
+        Gauge.builder("tuvalu.storage.nodes", countNodes)
+                .description("Storage nodes that are registered with the coordinators")
+                .tag("state", state)
+                .register(registry);
     }
 
     private void connectToBookKeeper(ClientConfiguration configuration, String ledgerRoot) {

@@ -6,6 +6,7 @@ import dev.tuvalu.log.CheckpointWriter;
 import dev.tuvalu.log.LogWriter;
 import dev.tuvalu.shard.ShardCopy;
 import dev.tuvalu.shard.proto.SegmentChunk;
+import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -21,12 +22,13 @@ final class Checkpointer {
     private static final long BYTES_PER_SECOND = 16L << 20;
     private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
 
-    private final TrainerContext context;
     private final ShardCopy copy;
     private final EventLoop loop;
     private final LogWriter logWriter;
     private final CheckpointStore store;
     private final long intervalNanos;
+    private final Counter committedCheckpoints;
+    private final Counter failedCheckpoints;
     private long dueNanos;
     private long logBytes;
     private long triggerBytes = MIN_TRIGGER_BYTES;
@@ -34,11 +36,12 @@ final class Checkpointer {
     private boolean stopped;
 
     Checkpointer(TrainerContext context, ShardCopy copy, LogWriter logWriter) {
-        this.context = context;
         this.copy = copy;
         this.loop = copy.getLoop();
         this.logWriter = logWriter;
         this.store = createStore(context, copy);
+        this.committedCheckpoints = createCounter(context, "committed");
+        this.failedCheckpoints = createCounter(context, "failed");
         this.intervalNanos = context.settings().checkpointInterval().toNanos();
         // A random first delay keeps the shards' checkpoints apart.
         this.dueNanos = loop.getNanos() + loop.getRandom().nextLong(intervalNanos);
@@ -62,6 +65,13 @@ final class Checkpointer {
 
     void stop() {
         stopped = true;
+    }
+
+    private static Counter createCounter(TrainerContext context, String result) {
+        return Counter.builder("tuvalu.checkpoints")
+                .description("Finished checkpoints of the shards that this node owns")
+                .tag("result", result)
+                .register(context.getMetrics());
     }
 
     private void writeChunk(CheckpointWriter writer, int firstSegment, long oldestVersion, long writtenBytes) {
@@ -103,16 +113,14 @@ final class Checkpointer {
                     logWriter.truncate(oldestVersion - 1);
                     triggerBytes = Math.max(MIN_TRIGGER_BYTES, 2 * sizeBytes);
                     running = false;
-                    context.getMetrics()
-                            .counter("tuvalu.checkpoints", "result", "committed")
-                            .increment();
+                    committedCheckpoints.increment();
                 },
                 this::handleFailure);
     }
 
     private void handleFailure(Throwable error) {
         LOGGER.warn("Checkpoint failed: shard={}: {}", copy.getShard(), error.getMessage());
-        context.getMetrics().counter("tuvalu.checkpoints", "result", "failed").increment();
+        failedCheckpoints.increment();
         dueNanos = loop.getNanos() + Math.min(intervalNanos, RETRY_DELAY.toNanos());
         running = false;
     }

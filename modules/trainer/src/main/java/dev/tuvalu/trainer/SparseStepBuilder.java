@@ -9,7 +9,8 @@ import dev.tuvalu.shard.proto.Step;
 import dev.tuvalu.table.EncodedStep;
 import dev.tuvalu.table.StepEncoder;
 import dev.tuvalu.table.TableSettings;
-import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Meter.MeterProvider;
 import java.util.random.RandomGenerator;
 
 /** Builds the steps of a sparse shard: one optimizer update per changed row, and the tombstones that are due. */
@@ -21,7 +22,8 @@ final class SparseStepBuilder implements StepBuilder {
     private final RandomGenerator random;
     private final GradientAccumulator accumulator;
     private final StepEncoder encoder;
-    private final MeterRegistry metrics;
+    private final MeterProvider<Counter> changedRows;
+    private final Counter rowBytes;
 
     SparseStepBuilder(TrainerContext context, SparseState state, RandomGenerator random) {
         this.state = state;
@@ -30,7 +32,13 @@ final class SparseStepBuilder implements StepBuilder {
         this.encoder = new StepEncoder(
                 extendTtls(context.getSchema()),
                 TableSettings.fromConfig(context.node().config()));
-        this.metrics = context.getMetrics();
+        this.changedRows = Counter.builder("tuvalu.step.rows")
+                .description("Row changes in the steps that this node built")
+                .withRegistry(context.getMetrics());
+        this.rowBytes = Counter.builder("tuvalu.step.row")
+                .description("Encoded size of the row changes that each replica receives")
+                .baseUnit("bytes")
+                .register(context.getMetrics());
     }
 
     @Override
@@ -52,7 +60,7 @@ final class SparseStepBuilder implements StepBuilder {
         countRows("updated", encoded.updatedCount());
         countRows("expired", encoded.expiredCount());
         countRows("evicted", encoded.evictedCount());
-        metrics.counter("tuvalu.step.row.bytes").increment(encoded.rows().size());
+        rowBytes.increment(encoded.rows().size());
     }
 
     /** A row's update time is the clock's last value, which may be one advance behind; this keeps expiry from being early. */
@@ -66,6 +74,6 @@ final class SparseStepBuilder implements StepBuilder {
     }
 
     private void countRows(String change, int rowCount) {
-        metrics.counter("tuvalu.step.rows", "change", change).increment(rowCount);
+        changedRows.withTag("change", change).increment(rowCount);
     }
 }

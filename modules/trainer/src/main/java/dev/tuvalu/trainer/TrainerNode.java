@@ -13,6 +13,7 @@ import dev.tuvalu.core.runtime.LoopBalancer;
 import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.core.service.RowService;
 import dev.tuvalu.core.storage.Storage;
+import dev.tuvalu.learning.Quality;
 import dev.tuvalu.learning.QualityMonitor;
 import dev.tuvalu.model.ModelSettings;
 import dev.tuvalu.shard.FreshnessProof;
@@ -28,6 +29,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.ToDoubleFunction;
 
 /**
  * A trainer: runs the workers, owners and standbys that the placement assigns to it. Placement changes and reports run
@@ -67,9 +69,10 @@ public final class TrainerNode {
         RowServer.registerHandler(node, reader, node.getModelLoops().getLast());
         StepServer.registerHandler(node.transport(), store);
         SegmentDonor.registerHandler(node, store);
-        Gauge.builder("tuvalu.model.auc", () -> quality.getQuality().auc()).register(node.metrics());
-        Gauge.builder("tuvalu.model.log.loss", () -> quality.getQuality().logLoss())
-                .register(node.metrics());
+        registerQualityGauge("tuvalu.model.auc", "AUC", Quality::auc);
+        registerQualityGauge("tuvalu.model.log.loss", "Log loss", Quality::logLoss);
+        registerQualityGauge("tuvalu.model.mean.prediction", "Mean prediction", Quality::meanPrediction);
+        registerQualityGauge("tuvalu.model.positive.ratio", "Share of positive labels", Quality::positiveRate);
         context.cluster().addListener(this::applyPlacement);
     }
 
@@ -108,6 +111,12 @@ public final class TrainerNode {
                 .setState("training")
                 .setOffset(worker.getTrainedOffset())));
         return status;
+    }
+
+    private void registerQualityGauge(String name, String measure, ToDoubleFunction<Quality> getValue) {
+        Gauge.builder(name, () -> getValue.applyAsDouble(quality.getQuality()))
+                .description(measure + " of this node's recent events, each predicted before it was trained")
+                .register(node.metrics());
     }
 
     private static String getState(TrainerShard shard) {

@@ -87,7 +87,9 @@ final class Worker {
         this.workerStage = FreshnessStage.WORKER.createTimer(context.getMetrics());
         this.pullStage = FreshnessStage.PULL.createTimer(context.getMetrics());
         this.computeStage = FreshnessStage.COMPUTE.createTimer(context.getMetrics());
-        this.computedEvents = context.getMetrics().counter("tuvalu.worker.events");
+        this.computedEvents = Counter.builder("tuvalu.worker.events")
+                .description("Events whose gradients were computed, recomputations included")
+                .register(context.getMetrics());
         this.nextBatchNanos = loop.getNanos();
     }
 

@@ -26,7 +26,15 @@ public enum FreshnessStage {
     APPLY;
 
     public Timer createTimer(MeterRegistry registry) {
-        return registry.timer("tuvalu.freshness.stage", "stage", name().toLowerCase(Locale.ROOT));
+        return LatencyHistogram.buildTimer("tuvalu.freshness.stage")
+                .description("Time in one stage between the arrival of an event and its effect on a replica")
+                .tag("stage", getLabel())
+                .register(registry);
+    }
+
+    /** Returns the value of the timer's {@code stage} label. */
+    public String getLabel() {
+        return name().toLowerCase(Locale.ROOT);
     }
 
     /** Returns the wall clock for {@link #RELAY}. No decision may depend on it. */

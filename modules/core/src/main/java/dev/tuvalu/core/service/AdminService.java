@@ -5,6 +5,7 @@ import dev.tuvalu.api.v1.DigestResponse;
 import dev.tuvalu.api.v1.DrainResponse;
 import dev.tuvalu.api.v1.StatusResponse;
 import dev.tuvalu.api.v1.Topology;
+import dev.tuvalu.core.proto.Overview;
 import java.util.concurrent.CompletableFuture;
 
 /** Reports on one node and controls it. */
@@ -14,6 +15,9 @@ public interface AdminService {
     StatusResponse getStatus();
 
     Topology getTopology();
+
+    /** Returns a recent summary of the whole cluster, for the status page. */
+    CompletableFuture<Overview> getOverview();
 
     CompletableFuture<DigestResponse> getDigest(DigestRequest request);
 

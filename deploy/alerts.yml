@@ -1,0 +1,156 @@
+# Example Prometheus rules. They expect one scrape job per cluster, named tuvalu or tuvalu-SOMETHING.
+# Each runbook annotation is a heading of docs/runbook.md.
+groups:
+  - name: tuvalu-nodes
+    rules:
+      - alert: TuvaluNodeDown
+        expr: up{job=~"tuvalu(-.+)?"} == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+          runbook: Lost, paused or cut-off nodes
+      - alert: TuvaluNodeNotReady
+        expr: tuvalu_node_ready == 0
+        for: 3m
+        labels: { severity: warning }
+        annotations:
+          summary: "The {{ $labels.role }} {{ $labels.instance }} is not ready"
+          runbook: Slow catch-up
+      - alert: TuvaluCoordinatorMissing
+        expr: max by (job) (tuvalu_cluster_members{role="coordinator"}) < 3
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "Only {{ $value }} coordinators are alive"
+          runbook: Coordinator
+      - alert: TuvaluNoController
+        expr: min by (job) (tuvalu_controller_silence_seconds) > 10
+        labels: { severity: critical }
+        annotations:
+          summary: No controller is acting, so a failed node would not be replaced
+          runbook: Coordinator quorum loss
+
+  - name: tuvalu-storage
+    rules:
+      - alert: TuvaluStorageWithoutSpare
+        expr: max by (job) (tuvalu_storage_nodes{state="writable"}) == 3
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: Only 3 storage nodes accept writes, and every new ledger needs 3
+          runbook: Storage node
+      - alert: TuvaluStorageInsufficient
+        expr: max by (job) (tuvalu_storage_nodes{state="writable"}) < 3
+        labels: { severity: critical }
+        annotations:
+          summary: "Only {{ $value }} storage nodes accept writes, so no ledger can be created"
+          runbook: Storage quorum loss
+      - alert: TuvaluStorageReadOnly
+        expr: max by (job) (tuvalu_storage_nodes{state="read_only"}) > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} storage nodes refuse writes"
+          runbook: Full disk
+      - alert: TuvaluCheckpointsFailing
+        expr: sum by (job) (increase(tuvalu_checkpoints_total{result="failed"}[2m])) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: Checkpoints keep failing, so the delta logs are not truncated
+          runbook: Full disk
+
+  - name: tuvalu-training
+    rules:
+      - alert: TuvaluTrainingBehind
+        expr: min by (job) (tuvalu_serving_age_seconds and on (job, instance) tuvalu_node_ready == 1) > 5
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Even the freshest replica may lack the events of the last {{ $value | humanizeDuration }}"
+          runbook: Training outage
+      - alert: TuvaluBacklogHigh
+        # A tenth of the default ingest.max_backlog.
+        expr: sum by (job) (tuvalu_ingest_backlog_bytes) > 2^30
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value | humanize1024 }}B of acknowledged events are not trained"
+          runbook: Overload and backlog
+      - alert: TuvaluEventsRefused
+        expr: sum by (job, code) (rate(tuvalu_api_errors_total{operation="events", code=~"OVERLOADED|UNAVAILABLE|INTERNAL"}[1m])) > 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "Batches of events fail with {{ $labels.code }}"
+          runbook: Overload and backlog
+      - alert: TuvaluModelAucLow
+        # An idle trainer keeps its last value, and one without events reports NaN.
+        expr: avg by (job) (tuvalu_model_auc >= 0 and rate(tuvalu_worker_events_total[5m]) > 0) < 0.55
+        for: 10m
+        labels: { severity: critical }
+        annotations:
+          summary: "The live AUC is {{ $value | printf \"%.3f\" }}"
+          runbook: Bad model
+      - alert: TuvaluModelMiscalibrated
+        expr: |
+          max by (job) (
+            abs(tuvalu_model_mean_prediction - tuvalu_model_positive_ratio) and rate(tuvalu_worker_events_total[5m]) > 0
+          ) > 0.05
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The mean prediction is {{ $value | printf \"%.3f\" }} from the share of positive events"
+          runbook: Bad model
+
+  - name: tuvalu-serving
+    rules:
+      - alert: TuvaluReplicaLagging
+        expr: tuvalu_serving_lag_seconds > 5
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} may lack the steps of the last {{ $value | humanizeDuration }}"
+          runbook: Stale replica
+      - alert: TuvaluScoringErrors
+        expr: |
+          sum by (job) (rate(tuvalu_api_errors_total{operation="score", code=~"OVERLOADED|STALE|UNAVAILABLE|INTERNAL"}[1m]))
+            > 0.01 * sum by (job) (rate(tuvalu_api_request_duration_seconds_count{operation="score"}[1m]))
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: More than 1 scoring request fails for every 100 that succeed
+          runbook: Slow or refused scoring
+      - alert: TuvaluScoringSlow
+        expr: histogram_quantile(0.99, sum by (job, le) (rate(tuvalu_api_request_duration_seconds_bucket{operation="score"}[1m]))) > 0.05
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Scoring p99 is {{ $value | humanizeDuration }}"
+          runbook: Slow or refused scoring
+      - alert: TuvaluReloadsRepeated
+        # One long pause reloads each shard once, which ends before the alert fires.
+        expr: increase(tuvalu_catch_up_reloads_total[5m]) > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} keeps falling behind and reloading shards"
+          runbook: Slow catch-up
+
+  - name: tuvalu-memory
+    rules:
+      - alert: TuvaluTableMemoryHigh
+        expr: tuvalu_table_memory_bytes / (tuvalu_table_memory_limit_bytes > 0) > 0.9
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of table.max_memory"
+          runbook: Memory and expiry
+      - alert: TuvaluRowsEvicted
+        expr: sum by (job) (rate(tuvalu_step_rows_total{change="evicted"}[2m])) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: The model has reached table.max_rows, and rows are removed before their TTL
+          runbook: Memory and expiry

@@ -1,0 +1,146 @@
+package dev.tuvalu.monitoring;
+
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Maps;
+import com.google.protobuf.Empty;
+import dev.tuvalu.core.cluster.Cluster;
+import dev.tuvalu.core.cluster.ClusterView;
+import dev.tuvalu.core.proto.Member;
+import dev.tuvalu.core.proto.Overview;
+import dev.tuvalu.core.proto.Role;
+import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.core.runtime.NodeContext;
+import dev.tuvalu.monitoring.proto.NodeSample;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects overviews in rounds, each with one call per member. All requests within a refresh interval share one round,
+ * and the interval grows with the cluster, so the cost is bounded whatever the number of viewers and nodes. Confined to
+ * one loop, except for {@link #getOverview}.
+ */
+public final class OverviewCollector {
+    static final Duration MIN_REFRESH_INTERVAL = Duration.ofSeconds(1);
+    /** Limits a collector to 200 calls per second. */
+    static final Duration REFRESH_INTERVAL_PER_MEMBER = Duration.ofMillis(5);
+    /** A rate over a longer time than this would not be current. */
+    static final Duration MAX_SAMPLE_AGE = Duration.ofSeconds(30);
+    /** How long a node is reported as missing after the last round in which it was a member. */
+    static final Duration MISSING_DURATION = Duration.ofMinutes(5);
+
+    private static final Duration SAMPLE_TIMEOUT = Duration.ofMillis(900);
+
+    private record TimedSample(NodeSample sample, long receivedNanos) {}
+
+    private final NodeContext context;
+    private final Cluster cluster;
+    private final EventLoop loop;
+    private final Map<String, Long> lastListedNanos = new TreeMap<>();
+    private Map<String, TimedSample> previousSamples = Map.of();
+    private @Nullable Round round;
+
+    public OverviewCollector(NodeContext context, Cluster cluster) {
+        this.context = context;
+        this.cluster = cluster;
+        this.loop = context.getModelLoops().getLast();
+    }
+
+    /** Returns the overview of the current round, after starting one if it is due. */
+    public CompletableFuture<Overview> getOverview() {
+        return CompletableFuture.supplyAsync(this::getCurrentRound, loop).thenCompose(current -> current.overview);
+    }
+
+    /** Coordinators have nothing to plot. */
+    static boolean isSampled(Member member) {
+        return member.getRole() != Role.COORDINATOR;
+    }
+
+    private Round getCurrentRound() {
+        if (round == null || round.isExpired()) {
+            round = new Round();
+            round.requestSamples();
+        }
+        return round;
+    }
+
+    /** A draining node leaves on purpose, so it does not become missing. */
+    private List<String> updateMissingNames(ClusterView view) {
+        long nowNanos = loop.getNanos();
+        for (Member member : view.getPlacement().getMembersList()) {
+            lastListedNanos.compute(member.getName(), (_, _) -> member.getDraining() ? null : nowNanos);
+        }
+        lastListedNanos.values().removeIf(listedNanos -> nowNanos - listedNanos > MISSING_DURATION.toNanos());
+        return lastListedNanos.keySet().stream()
+                .filter(name -> view.findMember(name) == null)
+                .toList();
+    }
+
+    private final class Round {
+        final CompletableFuture<Overview> overview = new CompletableFuture<>();
+        private final ClusterView view = cluster.getView();
+        private final long startNanos = loop.getNanos();
+        private final Duration refreshInterval = Comparators.max(
+                MIN_REFRESH_INTERVAL,
+                REFRESH_INTERVAL_PER_MEMBER.multipliedBy(view.getPlacement().getMembersCount()));
+        private final Map<String, TimedSample> samples = new TreeMap<>();
+        /** Starts with one call that {@link #requestSamples} finishes, so a round without members also completes. */
+        private int pendingCount = 1;
+
+        boolean isExpired() {
+            return overview.isDone() && loop.getNanos() - startNanos >= refreshInterval.toNanos();
+        }
+
+        void requestSamples() {
+            for (Member member : view.getPlacement().getMembersList()) {
+                if (isSampled(member)) {
+                    pendingCount++;
+                    loop.onComplete(
+                            cluster.call(
+                                    member.getName(),
+                                    NodeSampler.GET_SAMPLE,
+                                    Empty.getDefaultInstance(),
+                                    SAMPLE_TIMEOUT),
+                            sample -> {
+                                samples.put(member.getName(), new TimedSample(sample, loop.getNanos()));
+                                finishCall();
+                            },
+                            _ -> finishCall());
+                }
+            }
+            finishCall();
+        }
+
+        private void finishCall() {
+            if (--pendingCount > 0) {
+                return;
+            }
+            var snapshot = new ClusterSnapshot(
+                    view,
+                    context.schema().shardCount(),
+                    Maps.transformValues(samples, TimedSample::sample),
+                    updateMissingNames(view));
+            overview.complete(snapshot.buildOverview()
+                    .setCollector(context.name())
+                    .setRefreshIntervalMs(Math.toIntExact(refreshInterval.toMillis()))
+                    .setActivity(computeActivity())
+                    .build());
+            previousSamples = samples;
+        }
+
+        private Overview.Activity computeActivity() {
+            var accumulator = new ActivityAccumulator();
+            samples.forEach((name, current) -> {
+                TimedSample previous = previousSamples.getOrDefault(name, current);
+                long elapsedNanos = current.receivedNanos() - previous.receivedNanos();
+                if (elapsedNanos > 0 && elapsedNanos <= MAX_SAMPLE_AGE.toNanos()) {
+                    accumulator.addInterval(previous.sample(), current.sample(), elapsedNanos);
+                }
+            });
+            return accumulator.buildActivity();
+        }
+    }
+}

@@ -1,0 +1,143 @@
+/** @import {Formatter} from "./format.js" */
+/** @import {Overview} from "./overview.js" */
+import { createElement, createSvgElement, createSwatch } from "./dom.js";
+import { formatOptional } from "./format.js";
+
+/**
+ * @typedef {{label: string, color: string, getValue: (overview: Overview) => number | undefined}} Series
+ * @typedef {{id: string, title: string, subtitle: string, formatValue: Formatter, isStacked?: boolean, series: Series[]}} ChartSpec
+ * @typedef {{timeMillis: number, values: (number | undefined)[]}} Point one value per series; undefined is a gap
+ * @typedef {{getX: (timeMillis: number) => number, getY: (value: number) => number}} Scale
+ */
+
+/** The time axis starts with the shortest window, and takes the next one when the points have filled it. */
+const WINDOWS_SECONDS = [60, 120, 300, 600];
+const MAX_WINDOW_SECONDS = Math.max(...WINDOWS_SECONDS);
+const MARGIN_PIXELS = { top: 8, right: 2, bottom: 16, left: 50 };
+
+/** A panel that plots series over time, with their latest values in the legend. */
+export class Chart {
+  #spec;
+  #legend = createElement("ul", { className: "legend" });
+  #plot;
+  /** @type {Point[]} */
+  #points = [];
+
+  /** @param {ChartSpec} spec */
+  constructor(spec) {
+    this.#spec = spec;
+    this.#plot = createSvgElement("svg", { role: "img", "aria-label": `${spec.title} over time` });
+    const heading = createElement("h2", {}, `${spec.title} `, createElement("small", {}, spec.subtitle));
+    const className = spec.isStacked ? "wide" : "";
+    this.panel = createElement("section", { id: spec.id, className }, heading, this.#legend, this.#plot);
+    new ResizeObserver(() => this.#drawPlot()).observe(this.#plot);
+  }
+
+  /**
+   * @param {number} timeMillis
+   * @param {Overview | undefined} overview undefined leaves a gap
+   */
+  addPoint(timeMillis, overview) {
+    const values = this.#spec.series.map((series) => overview && series.getValue(overview));
+    this.#points = this.#points.filter((point) => timeMillis - point.timeMillis <= MAX_WINDOW_SECONDS * 1000);
+    this.#points.push({ timeMillis, values: this.#spec.isStacked ? stackValues(values) : values });
+    this.#drawLegend(values);
+    this.#drawPlot();
+  }
+
+  /** @param {Point["values"]} values */
+  #drawLegend(values) {
+    const { series, formatValue, isStacked } = this.#spec;
+    /** @param {number | undefined} value */
+    const createValue = (value) => createElement("b", {}, formatOptional(value, formatValue));
+    const items = series.map(({ label, color }, index) =>
+      createElement("li", {}, createSwatch(color), label, isStacked ? "" : createValue(values[index])),
+    );
+    const total = isStacked ? [createElement("li", {}, "total", createValue(stackValues(values).at(-1)))] : [];
+    this.#legend.replaceChildren(...total, ...items);
+  }
+
+  #drawPlot() {
+    const [firstPoint, lastPoint] = [this.#points.at(0), this.#points.at(-1)];
+    if (firstPoint === undefined || lastPoint === undefined) {
+      return;
+    }
+    const spanSeconds = (lastPoint.timeMillis - firstPoint.timeMillis) / 1000;
+    const windowSeconds = WINDOWS_SECONDS.find((seconds) => seconds >= spanSeconds) ?? MAX_WINDOW_SECONDS;
+    const maxValue = roundUpAxis(Math.max(...this.#points.flatMap(({ values }) => values.map((value) => value ?? 0))));
+    const { top, left } = MARGIN_PIXELS;
+    const right = this.#plot.clientWidth - MARGIN_PIXELS.right;
+    const bottom = this.#plot.clientHeight - MARGIN_PIXELS.bottom;
+    /** @type {Scale} */
+    const scale = {
+      getX: (timeMillis) => right - ((right - left) * (lastPoint.timeMillis - timeMillis)) / (windowSeconds * 1000),
+      getY: (value) => bottom - ((bottom - top) * value) / maxValue,
+    };
+    const gridLines = [0, maxValue / 2, maxValue].flatMap((value) => {
+      const y = scale.getY(value);
+      return [
+        createSvgElement("line", { x1: left, x2: right, y1: y, y2: y }),
+        createSvgElement("text", { x: left - 5, y: y + 4, "text-anchor": "end" }, this.#spec.formatValue(value)),
+      ];
+    });
+    this.#plot.replaceChildren(
+      ...gridLines,
+      createSvgElement("text", { x: left, y: bottom + 14 }, `${windowSeconds / 60} min ago`),
+      createSvgElement("text", { x: right, y: bottom + 14, "text-anchor": "end" }, "now"),
+      // In reverse, so that each stacked area covers the lower part of the next one.
+      ...this.#spec.series.map(({ color }, index) => this.#createPath(index, color, scale)).reverse(),
+    );
+  }
+
+  /**
+   * @param {number} seriesIndex
+   * @param {string} color
+   * @param {Scale} scale
+   */
+  #createPath(seriesIndex, color, { getX, getY }) {
+    const { isStacked } = this.#spec;
+    const commands = this.#points.map(({ timeMillis, values }, index) => {
+      const value = values[seriesIndex];
+      if (value === undefined) {
+        return "";
+      }
+      const [x, y] = [getX(timeMillis), getY(value)];
+      const startsRun = this.#points[index - 1]?.values[seriesIndex] === undefined;
+      const endsRun = this.#points[index + 1]?.values[seriesIndex] === undefined;
+      const prefix = startsRun ? `M${x},${isStacked ? getY(0) : y}` : "";
+      return `${prefix}L${x},${y}${isStacked && endsRun ? `V${getY(0)}` : ""}`;
+    });
+    return createSvgElement("path", {
+      d: commands.join(""),
+      fill: isStacked ? color : "none",
+      stroke: color,
+      "stroke-width": isStacked ? 0.5 : 1.75,
+      "stroke-linecap": "round",
+      "stroke-linejoin": "round",
+    });
+  }
+}
+
+/**
+ * Returns the running totals, or gaps when any value is missing, because a partial sum would understate the total.
+ *
+ * @param {Point["values"]} values
+ */
+function stackValues(values) {
+  const isComplete = !values.includes(undefined);
+  let total = 0;
+  return values.map((value) => (isComplete ? (total += value ?? 0) : undefined));
+}
+
+/**
+ * Returns a round upper bound for an axis, whose half is also round.
+ *
+ * @param {number} value
+ */
+function roundUpAxis(value) {
+  if (value <= 0) {
+    return 2;
+  }
+  const magnitude = 10 ** Math.floor(Math.log10(value));
+  return magnitude * ([1, 2, 3, 4, 6, 8].find((factor) => magnitude * factor >= value) ?? 10);
+}

@@ -1,0 +1,53 @@
+/**
+ * The response of GET /v1/overview. overview.proto documents the fields.
+ *
+ * @typedef {{mean_ms: number, p50_ms: number, p99_ms: number}} Latency
+ * @typedef {{name: string, shards: number[], states: string[], lags_ms: number[]}} ReplicaLag
+ *
+ * @typedef {object} Activity
+ * @property {Partial<Record<string, number>>} rates
+ * @property {Partial<Record<string, Latency>>} latencies
+ * @property {number} [auc]
+ * @property {number} [log_loss]
+ *
+ * @typedef {object} Overview
+ * @property {string} collector
+ * @property {number} refresh_interval_ms
+ * @property {{role: string, ready_count: number, node_count: number}[]} roles
+ * @property {{name: string, state: string}[]} problems
+ * @property {number} problem_count
+ * @property {Activity} activity
+ * @property {number} [age_ms]
+ * @property {number} row_count
+ * @property {number} backlog_bytes
+ * @property {Partial<Record<string, number>>} memory_bytes
+ * @property {number} shard_count
+ * @property {ReplicaLag[]} replicas
+ */
+
+const REQUEST_TIMEOUT_MILLIS = 5000;
+const PRINTABLE_ASCII = /^[ -~]+$/;
+
+/**
+ * @param {string} token
+ * @returns {Promise<Overview | null>} null when the token is not valid
+ */
+export async function fetchOverview(token) {
+  // fetch would throw an error that quotes the header.
+  if (!PRINTABLE_ASCII.test(token)) {
+    return null;
+  }
+  const response = await fetch("v1/overview", {
+    headers: { Authorization: `Bearer ${token}` },
+    cache: "no-store",
+    redirect: "error",
+    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS),
+  });
+  if (response.status === 401) {
+    return null;
+  }
+  if (!response.ok) {
+    throw new Error(`HTTP status ${response.status}`);
+  }
+  return response.json();
+}

@@ -1,0 +1,128 @@
+// What each chart plots.
+
+/** @import {ChartSpec, Series} from "./chart.js" */
+/** @import {Overview} from "./overview.js" */
+import { formatBytes, formatMillis, formatNumber } from "./format.js";
+
+const BLUE = "#3d7fdb";
+const ORANGE = "#e8802a";
+const GREEN = "#2fa37a";
+const RED = "#d6454f";
+
+/** The freshness stages in the order that an event passes them, with their colors. */
+export const STAGE_COLORS = {
+  log: "#8f99a8",
+  worker: "#8cc0ee",
+  pull: BLUE,
+  compute: "#9a72d6",
+  push: GREEN,
+  step: "#9fd36b",
+  commit: "#f0c83c",
+  relay: ORANGE,
+  apply: RED,
+};
+
+/** @type {Series[]} Freshness starts at the acknowledgement, which ends the log stage. */
+const FRESHNESS_SERIES = Object.entries(STAGE_COLORS)
+  .filter(([stage]) => stage !== "log")
+  .map(([stage, color]) => createSeries(stage, color, ({ activity }) => activity.latencies[stage]?.mean_ms));
+
+/** @type {ChartSpec} */
+export const FRESHNESS_CHART = {
+  id: "freshness",
+  title: "Freshness",
+  subtitle: "from acknowledgement to replica, as the sum of the stages' means",
+  formatValue: formatMillis,
+  isStacked: true,
+  series: FRESHNESS_SERIES,
+};
+
+/** @type {ChartSpec[]} */
+export const OTHER_CHARTS = [
+  {
+    id: "age",
+    title: "Proved age",
+    subtitle: "every older event is visible",
+    formatValue: formatMillis,
+    series: [createSeries("worst ready replica", BLUE, (overview) => overview.age_ms)],
+  },
+  {
+    id: "events",
+    title: "Events",
+    subtitle: "per second",
+    formatValue: formatNumber,
+    series: [
+      createSeries("acknowledged", BLUE, ({ activity }) => activity.rates.acknowledged_events),
+      createSeries("trained", GREEN, ({ activity }) => activity.rates.trained_events),
+    ],
+  },
+  {
+    id: "backlog",
+    title: "Backlog",
+    subtitle: "acknowledged but not trained",
+    formatValue: formatBytes,
+    series: [createSeries("all partitions", ORANGE, (overview) => overview.backlog_bytes)],
+  },
+  {
+    id: "requests",
+    title: "Requests",
+    subtitle: "per second",
+    formatValue: formatNumber,
+    series: [
+      createSeries("scored", BLUE, ({ activity }) => activity.rates.requests),
+      createSeries("failed or refused", RED, ({ activity }) => activity.rates.errors),
+    ],
+  },
+  {
+    id: "scoring",
+    title: "Scoring latency",
+    subtitle: "inside the replicas",
+    formatValue: formatMillis,
+    series: [
+      createSeries("p50", BLUE, ({ activity }) => activity.latencies.score?.p50_ms),
+      createSeries("p99", ORANGE, ({ activity }) => activity.latencies.score?.p99_ms),
+    ],
+  },
+  {
+    id: "rows",
+    title: "Rows",
+    subtitle: "each counted once",
+    formatValue: formatNumber,
+    series: [createSeries("all shards", BLUE, (overview) => overview.row_count)],
+  },
+  {
+    id: "memory",
+    title: "Memory",
+    subtitle: "largest node",
+    formatValue: formatBytes,
+    series: [
+      createSeries("replica tables", BLUE, (overview) => overview.memory_bytes.replica_tables),
+      createSeries("trainer tables", GREEN, (overview) => overview.memory_bytes.trainer_tables),
+      createSeries("resident", ORANGE, (overview) => overview.memory_bytes.resident),
+    ],
+  },
+  {
+    id: "auc",
+    title: "AUC",
+    subtitle: "predict-then-learn; 0.5 is chance",
+    formatValue: formatNumber,
+    series: [createSeries("recent events", GREEN, ({ activity }) => activity.auc)],
+  },
+  {
+    id: "log-loss",
+    title: "Log loss",
+    subtitle: "predict-then-learn",
+    formatValue: formatNumber,
+    series: [createSeries("recent events", ORANGE, ({ activity }) => activity.log_loss)],
+  },
+];
+
+/**
+ * @param {string} label
+ * @param {string} color
+ * @param {(overview: Overview) => number | undefined} getValue
+ * @returns {Series}
+ */
+function createSeries(label, color, getValue) {
+  return { label, color, getValue };
+}

@@ -1,0 +1,198 @@
+package dev.tuvalu.monitoring;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+import static org.assertj.core.api.Assertions.within;
+
+import com.typesafe.config.ConfigFactory;
+import dev.tuvalu.api.v1.ShardStatus;
+import dev.tuvalu.api.v1.StatusResponse;
+import dev.tuvalu.core.cluster.Cluster;
+import dev.tuvalu.core.cluster.ClusterView;
+import dev.tuvalu.core.proto.Member;
+import dev.tuvalu.core.proto.Overview;
+import dev.tuvalu.core.proto.Overview.Problem;
+import dev.tuvalu.core.proto.Overview.ReplicaLag;
+import dev.tuvalu.core.proto.Placement;
+import dev.tuvalu.core.proto.Role;
+import dev.tuvalu.simulator.SimulatedProcess;
+import dev.tuvalu.simulator.Simulator;
+import io.micrometer.core.instrument.Gauge;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+class OverviewCollectorTest {
+    private static final int SHARD_COUNT = 256;
+    private static final int ROWS_PER_SHARD = 1_000;
+
+    private final Simulator simulator = new Simulator(1);
+    private final Map<String, Member> members = new LinkedHashMap<>();
+    private final SimulatedProcess viewer = startProcess("viewer", _ -> {});
+    private final Cluster cluster = new Cluster(viewer.getContext().transport());
+    private final OverviewCollector collector = new OverviewCollector(viewer.getContext(), cluster);
+    private int sampleCount;
+
+    @Test
+    void answersBeforeTheFirstPlacement() {
+        assertThat(collectOverview().getRolesList()).allMatch(role -> role.getNodeCount() == 0);
+    }
+
+    @Test
+    void sharesOneRoundAmongTheRequestsOfAnInterval() {
+        addNode("replica-0", Role.REPLICA, 10);
+
+        var _ = collector.getOverview();
+        collectOverview();
+        simulator.runFor(OverviewCollector.MIN_REFRESH_INTERVAL.dividedBy(2));
+        collectOverview();
+        assertThat(sampleCount).isEqualTo(1);
+
+        collectNextOverview();
+        assertThat(sampleCount).isEqualTo(2);
+    }
+
+    @Test
+    void computesRatesWithoutSpikesFromJoiningOrRestartedNodes() {
+        SimulatedProcess steady = addNode("trainer-0", Role.TRAINER, 0);
+        SimulatedProcess restarted = addNode("trainer-1", Role.TRAINER, 0);
+        recordTraining(steady, 5_000, 0.7);
+        recordTraining(restarted, 5_000, 0.5);
+        assertThat(collectOverview().getActivity().getRatesMap()).isEmpty();
+
+        recordTraining(steady, 1_000, 0.7);
+        restarted.restart();
+        recordTraining(addNode("trainer-2", Role.TRAINER, 0), 9_000, 0.5);
+
+        assertThat(collectNextOverview().getActivity().getRatesOrThrow(NodeSampler.TRAINED_EVENTS))
+                .isCloseTo(1_000, within(50.0));
+    }
+
+    @Test
+    void omitsRatesAfterLongTimeWithoutRequests() {
+        addNode("trainer-0", Role.TRAINER, 0);
+        collectOverview();
+        simulator.runFor(OverviewCollector.MAX_SAMPLE_AGE);
+
+        assertThat(collectNextOverview().getActivity().getRatesMap()).isEmpty();
+    }
+
+    @Test
+    void weightsAucByTrainedEvents() {
+        SimulatedProcess first = addNode("trainer-0", Role.TRAINER, 0);
+        SimulatedProcess second = addNode("trainer-1", Role.TRAINER, 0);
+        collectOverview();
+        recordTraining(first, 300, 0.8);
+        recordTraining(second, 100, 0.4);
+
+        assertThat(collectNextOverview().getActivity().getAuc()).isCloseTo(0.7, within(1e-9));
+        assertThat(collectNextOverview().getActivity().hasAuc()).isFalse();
+    }
+
+    @Test
+    void reportsPausedNodeAsUnreachableAndThenAsMissing() {
+        addNode("replica-0", Role.REPLICA, 10);
+        addNode("replica-1", Role.REPLICA, 10).pause();
+        Overview overview = collectOverview();
+        assertThat(overview.getProblemsList())
+                .extracting(Problem::getName, Problem::getState)
+                .containsExactly(tuple("replica-1", "unreachable"));
+        assertThat(overview.getReplicasList())
+                .extracting(ReplicaLag::getShardsCount)
+                .containsExactly(0, SHARD_COUNT);
+
+        members.remove("replica-1");
+        assertThat(collectNextOverview().getProblemsList())
+                .extracting(Problem::getState)
+                .containsExactly("missing");
+
+        simulator.runFor(OverviewCollector.MISSING_DURATION);
+        assertThat(collectOverview().getProblemsList()).isEmpty();
+    }
+
+    @Test
+    void doesNotReportDrainedNodeAsMissing() {
+        addNode("replica-0", Role.REPLICA, 10);
+        collectOverview();
+        members.computeIfPresent(
+                "replica-0", (_, member) -> member.toBuilder().setDraining(true).build());
+        assertThat(collectNextOverview().getProblemsList())
+                .extracting(Problem::getState)
+                .containsExactly("draining");
+
+        members.clear();
+        assertThat(collectNextOverview().getProblemsList()).isEmpty();
+    }
+
+    @Test
+    void boundsCallRateAndSizeAtThousandNodes() {
+        for (int index = 0; index < 1_000; index++) {
+            addNode("replica-" + index, Role.REPLICA, index);
+        }
+        Overview overview = collectOverview();
+        assertThat(overview.getRefreshIntervalMs()).isEqualTo(5_000);
+        assertThat(overview.getRowCount()).isEqualTo(SHARD_COUNT * ROWS_PER_SHARD);
+        assertThat(overview.getReplicas(0).getName()).isEqualTo("replica-999");
+        assertThat(overview.getReplicasCount() * SHARD_COUNT).isLessThanOrEqualTo(ClusterSnapshot.MAX_MAP_CELLS);
+        collectNextOverview();
+        assertThat(sampleCount).isEqualTo(1_000);
+
+        simulator.listProcesses().stream()
+                .filter(process -> !process.equals(viewer))
+                .forEach(SimulatedProcess::crash);
+        simulator.runFor(Duration.ofMillis(overview.getRefreshIntervalMs()));
+        Overview outage = collectOverview();
+        assertThat(outage.getProblemCount()).isEqualTo(1_000);
+        assertThat(outage.getProblemsCount()).isEqualTo(ClusterSnapshot.MAX_PROBLEMS);
+    }
+
+    private SimulatedProcess addNode(String name, Role role, long lagMillis) {
+        members.put(
+                name,
+                Member.newBuilder().setName(name).setAddress(name).setRole(role).build());
+        var status = StatusResponse.newBuilder()
+                .setRole(ClusterGauges.formatRole(role))
+                .setReady(true);
+        for (int shard = 0; shard < SHARD_COUNT; shard++) {
+            status.addShards(ShardStatus.newBuilder()
+                    .setShard(shard)
+                    .setState("serving")
+                    .setRowCount(ROWS_PER_SHARD)
+                    .setLagMs(lagMillis));
+        }
+        return startProcess(
+                name,
+                process -> NodeSampler.registerHandler(process.getContext(), () -> {
+                    sampleCount++;
+                    return status.build();
+                }));
+    }
+
+    private SimulatedProcess startProcess(String name, Consumer<SimulatedProcess> main) {
+        var config =
+                ConfigFactory.parseMap(Map.of("cluster.shards", SHARD_COUNT)).withFallback(ConfigFactory.load());
+        return simulator.startProcess(name, config, 1, main);
+    }
+
+    private static void recordTraining(SimulatedProcess trainer, int eventCount, double auc) {
+        trainer.getContext().metrics().counter("tuvalu.worker.events").increment(eventCount);
+        Gauge.builder("tuvalu.model.auc", () -> auc)
+                .register(trainer.getContext().metrics());
+    }
+
+    private Overview collectNextOverview() {
+        simulator.runFor(OverviewCollector.MIN_REFRESH_INTERVAL);
+        return collectOverview();
+    }
+
+    private Overview collectOverview() {
+        cluster.updateView(new ClusterView(
+                Placement.newBuilder().addAllMembers(members.values()).build()));
+        CompletableFuture<Overview> overview = collector.getOverview();
+        simulator.runUntil(overview::isDone, Duration.ofSeconds(5));
+        return overview.join();
+    }
+}
