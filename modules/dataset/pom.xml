@@ -9,12 +9,12 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>tuvalu-dataset</artifactId>
-  <description>Reading and replay of event files.</description>
+  <description>Reading and replay of event files, and export of embeddings.</description>
 
   <dependencies>
     <dependency>
       <groupId>dev.tuvalu</groupId>
-      <artifactId>tuvalu-core</artifactId>
+      <artifactId>tuvalu-table</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -25,6 +25,7 @@ import picocli.CommandLine.ScopeType;
             ReplayCommand.class,
             EvaluateCommand.class,
             VerifyCommand.class,
+            ExportCommand.class,
             BenchCommand.class,
         })
 public final class TuvaluCommand {

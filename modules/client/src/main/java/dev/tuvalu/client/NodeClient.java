@@ -1,5 +1,7 @@
 package dev.tuvalu.client;
 
+import dev.tuvalu.api.v1.ExportShardResponse;
+import dev.tuvalu.api.v1.ExportShardRequest;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.tuvalu.api.v1.AdminGrpc;
@@ -31,6 +33,9 @@ import java.util.concurrent.ThreadLocalRandom;
 public final class NodeClient implements AutoCloseable {
     /** A digest spans many steps of a shard, so it can take far longer than a read. */
     private static final Duration DIGEST_TIMEOUT = Duration.ofMinutes(10);
+
+    /** A part of a shard has up to several megabytes. */
+    private static final Duration EXPORT_TIMEOUT = Duration.ofSeconds(30);
 
     private final String url;
     private final Connection[] connections;
@@ -80,6 +85,10 @@ public final class NodeClient implements AutoCloseable {
 
     public CompletableFuture<DigestResponse> getDigest(DigestRequest request) {
         return startCall(AdminGrpc.getGetDigestMethod(), request, DIGEST_TIMEOUT.toNanos());
+    }
+
+    public CompletableFuture<ExportShardResponse> exportShard(ExportShardRequest request) {
+        return startCall(AdminGrpc.getExportShardMethod(), request, EXPORT_TIMEOUT.toNanos());
     }
 
     public CompletableFuture<DrainResponse> drainNode() {

@@ -52,6 +52,7 @@ final class GrpcServices {
                         .addMethod(AdminGrpc.getGetStatusMethod(), createHandler(operations.status))
                         .addMethod(AdminGrpc.getGetTopologyMethod(), createHandler(operations.topology))
                         .addMethod(AdminGrpc.getGetDigestMethod(), createHandler(operations.digest))
+                        .addMethod(AdminGrpc.getExportShardMethod(), createHandler(operations.export))
                         .addMethod(AdminGrpc.getDrainMethod(), createHandler(operations.drain))
                         .build(),
                 health.getHealthService().bindService(),

@@ -1,5 +1,7 @@
 package dev.tuvalu.frontend;
 
+import dev.tuvalu.api.v1.ExportShardResponse;
+import dev.tuvalu.api.v1.ExportShardRequest;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.Empty;
@@ -41,6 +43,7 @@ final class Operations {
     final Operation<TopologyRequest, Topology> topology;
     final Operation<Empty, Overview> overview;
     final Operation<DigestRequest, DigestResponse> digest;
+    final Operation<ExportShardRequest, ExportShardResponse> export;
     final Operation<DrainRequest, DrainResponse> drain;
 
     private final AdminService admin;
@@ -81,6 +84,10 @@ final class Operations {
         digest = new Operation<>("digest", adminBudget, metrics, request -> {
             validator.validateDigest(request);
             return admin.getDigest(request);
+        });
+        export = new Operation<>("export", adminBudget, metrics, request -> {
+            validator.validateExport(request);
+            return admin.exportShard(request);
         });
     }
 

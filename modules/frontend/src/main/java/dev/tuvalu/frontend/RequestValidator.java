@@ -1,5 +1,6 @@
 package dev.tuvalu.frontend;
 
+import dev.tuvalu.api.v1.ExportShardRequest;
 import static dev.tuvalu.api.ErrorMessages.createActionIndexError;
 import static dev.tuvalu.api.ErrorMessages.createInvalidArgument;
 import static dev.tuvalu.api.ErrorMessages.createTooLarge;
@@ -62,6 +63,12 @@ final class RequestValidator {
     void validateDigest(DigestRequest request) {
         validateRange("shard", Integer.toUnsignedLong(request.getShard()), schema.getDenseShard());
         validateRange("start_version", request.getStartVersion(), Long.MAX_VALUE);
+    }
+
+    void validateExport(ExportShardRequest request) {
+        validateRange("shard", Integer.toUnsignedLong(request.getShard()), schema.shardCount() - 1);
+        validateRange("first_segment", Integer.toUnsignedLong(request.getFirstSegment()), Integer.MAX_VALUE);
+        validateRange("version", request.getVersion(), Long.MAX_VALUE);
     }
 
     void validateAction(String action, String fieldName) {

@@ -1,5 +1,7 @@
 package dev.tuvalu.frontend;
 
+import dev.tuvalu.api.v1.ExportShardResponse;
+import dev.tuvalu.api.v1.ExportShardRequest;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.api.v1.DigestRequest;
 import dev.tuvalu.api.v1.DigestResponse;
@@ -102,6 +104,11 @@ final class FakeNode implements AdminService, IngestService, ScoringService, Row
     public CompletableFuture<DigestResponse> getDigest(DigestRequest request) {
         return recordRequest(
                 request, DigestResponse.newBuilder().setRowDigest(-1).build());
+    }
+
+    @Override
+    public CompletableFuture<ExportShardResponse> exportShard(ExportShardRequest request) {
+        return recordRequest(request, ExportShardResponse.getDefaultInstance());
     }
 
     @Override

@@ -1,5 +1,8 @@
 package dev.tuvalu.node;
 
+import dev.tuvalu.shard.ShardExport;
+import dev.tuvalu.api.v1.ExportShardResponse;
+import dev.tuvalu.api.v1.ExportShardRequest;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.DigestRequest;
@@ -83,18 +86,27 @@ record NodeAdmin(
 
     @Override
     public CompletableFuture<DigestResponse> getDigest(DigestRequest request) {
-        if (store == null) {
-            throw new TuvaluException(
-                    ErrorCode.INVALID_ARGUMENT,
-                    "Node %s is an ingest node and holds no shard".formatted(context.name()));
-        }
-        return store.getDigest(request);
+        return requireStore().getDigest(request);
+    }
+
+    @Override
+    public CompletableFuture<ExportShardResponse> exportShard(ExportShardRequest request) {
+        return ShardExport.exportPart(requireStore(), request);
     }
 
     @Override
     public DrainResponse drainNode() {
         membership.requestDrain();
         return DrainResponse.newBuilder().setDrained(membership.isDrained()).build();
+    }
+
+    private ShardStore requireStore() {
+        if (store == null) {
+            throw new TuvaluException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "Node %s is an ingest node and holds no shard".formatted(context.name()));
+        }
+        return store;
     }
 
     static String formatRole(Role role) {

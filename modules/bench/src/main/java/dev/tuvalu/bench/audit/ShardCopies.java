@@ -18,12 +18,12 @@ import java.util.Set;
  *
  * @param omissions the reason for each node that is unreachable or has a copy that is still loading
  */
-record ShardCopies(ImmutableListMultimap<Integer, Copy> byShard, ImmutableMap<String, String> omissions) {
+public record ShardCopies(ImmutableListMultimap<Integer, Copy> byShard, ImmutableMap<String, String> omissions) {
     private static final Set<String> ROLES_WITH_SHARDS = Set.of("trainer", "replica");
 
-    record Copy(Topology.Node node, ShardStatus status) {}
+    public record Copy(Topology.Node node, ShardStatus status) {}
 
-    static ShardCopies fetchCopies(ClusterConnection connection) {
+    public static ShardCopies fetchCopies(ClusterConnection connection) {
         List<Topology.Node> nodes = connection.getTopology().getNodesList().stream()
                 .filter(node -> ROLES_WITH_SHARDS.contains(node.getRole()))
                 .toList();

@@ -1,5 +1,7 @@
 package dev.tuvalu.bench.connection;
 
+import dev.tuvalu.api.v1.ExportShardResponse;
+import dev.tuvalu.api.v1.ExportShardRequest;
 import com.google.common.base.Suppliers;
 import dev.tuvalu.api.v1.DigestRequest;
 import dev.tuvalu.api.v1.DigestResponse;
@@ -82,6 +84,10 @@ public final class GrpcConnection implements ClusterConnection, AutoCloseable {
     @Override
     public CompletableFuture<DigestResponse> getDigest(Topology.Node node, DigestRequest request) {
         return getNodeClient(node).getDigest(request);
+    }
+
+    public CompletableFuture<ExportShardResponse> exportShard(Topology.Node node, ExportShardRequest request) {
+        return getNodeClient(node).exportShard(request);
     }
 
     @Override

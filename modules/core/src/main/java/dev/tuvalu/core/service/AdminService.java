@@ -1,5 +1,7 @@
 package dev.tuvalu.core.service;
 
+import dev.tuvalu.api.v1.ExportShardResponse;
+import dev.tuvalu.api.v1.ExportShardRequest;
 import dev.tuvalu.api.v1.DigestRequest;
 import dev.tuvalu.api.v1.DigestResponse;
 import dev.tuvalu.api.v1.DrainResponse;
@@ -20,6 +22,8 @@ public interface AdminService {
     CompletableFuture<Overview> getOverview();
 
     CompletableFuture<DigestResponse> getDigest(DigestRequest request);
+
+    CompletableFuture<ExportShardResponse> exportShard(ExportShardRequest request);
 
     DrainResponse drainNode();
 }

@@ -1,0 +1,109 @@
+package dev.tuvalu.cli;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
+import com.google.common.io.MoreFiles;
+import dev.tuvalu.api.v1.Topology;
+import dev.tuvalu.bench.audit.ShardCopies;
+import dev.tuvalu.bench.connection.Calls;
+import dev.tuvalu.bench.connection.GrpcConnection;
+import dev.tuvalu.dataset.EmbeddingWriter;
+import dev.tuvalu.dataset.ShardDownloader;
+import dev.tuvalu.table.ShardTable;
+import dev.tuvalu.table.TableMemory;
+import java.io.IOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.ThreadLocalRandom;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "export", description = "Writes one feature's embeddings, each shard at one version.")
+final class ExportCommand extends Subcommand {
+    @Parameters(paramLabel = "FILE", description = "The output, whose name ends in .csv or .jsonl.")
+    private Path file = Path.of("");
+
+    @Option(names = "--feature", paramLabel = "NAME", required = true, description = "Such as clip.")
+    private String featureName = "";
+
+    @Mixin
+    private final ClusterOptions cluster = new ClusterOptions();
+
+    @Option(
+            names = "--timeout",
+            paramLabel = "SECONDS",
+            description = "How long to retry one shard. Default: ${DEFAULT-VALUE}.")
+    private int timeoutSeconds = 300;
+
+    @Override
+    public Integer call() throws IOException {
+        EmbeddingWriter.Format format = selectFormat();
+        Path partialFile = Path.of(file + ".partial");
+        partialFile.toFile().deleteOnExit();
+        long rowCount;
+        try (GrpcConnection connection = cluster.resolveEndpoint().openConnection();
+                Writer output = Files.newBufferedWriter(partialFile)) {
+            Topology topology = connection.getTopology();
+            var writer = new EmbeddingWriter(output, format, findFeature(topology), topology.getDimension());
+            writeShards(connection, writer);
+            rowCount = writer.getRowCount();
+        }
+        Files.move(partialFile, file, ATOMIC_MOVE);
+        getOutput().printf("%d rows of %s are in %s.%n", rowCount, featureName, file);
+        return ExitCode.OK;
+    }
+
+    private EmbeddingWriter.Format selectFormat() {
+        return switch (MoreFiles.getFileExtension(file).toLowerCase(Locale.ROOT)) {
+            case "csv" -> EmbeddingWriter.Format.CSV;
+            case "jsonl" -> EmbeddingWriter.Format.JSONL;
+            default ->
+                throw new IllegalArgumentException(
+                        "FILE is %s; expected a name that ends in .csv or .jsonl".formatted(file));
+        };
+    }
+
+    private int findFeature(Topology topology) {
+        List<String> names = topology.getFeaturesList().stream()
+                .map(Topology.Feature::getName)
+                .toList();
+        checkArgument(names.contains(featureName), "--feature is \"%s\"; expected one of %s", featureName, names);
+        return names.indexOf(featureName);
+    }
+
+    private void writeShards(GrpcConnection connection, EmbeddingWriter writer) throws IOException {
+        try (var memory = new TableMemory()) {
+            var downloader = new ShardDownloader(connection.getTopology(), memory);
+            for (int shard = 0; shard < downloader.topology().getShardCount(); shard++) {
+                try (ShardTable table = downloadShard(connection, downloader, shard)) {
+                    writer.writeShard(shard, table);
+                }
+            }
+        }
+    }
+
+    private ShardTable downloadShard(GrpcConnection connection, ShardDownloader downloader, int shard) {
+        return Calls.retryUntilSuccess(Duration.ofSeconds(timeoutSeconds), () -> {
+            Topology.Node replica = selectReplica(connection, shard);
+            return downloader.downloadShard(
+                    shard, request -> Calls.waitForResult(connection.exportShard(replica, request)));
+        });
+    }
+
+    /** Only the state "serving" proves that a copy is within {@code serving.max_lag} of its owner. */
+    private static Topology.Node selectReplica(GrpcConnection connection, int shard) {
+        List<ShardCopies.Copy> copies = ShardCopies.fetchCopies(connection).byShard().get(shard).stream()
+                .filter(copy -> copy.status().getState().equals("serving"))
+                .toList();
+        Calls.checkAvailable(!copies.isEmpty(), "No replica serves shard %d", shard);
+        return copies.get(ThreadLocalRandom.current().nextInt(copies.size())).node();
+    }
+}

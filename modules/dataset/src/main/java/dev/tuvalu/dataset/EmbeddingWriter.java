@@ -1,0 +1,104 @@
+package dev.tuvalu.dataset;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import dev.tuvalu.core.data.KeyBatch;
+import dev.tuvalu.core.data.RowBatch;
+import dev.tuvalu.table.RowReader;
+import dev.tuvalu.table.ShardTable;
+import java.io.IOException;
+import java.io.Writer;
+import java.util.stream.IntStream;
+
+/** Writes the rows of one feature as text, one line per row. */
+public final class EmbeddingWriter {
+    /** Formatting a float costs far more than the rest of a line, and a weight has only 65,536 values. */
+    private static final String[] WEIGHT_TEXTS = IntStream.rangeClosed(Short.MIN_VALUE, Short.MAX_VALUE)
+            .mapToObj(weight -> Float.toString(weight * RowBatch.WEIGHT_UNIT))
+            .toArray(String[]::new);
+
+    /** The text around a line's ID, bias and embedding; {@code afterId} is a format for the shard and the version. */
+    public enum Format {
+        CSV("", ",%s,%s,", ",", "\n"),
+        JSONL("{\"id\":\"", "\",\"shard\":%s,\"version\":%s,\"bias\":", ",\"embedding\":[", "]}\n");
+
+        private final String beforeId;
+        private final String afterId;
+        private final String afterBias;
+        private final String afterEmbedding;
+
+        Format(String beforeId, String afterId, String afterBias, String afterEmbedding) {
+            this.beforeId = beforeId;
+            this.afterId = afterId;
+            this.afterBias = afterBias;
+            this.afterEmbedding = afterEmbedding;
+        }
+    }
+
+    private final Writer output;
+    private final Format format;
+    private final int feature;
+    private final int dimension;
+    private final RowReader reader = new RowReader();
+    private final KeyBatch keys = new KeyBatch();
+    private final RowBatch rows;
+    private final StringBuilder line = new StringBuilder();
+    private long rowCount;
+
+    /** Starts the file, with a header if the format has one. */
+    public EmbeddingWriter(Writer output, Format format, int feature, int dimension) throws IOException {
+        this.output = output;
+        this.format = format;
+        this.feature = feature;
+        this.dimension = dimension;
+        this.rows = new RowBatch(dimension);
+        if (format == Format.CSV) {
+            output.write("id,shard,version,bias");
+            for (int element = 0; element < dimension; element++) {
+                output.write(",embedding_" + element);
+            }
+            output.write('\n');
+        }
+    }
+
+    public long getRowCount() {
+        return rowCount;
+    }
+
+    /** Writes the feature's rows in a table that no other thread changes. */
+    public void writeShard(int shard, ShardTable table) throws IOException {
+        checkState(
+                table.getMinVersion() == table.getMaxVersion(),
+                "table is not at one version: minVersion=%s, maxVersion=%s",
+                table.getMinVersion(),
+                table.getMaxVersion());
+        String afterId = format.afterId.formatted(shard, table.getMinVersion());
+        for (int segment = 0; segment < table.getLayout().segmentCount(); segment++) {
+            keys.clear();
+            table.listKeys(segment, keys);
+            rows.reserveRows(keys.getSize());
+            reader.readRows(new ShardTable[] {table}, keys, rows, new long[1], false);
+            for (int index = 0; index < keys.getSize(); index++) {
+                if (keys.getFeature(index) == feature) {
+                    writeRow(index, afterId);
+                }
+            }
+        }
+    }
+
+    private void writeRow(int index, String afterId) throws IOException {
+        int offset = index * rows.getRowLength();
+        line.setLength(0);
+        line.append(format.beforeId).append(Long.toUnsignedString(keys.getId(index)));
+        line.append(afterId).append(formatWeight(offset + dimension));
+        for (int element = 0; element < dimension; element++) {
+            line.append(element == 0 ? format.afterBias : ",").append(formatWeight(offset + element));
+        }
+        output.append(line.append(format.afterEmbedding));
+        rowCount++;
+    }
+
+    private String formatWeight(int offset) {
+        return WEIGHT_TEXTS[rows.getWeights()[offset] - Short.MIN_VALUE];
+    }
+}
