@@ -1,7 +1,5 @@
 package dev.tuvalu.client;
 
-import dev.tuvalu.api.v1.ExportShardResponse;
-import dev.tuvalu.api.v1.ExportShardRequest;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.tuvalu.api.v1.AdminGrpc;
@@ -10,6 +8,8 @@ import dev.tuvalu.api.v1.DigestRequest;
 import dev.tuvalu.api.v1.DigestResponse;
 import dev.tuvalu.api.v1.DrainRequest;
 import dev.tuvalu.api.v1.DrainResponse;
+import dev.tuvalu.api.v1.ExportShardRequest;
+import dev.tuvalu.api.v1.ExportShardResponse;
 import dev.tuvalu.api.v1.IngestGrpc;
 import dev.tuvalu.api.v1.RowsGrpc;
 import dev.tuvalu.api.v1.RowsRequest;

@@ -1,7 +1,5 @@
 package dev.tuvalu.frontend;
 
-import dev.tuvalu.api.v1.ExportShardResponse;
-import dev.tuvalu.api.v1.ExportShardRequest;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.Empty;
@@ -14,6 +12,8 @@ import dev.tuvalu.api.v1.DigestRequest;
 import dev.tuvalu.api.v1.DigestResponse;
 import dev.tuvalu.api.v1.DrainRequest;
 import dev.tuvalu.api.v1.DrainResponse;
+import dev.tuvalu.api.v1.ExportShardRequest;
+import dev.tuvalu.api.v1.ExportShardResponse;
 import dev.tuvalu.api.v1.RowsRequest;
 import dev.tuvalu.api.v1.RowsResponse;
 import dev.tuvalu.api.v1.ScoreRequest;

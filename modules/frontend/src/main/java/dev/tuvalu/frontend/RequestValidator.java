@@ -1,6 +1,5 @@
 package dev.tuvalu.frontend;
 
-import dev.tuvalu.api.v1.ExportShardRequest;
 import static dev.tuvalu.api.ErrorMessages.createActionIndexError;
 import static dev.tuvalu.api.ErrorMessages.createInvalidArgument;
 import static dev.tuvalu.api.ErrorMessages.createTooLarge;
@@ -11,6 +10,7 @@ import dev.tuvalu.api.Limits;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.api.v1.Column;
 import dev.tuvalu.api.v1.DigestRequest;
+import dev.tuvalu.api.v1.ExportShardRequest;
 import dev.tuvalu.api.v1.RowsRequest;
 import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.api.v1.SendEventsRequest;

@@ -1,11 +1,11 @@
 package dev.tuvalu.frontend;
 
-import dev.tuvalu.api.v1.ExportShardResponse;
-import dev.tuvalu.api.v1.ExportShardRequest;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.api.v1.DigestRequest;
 import dev.tuvalu.api.v1.DigestResponse;
 import dev.tuvalu.api.v1.DrainResponse;
+import dev.tuvalu.api.v1.ExportShardRequest;
+import dev.tuvalu.api.v1.ExportShardResponse;
 import dev.tuvalu.api.v1.RowsRequest;
 import dev.tuvalu.api.v1.RowsResponse;
 import dev.tuvalu.api.v1.ScoreRequest;

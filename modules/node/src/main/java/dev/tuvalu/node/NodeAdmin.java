@@ -1,13 +1,12 @@
 package dev.tuvalu.node;
 
-import dev.tuvalu.shard.ShardExport;
-import dev.tuvalu.api.v1.ExportShardResponse;
-import dev.tuvalu.api.v1.ExportShardRequest;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.DigestRequest;
 import dev.tuvalu.api.v1.DigestResponse;
 import dev.tuvalu.api.v1.DrainResponse;
+import dev.tuvalu.api.v1.ExportShardRequest;
+import dev.tuvalu.api.v1.ExportShardResponse;
 import dev.tuvalu.api.v1.StatusResponse;
 import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.controller.MembershipClient;
@@ -20,6 +19,7 @@ import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.core.service.AdminService;
 import dev.tuvalu.monitoring.OverviewCollector;
+import dev.tuvalu.shard.ShardExport;
 import dev.tuvalu.shard.ShardStore;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;

@@ -15,7 +15,6 @@ import dev.tuvalu.storage.CoordinatorServer;
 import dev.tuvalu.storage.StorageClient;
 import dev.tuvalu.storage.StorageServer;
 import dev.tuvalu.table.TableMemory;
-import dev.tuvalu.table.TableSettings;
 import dev.tuvalu.transport.NettyTransport;
 import dev.tuvalu.transport.ThreadEventLoop;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -48,7 +47,7 @@ public final class Nodes implements AutoCloseable {
 
     /** Starts the node that {@code config} describes, and returns once the coordinators have admitted it. */
     public static AutoCloseable startNode(Config config) {
-        var node = new Nodes(config);
+        var node = new Nodes(Configuration.resolveMemoryLimit(config));
         if (node.settings.role() == Role.STORAGE) {
             return StorageServer.start(config);
         }
@@ -99,8 +98,8 @@ public final class Nodes implements AutoCloseable {
         }
         NodeServices services = switch (settings.role()) {
             case INGEST -> assembler.startIngest(connectStorage(metrics));
-            case TRAINER -> assembler.startTrainer(connectStorage(metrics), createTableMemory());
-            default -> assembler.startReplica(createTableMemory());
+            case TRAINER -> assembler.startTrainer(connectStorage(metrics), new TableMemory());
+            default -> assembler.startReplica(new TableMemory());
         };
         var frontend = FrontendSettings.fromConfig(config, settings.host(), settings.getPublicPort());
         addResource(PublicServer.start(frontend, context.schema(), metrics, services));
@@ -122,10 +121,6 @@ public final class Nodes implements AutoCloseable {
         StorageClient client = addResource(StorageClient.connect(config));
         client.registerMeters(metrics);
         return client.getStorage();
-    }
-
-    private TableMemory createTableMemory() {
-        return new TableMemory(TableSettings.fromConfig(config).maxMemoryBytes());
     }
 
     private <T extends AutoCloseable> T addResource(T resource) {

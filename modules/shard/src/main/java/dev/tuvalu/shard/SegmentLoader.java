@@ -49,6 +49,11 @@ final class SegmentLoader {
         if (!isLoading() || firstSegment == endSegment) {
             return;
         }
+        if (!copy.getMemoryGuard().permitsCopy()) {
+            // The follower discards the copy at its next step, unless memory has been freed by then.
+            copy.getLoop().schedule(RETRY_DELAY, () -> fetchSegments(firstSegment, endSegment, donor));
+            return;
+        }
         var request = FetchSegmentsRequest.newBuilder()
                 .setShard(copy.getShard())
                 .setFirstSegment(firstSegment)

@@ -64,6 +64,7 @@ public final class ShardCopy {
     private final ShardStateFactory stateFactory;
     private final long windowBytes;
     private final EntryWindow<TimedStep> window;
+    private final MemoryGuard memoryGuard;
     private final List<Waiter> waiters = new ArrayList<>();
     private final List<Transfer> transfers = new ArrayList<>();
     private final List<DigestJob> digestJobs = new ArrayList<>();
@@ -71,13 +72,14 @@ public final class ShardCopy {
     private Step lastStep = Step.getDefaultInstance();
     private volatile @Nullable ShardSnapshot snapshot;
 
-    ShardCopy(int shard, EventLoop loop, ShardStateFactory stateFactory, long windowBytes) {
+    ShardCopy(int shard, EventLoop loop, ShardStateFactory stateFactory, long windowBytes, long maxMemoryBytes) {
         this.shard = shard;
         this.loop = loop;
         this.stateFactory = stateFactory;
         this.windowBytes = windowBytes;
         this.window = new EntryWindow<>(
                 loop, windowBytes, MAX_WINDOW_STEPS, timed -> timed.step().getSerializedSize());
+        this.memoryGuard = new MemoryGuard(this, stateFactory.memory(), maxMemoryBytes);
     }
 
     public int getShard() {
@@ -90,6 +92,10 @@ public final class ShardCopy {
 
     public long getWindowBytes() {
         return windowBytes;
+    }
+
+    public MemoryGuard getMemoryGuard() {
+        return memoryGuard;
     }
 
     public boolean hasOptimizerState() {

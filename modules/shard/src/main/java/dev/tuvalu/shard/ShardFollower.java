@@ -48,6 +48,7 @@ public final class ShardFollower {
     private long requestNumber;
     private Duration stallTimeout = MIN_STALL_TIMEOUT;
     private @Nullable SegmentLoader loader;
+    private boolean awaitsMemory;
     private boolean stopped;
 
     public ShardFollower(NodeContext context, Cluster cluster, ShardCopy copy) {
@@ -89,7 +90,7 @@ public final class ShardFollower {
     private void fetchSteps() {
         requestNumber++;
         source = Objects.requireNonNullElse(penalties.selectPeer(route.sources()), "");
-        if (!stopped && !source.isEmpty()) {
+        if (!stopped && !awaitsMemory && !source.isEmpty()) {
             sendRequest(ShardMethods.FETCH_STEPS, stallTimeout);
         }
     }
@@ -134,6 +135,10 @@ public final class ShardFollower {
         }
         if (!copy.isUnset()) {
             addSteps(response);
+            if (!copy.getMemoryGuard().permitsCopy()) {
+                releaseMemory();
+                return;
+            }
         }
         if (!isLatest) {
             return;
@@ -185,6 +190,16 @@ public final class ShardFollower {
             loader.stop();
         }
         copy.discardState();
+    }
+
+    private void releaseMemory() {
+        discardCopy();
+        requestNumber++;
+        awaitsMemory = true;
+        loop.schedule(MemoryGuard.RELOAD_DELAY, () -> {
+            awaitsMemory = false;
+            fetchSteps();
+        });
     }
 
     private void abandonSource() {

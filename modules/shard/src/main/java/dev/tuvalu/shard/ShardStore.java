@@ -35,6 +35,7 @@ public final class ShardStore {
     private final NodeContext context;
     private final ShardStateFactory stateFactory;
     private final long windowBytesPerShard;
+    private final long maxMemoryBytes;
     private final AtomicReferenceArray<ShardCopy> copies;
 
     /** Creates a store whose copies keep optimizer state (a trainer's) or do not (a replica's). */
@@ -42,11 +43,13 @@ public final class ShardStore {
         Schema schema = context.schema();
         var settings = ShardSettings.fromConfig(context.config());
         var modelSettings = ModelSettings.fromConfig(context.config());
-        var layout = TableSettings.fromConfig(context.config()).createLayout(schema, hasOptimizerState);
+        var tableSettings = TableSettings.fromConfig(context.config());
+        var layout = tableSettings.createLayout(schema, hasOptimizerState);
         this.context = context;
         this.stateFactory = new ShardStateFactory(
                 schema.getDenseShard(), layout, memory, encoded -> DenseNetwork.decode(schema, modelSettings, encoded));
         this.windowBytesPerShard = Math.max(1, settings.windowBytes() / schema.shardCount());
+        this.maxMemoryBytes = tableSettings.maxMemoryBytes();
         this.copies = new AtomicReferenceArray<>(schema.shardCount() + 1);
         Gauge.builder("tuvalu.table.memory.limit", memory, TableMemory::getLimitBytes)
                 .description("The value of table.max_memory; 0 is unlimited")
@@ -59,13 +62,16 @@ public final class ShardStore {
                 .description("Off-heap memory in use by this node's tables")
                 .baseUnit("bytes")
                 .register(context.metrics());
+        Gauge.builder("tuvalu.table.memory.limit", () -> maxMemoryBytes)
+                .baseUnit("bytes")
+                .register(context.metrics());
     }
 
     /** Adds an unset copy on the least used shard loop. */
     public ShardCopy addCopy(int shard) {
         EventLoop loop = LoopBalancer.selectLoop(
                 context.getShardLoops(), streamCopies().map(ShardCopy::getLoop).toList());
-        var copy = new ShardCopy(shard, loop, stateFactory, windowBytesPerShard);
+        var copy = new ShardCopy(shard, loop, stateFactory, windowBytesPerShard, maxMemoryBytes);
         copies.set(shard, copy);
         return copy;
     }
@@ -96,7 +102,9 @@ public final class ShardStore {
         var status =
                 StatusResponse.newBuilder().setTableBytes(stateFactory.memory().getUsedBytes());
         streamCopies().forEach(copy -> {
-            var shardStatus = ShardStatus.newBuilder().setShard(copy.getShard());
+            var shardStatus = ShardStatus.newBuilder()
+                    .setShard(copy.getShard())
+                    .setError(copy.getMemoryGuard().getError());
             ShardSnapshot snapshot = copy.getSnapshot();
             if (snapshot != null) {
                 shardStatus

@@ -24,7 +24,7 @@ public final class TableMemory implements AutoCloseable {
     private final List<Slab> slabs = new CopyOnWriteArrayList<>();
     private final FreeExtents freeExtents = new FreeExtents();
     private long nextSlabBytes = Slab.MIN_SIZE_BYTES;
-    private long usedBytes;
+    private volatile long usedBytes;
     private volatile boolean closed;
 
     /** Creates a pool without a limit. */
@@ -45,7 +45,7 @@ public final class TableMemory implements AutoCloseable {
     }
 
     /** Returns the size of the blocks that open tables hold: their rows and indexes. */
-    public synchronized long getUsedBytes() {
+    public long getUsedBytes() {
         return usedBytes;
     }
 
@@ -81,7 +81,7 @@ public final class TableMemory implements AutoCloseable {
             throw new TuvaluException(
                     ErrorCode.TOO_LARGE,
                     ("The model does not fit: tables use %d bytes and need %d more, but table.max_memory is %d bytes."
-                                    + " Add machines, or lower serving.copies or table.max_rows")
+                                    + " Add memory, or set table.max_rows")
                             .formatted(usedBytes, sizeBytes, limitBytes));
         }
         long address = freeExtents.takeRange(sizeBytes).orElseGet(() -> {

@@ -3,6 +3,7 @@ package dev.tuvalu.trainer;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.tuvalu.log.LogWriter;
+import dev.tuvalu.shard.MemoryGuard;
 import dev.tuvalu.shard.ShardCopy;
 import java.time.Duration;
 import java.util.OptionalLong;
@@ -40,7 +41,8 @@ final class Ownership {
         this.copy = copy;
         this.deltaLog = new DeltaLog(context.node(), context.storage(), copy.getShard(), copy.getLoop());
         this.epoch = epoch;
-        this.restorer = new ShardRestorer(context, copy, deltaLog.getLog(), () -> stopped, this::handleFailure);
+        this.restorer = new ShardRestorer(
+                context, copy, deltaLog.getLog(), () -> stopped, this::handleFailure, this::awaitMemory);
     }
 
     DeltaLog getDeltaLog() {
@@ -122,6 +124,11 @@ final class Ownership {
             writer.close();
             writer = null;
         }
+    }
+
+    private void awaitMemory() {
+        stopWriting();
+        copy.getLoop().schedule(MemoryGuard.RELOAD_DELAY, this::start);
     }
 
     private void handleFailure(Throwable error) {

@@ -27,6 +27,7 @@ final class ShardRestorer {
     private final CheckpointStore checkpoints;
     private final BooleanSupplier isCancelled;
     private final Consumer<Throwable> onFailure;
+    private final Runnable onMemoryExhausted;
 
     /** Creates a restorer that stops touching the copy, and calls nothing, once {@code isCancelled} is true. */
     ShardRestorer(
@@ -34,13 +35,15 @@ final class ShardRestorer {
             ShardCopy copy,
             Log log,
             BooleanSupplier isCancelled,
-            Consumer<Throwable> onFailure) {
+            Consumer<Throwable> onFailure,
+            Runnable onMemoryExhausted) {
         this.copy = copy;
         this.loop = copy.getLoop();
         this.log = log;
         this.checkpoints = Checkpointer.createStore(context, copy);
         this.isCancelled = isCancelled;
         this.onFailure = onFailure;
+        this.onMemoryExhausted = onMemoryExhausted;
     }
 
     /** Replaces the copy's state by the checkpoint, or by an empty one when there is none, and replays to the head. */
@@ -84,12 +87,26 @@ final class ShardRestorer {
                 });
     }
 
+    /** Like {@link #awaitResult}, but discards the copy instead if the node has no memory for more of it. */
+    private <T> void awaitData(CompletableFuture<T> read, Consumer<T> onSuccess) {
+        awaitResult(read, data -> runIfCopyFits(() -> onSuccess.accept(data)));
+    }
+
+    private void runIfCopyFits(Runnable action) {
+        if (copy.getMemoryGuard().permitsCopy()) {
+            action.run();
+        } else {
+            copy.discardState();
+            onMemoryExhausted.run();
+        }
+    }
+
     private void importChunks(CheckpointReader reader, Runnable onImported) {
         if (!reader.hasNextChunk()) {
             onImported.run();
             return;
         }
-        awaitResult(reader.readNextChunk(), bytes -> {
+        awaitData(reader.readNextChunk(), bytes -> {
             checkState(
                     copy.installSegments(ShardFormat.parseChunk(bytes)) >= reader.getOldestVersion(),
                     "A segment is older than its checkpoint: shard=%s, oldestVersion=%s",
@@ -100,7 +117,7 @@ final class ShardRestorer {
     }
 
     private void addEntries(CompletableFuture<List<ByteString>> read, long head, Runnable onReplayed) {
-        awaitResult(read, entries -> {
+        awaitData(read, entries -> {
             long nextOffset = copy.getVersion() + entries.size();
             if (nextOffset < head) {
                 // The next read runs while these entries are applied.
@@ -108,7 +125,7 @@ final class ShardRestorer {
             }
             entries.forEach(entry -> copy.addStep(ShardFormat.parseStep(entry), 0));
             if (nextOffset == head) {
-                onReplayed.run();
+                runIfCopyFits(onReplayed);
             }
         });
     }

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param pid present in a local cluster
  * @param ownedRowCount the rows of the shards that a trainer owns
  * @param lagMs the largest lag of a shard; null when the node reports none
+ * @param error the first error of a shard, or null
  */
 record NodeStatus(
         String name,
@@ -26,7 +27,8 @@ record NodeStatus(
         long ownedRowCount,
         long tableBytes,
         long backlogBytes,
-        @Nullable Long lagMs) {
+        @Nullable Long lagMs,
+        @Nullable String error) {
     enum State {
         READY,
         NOT_READY,
@@ -68,6 +70,11 @@ record NodeStatus(
                 response.getPartitionsList().stream()
                         .mapToLong(PartitionStatus::getBacklogBytes)
                         .sum(),
-                lagMs);
+                lagMs,
+                response.getShardsList().stream()
+                        .map(ShardStatus::getError)
+                        .filter(error -> !error.isEmpty())
+                        .findFirst()
+                        .orElse(null));
     }
 }

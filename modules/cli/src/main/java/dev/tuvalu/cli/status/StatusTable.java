@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Formats a cluster's status for a terminal: a line per role, then every node or, in a large cluster, the outliers. */
 public final class StatusTable {
     private static final int MAX_LISTED_NODES = 20;
+    private static final int MAX_LISTED_ERRORS = 3;
 
     /** A replica is an outlier when its lag exceeds both this floor and a multiple of the median. */
     private static final long OUTLIER_MIN_LAG_MILLIS = 1000;
@@ -28,10 +29,11 @@ public final class StatusTable {
         List<NodeStatus> nodes = status.nodes();
         String summary = String.format(
                 Locale.ROOT,
-                "%d of %d nodes are ready. The model has %,d rows.\n\n%s\n\n",
+                "%d of %d nodes are ready. The model has %,d rows.\n\n%s%s\n\n",
                 countReadyNodes(nodes),
                 nodes.size(),
                 status.rowCount(),
+                formatErrors(nodes),
                 formatRoles(nodes));
         if (listAllNodes || nodes.size() <= MAX_LISTED_NODES) {
             return summary + formatNodes(nodes);
@@ -56,6 +58,14 @@ public final class StatusTable {
                 .filter(node -> severity.applyAsLong(node) > limitMillis)
                 .sorted(Comparator.comparingLong(severity).reversed())
                 .toList();
+    }
+
+    private static String formatErrors(List<NodeStatus> nodes) {
+        return nodes.stream()
+                .filter(node -> node.error() != null)
+                .limit(MAX_LISTED_ERRORS)
+                .map(node -> node.name() + ": " + node.error() + "\n\n")
+                .collect(Collectors.joining());
     }
 
     private static String formatRoles(List<NodeStatus> nodes) {

@@ -1,10 +1,10 @@
 package dev.tuvalu.core.service;
 
-import dev.tuvalu.api.v1.ExportShardResponse;
-import dev.tuvalu.api.v1.ExportShardRequest;
 import dev.tuvalu.api.v1.DigestRequest;
 import dev.tuvalu.api.v1.DigestResponse;
 import dev.tuvalu.api.v1.DrainResponse;
+import dev.tuvalu.api.v1.ExportShardRequest;
+import dev.tuvalu.api.v1.ExportShardResponse;
 import dev.tuvalu.api.v1.StatusResponse;
 import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.core.proto.Overview;

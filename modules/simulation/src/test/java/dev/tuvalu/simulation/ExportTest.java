@@ -1,0 +1,90 @@
+package dev.tuvalu.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.v1.ExportShardRequest;
+import dev.tuvalu.api.v1.ExportShardResponse;
+import dev.tuvalu.core.data.RowBatch;
+import dev.tuvalu.dataset.EmbeddingWriter;
+import dev.tuvalu.dataset.ShardDownloader;
+import dev.tuvalu.simulation.history.RowKey;
+import dev.tuvalu.simulation.history.RowValue;
+import dev.tuvalu.table.ShardTable;
+import dev.tuvalu.table.TableMemory;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ExportTest {
+    private static final int DIMENSION = 64;
+    private static final int CLIP_FEATURE = 1;
+    private static final int ID_COUNT = 3000;
+    private static final ClusterSpec SPEC =
+            ClusterSpec.DEFAULT.withOverrides("cluster.shards=1", "table.segments=16", "model.dimension=" + DIMENSION);
+
+    @Test
+    void writesEveryRowAsOfOneVersionWhileEachPartIsAtALaterOne() throws IOException {
+        var scenario = Scenario.startIdle(SPEC);
+        scenario.trainRange(0, ID_COUNT);
+        var parts = new ArrayList<ExportShardResponse>();
+        var output = new StringWriter();
+
+        var downloader = new ShardDownloader(getReplica(scenario).getAdmin().getTopology(), new TableMemory());
+        try (ShardTable table = downloader.downloadShard(0, request -> {
+            // Changes half of the rows that the previous round wrote, and inserts as many.
+            scenario.trainRange(ID_COUNT + 200L * (parts.size() - 1), ID_COUNT + 200L * (parts.size() + 1));
+            scenario.simulator.runFor(Duration.ofMillis(100));
+            parts.add(exportPart(scenario, request));
+            return parts.getLast();
+        })) {
+            new EmbeddingWriter(output, EmbeddingWriter.Format.CSV, CLIP_FEATURE, DIMENSION).writeShard(0, table);
+        }
+
+        assertThat(parts.stream().map(ExportShardResponse::getVersion).distinct())
+                .hasSizeGreaterThan(2);
+        List<String> lines = output.toString().lines().skip(1).toList();
+        assertThat(lines).hasSize(ID_COUNT + 200 * parts.size()).doesNotHaveDuplicates();
+        lines.forEach(line -> assertCommittedRow(scenario, line, parts.getLast().getVersion()));
+    }
+
+    @Test
+    void refusesAVersionOutsideTheWindowAndASegmentOutsideTheShard() {
+        var scenario = Scenario.startIdle(SPEC.withOverrides("catch_up.window_size=1"));
+        var request = ExportShardRequest.newBuilder().setFirstSegment(1);
+
+        Scenario.assertFailsWith(
+                ErrorCode.UNAVAILABLE,
+                () -> exportPart(scenario, request.setVersion(1).build()));
+        Scenario.assertFailsWith(
+                ErrorCode.UNAVAILABLE,
+                () -> exportPart(scenario, request.setVersion(1_000_000).build()));
+        Scenario.assertFailsWith(
+                ErrorCode.INVALID_ARGUMENT,
+                () -> exportPart(scenario, request.setFirstSegment(16).build()));
+    }
+
+    private static void assertCommittedRow(Scenario scenario, String line, long version) {
+        List<String> fields = Splitter.on(',').splitToList(line);
+        RowValue row = scenario.cluster
+                .getHistory()
+                .getRow(new RowKey(CLIP_FEATURE, Long.parseLong(fields.getFirst())), version);
+        var expected = new ArrayList<>(List.of(fields.getFirst(), "0", Long.toString(version)));
+        row.weights().forEach(weight -> expected.add(Float.toString(weight * RowBatch.WEIGHT_UNIT)));
+        expected.add(3, expected.removeLast());
+        assertThat(fields).isEqualTo(expected);
+    }
+
+    private static ExportShardResponse exportPart(Scenario scenario, ExportShardRequest request) {
+        return scenario.cluster.awaitResult(
+                getReplica(scenario).callService(services -> services.admin().exportShard(request)), Scenario.TIMEOUT);
+    }
+
+    private static SimulatedNode getReplica(Scenario scenario) {
+        return scenario.cluster.getNode("replica-0");
+    }
+}
