@@ -109,7 +109,9 @@ final class ShardOwner {
     /** Accepts the ranges that continue the partition's watermark; returns null while it takes none. */
     @Nullable
     ShardProgress acceptPush(int partition, ShardPush push) {
-        if (builder.isFull() || throttle.isThrottling(loop.getNanos()) || !copy.getMemoryGuard().permitsTraining()) {
+        if (builder.isFull()
+                || throttle.isThrottling(loop.getNanos())
+                || !copy.getMemoryGuard().permitsTraining()) {
             throttledPushes.increment();
             return null;
         }
