@@ -51,8 +51,8 @@ public final class ShardStore {
         this.windowBytesPerShard = Math.max(1, settings.windowBytes() / schema.shardCount());
         this.maxMemoryBytes = tableSettings.maxMemoryBytes();
         this.copies = new AtomicReferenceArray<>(schema.shardCount() + 1);
-        Gauge.builder("tuvalu.table.memory.limit", memory, TableMemory::getLimitBytes)
-                .description("The value of table.max_memory; 0 is unlimited")
+        Gauge.builder("tuvalu.table.memory.limit", () -> maxMemoryBytes)
+                .description("The value of table.max_memory, or the one derived from the machine")
                 .baseUnit("bytes")
                 .register(context.metrics());
         Gauge.builder("tuvalu.table.rows", this, ShardStore::countRows)
@@ -60,9 +60,6 @@ public final class ShardStore {
                 .register(context.metrics());
         Gauge.builder("tuvalu.table.memory", memory, TableMemory::getUsedBytes)
                 .description("Off-heap memory in use by this node's tables")
-                .baseUnit("bytes")
-                .register(context.metrics());
-        Gauge.builder("tuvalu.table.memory.limit", () -> maxMemoryBytes)
                 .baseUnit("bytes")
                 .register(context.metrics());
     }

@@ -39,11 +39,6 @@ public final class TableMemory implements AutoCloseable {
         CLEANER.register(this, () -> slabsToFree.forEach(Slab::freeMemory));
     }
 
-    /** Returns 0 for a pool without a limit. */
-    public long getLimitBytes() {
-        return limitBytes;
-    }
-
     /** Returns the size of the blocks that open tables hold: their rows and indexes. */
     public long getUsedBytes() {
         return usedBytes;
