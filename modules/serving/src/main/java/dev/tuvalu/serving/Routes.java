@@ -32,7 +32,7 @@ final class Routes {
                 holders.stream().filter(holder -> !holder.equals(self)).toList();
         return new FollowRoute(
                 assignment.getOwner(),
-                listSources(shard, assignment.getOwner(), holders),
+                listSources(shard, assignment, holders),
                 List.of(peers, assignment.getStandbysList(), List.of(assignment.getOwner())));
     }
 
@@ -52,12 +52,14 @@ final class Routes {
 
     /**
      * Lists the parent in the shard's relay tree, and then the fallbacks. The owner is the last resort of all but its
-     * own children, because it could not serve every replica.
+     * own children, because it could not serve every replica. Loading copies relay steps too, so they are the tree's
+     * last positions; this keeps the fanout when every replica starts at once.
      */
-    private List<String> listSources(int shard, String owner, List<String> holders) {
-        // Each shard starts its tree at another replica, which spreads the relay work evenly.
-        var tree = new ArrayList<>(holders);
-        Collections.rotate(tree, -shard * tree.size() / view.getPlacement().getShardsCount());
+    private List<String> listSources(int shard, ShardAssignment assignment, List<String> holders) {
+        var ordered = new LinkedHashSet<>(rotateForShard(holders, shard));
+        ordered.addAll(rotateForShard(assignment.getReplicasList(), shard));
+        List<String> tree = List.copyOf(ordered);
+        String owner = assignment.getOwner();
         int fanout = relayFanout == 0 ? Math.max(1, tree.size()) : relayFanout;
         int position = tree.indexOf(self);
         var firstLevel = new ArrayList<>(tree.subList(0, Math.min(fanout, tree.size())));
@@ -72,6 +74,14 @@ final class Routes {
         sources.add(owner);
         sources.remove(self);
         return List.copyOf(sources);
+    }
+
+    /** Each shard starts its tree at another replica, which spreads the relay work evenly. */
+    private List<String> rotateForShard(List<String> replicas, int shard) {
+        var rotated = new ArrayList<>(replicas);
+        Collections.rotate(
+                rotated, -shard * rotated.size() / view.getPlacement().getShardsCount());
+        return rotated;
     }
 
     /** Returns the position of the parent of a position below the first level; each level is dealt out in turn. */

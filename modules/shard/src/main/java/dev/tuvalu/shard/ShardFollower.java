@@ -35,6 +35,9 @@ public final class ShardFollower {
     private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(8);
     private static final Duration RETRY_DELAY = Duration.ofMillis(50);
 
+    /** The preferred source may be starting too; if every unset copy left it at once, they would flood the fallbacks. */
+    private static final int MAX_JOIN_ATTEMPTS = 40;
+
     private final NodeContext context;
     private final Cluster cluster;
     private final ShardCopy copy;
@@ -46,6 +49,7 @@ public final class ShardFollower {
     private FollowRoute route = FollowRoute.NONE;
     private String source = "";
     private long requestNumber;
+    private int joinAttemptCount;
     private Duration stallTimeout = MIN_STALL_TIMEOUT;
     private @Nullable SegmentLoader loader;
     private boolean awaitsMemory;
@@ -152,6 +156,10 @@ public final class ShardFollower {
             reloads.increment();
             discardCopy();
             fetchSteps();
+        } else if (copy.isUnset()
+                && route.sources().indexOf(source) == 0
+                && ++joinAttemptCount % MAX_JOIN_ATTEMPTS != 0) {
+            fetchStepsAfter(RETRY_DELAY);
         } else if (response.getOutcome() == Outcome.NOT_IN_MEMORY && source.equals(route.owner()) && !copy.isUnset()) {
             sendRequest(ShardMethods.READ_STEPS, FETCH_TIMEOUT);
         } else if (response.getOutcome() == Outcome.NOT_IN_MEMORY || (isFromLog && response.getStepsCount() == 0)) {
@@ -204,9 +212,13 @@ public final class ShardFollower {
 
     private void abandonSource() {
         penalties.penalizePeer(source);
-        long number = ++requestNumber;
         boolean hasAlternative = route.sources().stream().anyMatch(node -> !penalties.isPenalized(node));
-        loop.schedule(hasAlternative ? Duration.ZERO : RETRY_DELAY, () -> {
+        fetchStepsAfter(hasAlternative ? Duration.ZERO : RETRY_DELAY);
+    }
+
+    private void fetchStepsAfter(Duration delay) {
+        long number = ++requestNumber;
+        loop.schedule(delay, () -> {
             if (number == requestNumber) {
                 fetchSteps();
             }
