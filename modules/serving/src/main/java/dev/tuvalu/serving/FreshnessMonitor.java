@@ -27,6 +27,11 @@ import java.util.stream.Stream;
 final class FreshnessMonitor {
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
     private static final Duration MAX_REQUEST_INTERVAL = Duration.ofMillis(500);
+    private static final int REQUESTS_PER_MAX_LAG = 8;
+
+    /** Each holder of a shard with more holders than this skips rounds, which bounds the head reads at its owner. */
+    private static final int MAX_HEAD_READS_PER_ROUND = 256;
+
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(3);
 
     private final String name;
@@ -37,7 +42,9 @@ final class FreshnessMonitor {
     private final IntConsumer onSlowSource;
     private final long requestIntervalNanos;
     private final List<ShardProofs> proofs;
+    private final long maxRoundsPerHead;
     private long nextRequestNanos;
+    private long round;
 
     FreshnessMonitor(
             NodeContext context,
@@ -52,7 +59,8 @@ final class FreshnessMonitor {
         this.store = store;
         this.floors = floors;
         this.onSlowSource = onSlowSource;
-        this.requestIntervalNanos = Math.min(MAX_REQUEST_INTERVAL.toNanos(), maxLag.toNanos() / 8);
+        this.requestIntervalNanos = Math.min(MAX_REQUEST_INTERVAL.toNanos(), maxLag.toNanos() / REQUESTS_PER_MAX_LAG);
+        this.maxRoundsPerHead = maxLag.toNanos() / REQUESTS_PER_MAX_LAG / requestIntervalNanos;
         this.proofs = Stream.generate(() -> new ShardProofs(loop.getNanos()))
                 .limit(context.schema().getDenseShard() + 1)
                 .toList();
@@ -74,6 +82,7 @@ final class FreshnessMonitor {
         }
         if (loop.getNanos() - nextRequestNanos >= 0) {
             nextRequestNanos = loop.getNanos() + requestIntervalNanos;
+            round++;
             requestBarrier();
             requestHeads();
         }
@@ -110,7 +119,7 @@ final class FreshnessMonitor {
     private void requestHeads() {
         var requests = new LinkedHashMap<String, GetShardHeadsRequest.Builder>();
         for (int shard = 0; shard < proofs.size(); shard++) {
-            if (store.findCopy(shard) != null || floors.getFloor(shard) == VersionFloors.UNKNOWN) {
+            if (isHeadDue(shard)) {
                 GetShardHeadsRequest.Builder request = requests.computeIfAbsent(
                                 cluster.getView().getShard(shard).getOwner(),
                                 owner -> GetShardHeadsRequest.newBuilder().setReplica(name))
@@ -130,6 +139,13 @@ final class FreshnessMonitor {
                     checkShard(shard);
                 }),
                 FreshnessMonitor::ignoreFailure));
+    }
+
+    private boolean isHeadDue(int shard) {
+        int holderCount = cluster.getView().getShard(shard).getReplicasCount();
+        long roundsPerHead = Math.clamp(Math.ceilDiv(holderCount, MAX_HEAD_READS_PER_ROUND), 1, maxRoundsPerHead);
+        return floors.getFloor(shard) == VersionFloors.UNKNOWN
+                || (store.findCopy(shard) != null && round % roundsPerHead == 0);
     }
 
     /** A failed request proves nothing, so lag or age grows until a later one succeeds. */
