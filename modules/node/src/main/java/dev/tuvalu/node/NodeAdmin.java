@@ -97,7 +97,18 @@ record NodeAdmin(
     @Override
     public DrainResponse drainNode() {
         membership.requestDrain();
-        return DrainResponse.newBuilder().setDrained(membership.isDrained()).build();
+        return DrainResponse.newBuilder()
+                .setDrained(membership.isDrained() && !hasMovedCopy())
+                .build();
+    }
+
+    /** A replica keeps a moved shard briefly, for the peers that have not received the new placement. */
+    private boolean hasMovedCopy() {
+        ClusterView view = cluster.getView();
+        return store != null
+                && store.listCompleteShards().stream()
+                        .anyMatch(
+                                shard -> !view.getShard(shard).getReplicasList().contains(context.name()));
     }
 
     private ShardStore requireStore() {

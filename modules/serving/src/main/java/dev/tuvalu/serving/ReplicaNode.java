@@ -17,6 +17,7 @@ import dev.tuvalu.shard.ShardStore;
 import dev.tuvalu.shard.StepServer;
 import dev.tuvalu.table.TableMemory;
 import io.micrometer.core.instrument.Gauge;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -33,6 +34,9 @@ import java.util.stream.IntStream;
 public final class ReplicaNode {
     /** A starting replica waits this long for its first barrier, so that its first responses are not flagged stale. */
     private static final long BARRIER_GRACE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    /** Peers keep reading a moved shard here until the new placement has reached them. */
+    private static final Duration REMOVAL_DELAY = Duration.ofSeconds(1);
 
     private record HeldShard(ShardCopy copy, ShardFollower follower) {}
 
@@ -121,21 +125,34 @@ public final class ReplicaNode {
 
     private void applyPlacement() {
         ClusterView view = cluster.getView();
-        boolean isMember = view.findMember(context.name()) != null;
+
         var routes = new Routes(view, context.name(), settings.relayFanout());
         peersByShard =
                 IntStream.range(0, shardCount).mapToObj(routes::listPeers).toList();
         for (int shard = 0; shard < shardCount; shard++) {
-            boolean isAssigned = view.getShard(shard).getReplicasList().contains(context.name());
-            // A replica that was dropped for a pause keeps its copies, because it is about to rejoin.
-            if (isAssigned || (!isMember && heldShards.containsKey(shard))) {
+            if (isShardNeeded(shard)) {
                 HeldShard held = heldShards.computeIfAbsent(shard, this::addShard);
                 FollowRoute route = routes.findRoute(shard);
                 held.copy().getLoop().execute(() -> held.follower().updateRoute(route));
-            } else {
-                removeShard(shard);
+            } else if (heldShards.containsKey(shard)) {
+                scheduleRemoval(shard);
             }
         }
+    }
+
+    /** A replica that was dropped for a pause keeps its copies, because it is about to rejoin. */
+    private boolean isShardNeeded(int shard) {
+        ClusterView view = cluster.getView();
+        return view.getShard(shard).getReplicasList().contains(context.name())
+                || (view.findMember(context.name()) == null && heldShards.containsKey(shard));
+    }
+
+    private void scheduleRemoval(int shard) {
+        context.controlLoop().schedule(REMOVAL_DELAY, () -> {
+            if (!isShardNeeded(shard)) {
+                removeShard(shard);
+            }
+        });
     }
 
     private HeldShard addShard(int shard) {
