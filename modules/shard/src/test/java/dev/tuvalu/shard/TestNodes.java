@@ -1,0 +1,18 @@
+package dev.tuvalu.shard;
+
+import com.typesafe.config.Config;
+import com.typesafe.config.ConfigFactory;
+import dev.tuvalu.core.runtime.NodeContext;
+import dev.tuvalu.simulator.Simulator;
+
+/** Starts simulated processes that have the default configuration and small tables. */
+final class TestNodes {
+    static final Config CONFIG = ConfigFactory.parseString("cluster.shards=2, table.segments=2, catch_up.window_size=1")
+            .withFallback(ConfigFactory.defaultReference());
+
+    private TestNodes() {}
+
+    static NodeContext startNode(Simulator simulator, String name) {
+        return simulator.startProcess(name, CONFIG, 2, _ -> {}).getContext();
+    }
+}
