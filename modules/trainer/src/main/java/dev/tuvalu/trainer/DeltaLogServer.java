@@ -15,6 +15,8 @@ import dev.tuvalu.shard.proto.GetShardHeadsResponse;
 import dev.tuvalu.trainer.proto.PushRequest;
 import dev.tuvalu.trainer.proto.PushResponse;
 import dev.tuvalu.trainer.proto.ShardPush;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,8 +24,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
-import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 
 /** Routes pushes, head reads and replays to the delta logs that are assigned to this node. Thread-safe. */
@@ -91,6 +93,7 @@ final class DeltaLogServer {
                 allDone.complete(results);
             }
         };
+        var tasksByLoop = new LinkedHashMap<EventLoop, List<Runnable>>();
         for (I item : items) {
             int shard = getShard.applyAsInt(item);
             DeltaLog log = logs.get(shard);
@@ -98,13 +101,18 @@ final class DeltaLogServer {
                 countDown.run();
                 continue;
             }
-            Consumer<R> addResult = value -> {
-                results.put(shard, value);
+            BiConsumer<R, Throwable> addResult = (value, error) -> {
+                if (error == null) {
+                    results.put(shard, value);
+                }
                 countDown.run();
             };
-            EventLoop loop = log.getLoop();
-            loop.execute(() -> loop.onComplete(operation.apply(log, item), addResult, error -> countDown.run()));
+            tasksByLoop.computeIfAbsent(log.getLoop(), _ -> new ArrayList<>()).add(() -> {
+                var _ = operation.apply(log, item).whenComplete(addResult);
+            });
         }
+        // One task per loop, because a starting replica asks a sealing coordinator for the head of every shard.
+        tasksByLoop.forEach((loop, tasks) -> loop.execute(() -> tasks.forEach(Runnable::run)));
         countDown.run();
         return allDone;
     }
