@@ -1,0 +1,101 @@
+package dev.tuvalu.simulation;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.ImmutableMap;
+import dev.tuvalu.simulation.TrafficMeter.Cost;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Checks the message rates of the busiest node against limits that do not depend on the number of replicas, and prints
+ * the rates. {@code -Dsimulation.nodes=1000} runs 1,000 nodes with 256 shards.
+ */
+class ScaleTest {
+    private static final int NODE_COUNT = Integer.getInteger("simulation.nodes", 250);
+
+    private static final Duration STARTUP_PERIOD = ofSeconds(4);
+
+    /** Messages per second, requests and responses together, by role and method. */
+    private static final ImmutableMap<String, Integer> STEADY_LIMITS = ImmutableMap.of(
+            "replica Heartbeat", 25,
+            "replica GetBarrier", 5,
+            "replica GetShardHeads", 25,
+            "replica FetchSteps", 200,
+            "trainer Heartbeat", 50,
+            "trainer GetShardHeads", 1200,
+            "trainer FetchSteps", 300,
+            "ingest GetBarrier", 400);
+
+    private static final ImmutableMap<String, Integer> RESTART_LIMITS = ImmutableMap.of(
+            "replica Heartbeat", 25,
+            "replica GetShardHeads", 100,
+            "replica FetchSteps", 300,
+            "trainer FetchSteps", 600);
+
+    @Test
+    void costPerNodeIsBoundedInSteadyStateAndInAMassRestart() {
+        var cluster = new SimulatedCluster(1, createSpec());
+        runStartup(cluster);
+        cluster.getSimulator().runFor(ofSeconds(1));
+
+        var steadyMeter = new TrafficMeter(cluster);
+        cluster.getSimulator().runFor(ofSeconds(2));
+        Map<String, Cost> steadyRates = reportRates("steady", steadyMeter);
+
+        var restartMeter = new TrafficMeter(cluster);
+        cluster.listNodes().forEach(node -> node.getProcess().restart());
+        runStartup(cluster);
+        Map<String, Cost> restartRates = reportRates("restart", restartMeter);
+
+        assertLimits(steadyRates, STEADY_LIMITS);
+        assertLimits(restartRates, RESTART_LIMITS);
+        // A coordinator hears from every node, so its limit is per member.
+        assertLimits(steadyRates, Map.of("coordinator Heartbeat", 8 * NODE_COUNT));
+    }
+
+    private static ClusterSpec createSpec() {
+        int ingestCount = NODE_COUNT * 16 / 1000;
+        int trainerCount = 4 * ingestCount;
+        return new ClusterSpec(
+                        ingestCount,
+                        trainerCount,
+                        NODE_COUNT - 3 - ingestCount - trainerCount,
+                        ClusterSpec.DEFAULT.overrides())
+                .withOverrides(
+                        "cluster.shards=" + 4 * trainerCount,
+                        "cluster.partitions=" + ingestCount,
+                        "table.segments=1",
+                        "serving.copies=8",
+                        "serving.relay_fanout=4");
+    }
+
+    /** Runs for a fixed period, within which every node must become ready. */
+    private static void runStartup(SimulatedCluster cluster) {
+        List<SimulatedNode> nodes = cluster.listNodes();
+        long startNanos = cluster.getSimulator().getNanos();
+        cluster.runUntil(
+                "every node is ready",
+                () -> nodes.stream().allMatch(SimulatedNode::isReady)
+                        && nodes.stream().allMatch(node -> node.isCurrent(ofSeconds(3))),
+                STARTUP_PERIOD);
+        Duration elapsed = Duration.ofNanos(cluster.getSimulator().getNanos() - startNanos);
+        System.out.printf("%d nodes ready after %d ms%n", NODE_COUNT, elapsed.toMillis());
+        cluster.getSimulator().runFor(STARTUP_PERIOD.minus(elapsed));
+    }
+
+    private static Map<String, Cost> reportRates(String phase, TrafficMeter meter) {
+        Map<String, Cost> rates = meter.computeMaxRates();
+        rates.forEach((key, cost) ->
+                System.out.printf("%-8s%-30s%8.0f messages/s%12.0f B/s%n", phase, key, cost.messages(), cost.bytes()));
+        return rates;
+    }
+
+    private static void assertLimits(Map<String, Cost> rates, Map<String, Integer> limits) {
+        limits.forEach(
+                (key, limit) -> assertThat(rates.get(key).messages()).as(key).isLessThanOrEqualTo(limit));
+    }
+}
