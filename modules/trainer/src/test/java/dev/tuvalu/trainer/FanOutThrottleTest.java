@@ -2,53 +2,43 @@ package dev.tuvalu.trainer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.api.BeforeEach;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
+/** The limit is 4 MiB, so with steps of 1 MiB a replica is far behind from five steps on. */
 class FanOutThrottleTest {
-    private static final int STEP_BYTES = 1 << 20;
+    private final FanOutThrottle throttle = new FanOutThrottle(0);
 
-    /** Its limit is 8 steps, so after 100 steps version 92 is the oldest that is not behind. */
-    private final FanOutThrottle throttle = new FanOutThrottle(32L * STEP_BYTES);
-
-    @BeforeEach
-    void recordSteps() {
-        for (int version = 1; version <= 100; version++) {
-            throttle.recordStep(version, STEP_BYTES);
-        }
+    FanOutThrottleTest() {
+        LongStream.rangeClosed(1, 100).forEach(version -> throttle.recordStep(version, 1 << 20));
     }
 
     @Test
-    void throttlesUntilMostReplicasAreWithinTheLimit() {
-        throttle.recordReport("a", 91, 0);
-        throttle.recordReport("b", 91, 0);
-        throttle.recordReport("c", 100, 0);
+    void throttlesOnlyWhileMostReplicasAreFarBehind() {
+        throttle.recordReport("first", 95, 0);
+        throttle.recordReport("second", 96, 0);
+        assertThat(throttle.isThrottling(0)).isFalse();
+
+        throttle.recordReport("third", 95, 0);
         assertThat(throttle.isThrottling(0)).isTrue();
 
-        throttle.recordReport("a", 92, 0);
+        throttle.recordReport("third", 96, 0);
         assertThat(throttle.isThrottling(0)).isFalse();
     }
 
     @Test
-    void ignoresOneSlowReplicaOfTwo() {
-        throttle.recordReport("a", 10, 0);
-        throttle.recordReport("b", 100, 0);
-        assertThat(throttle.isThrottling(0)).isFalse();
+    void ignoresAReplicaThatMakesNoProgress() {
+        throttle.recordReport("first", 10, 0);
+        throttle.recordReport("first", 10, 1);
+
+        assertThat(throttle.isThrottling(1)).isFalse();
     }
 
     @Test
-    void ignoresReplicaThatMakesNoProgress() {
-        throttle.recordReport("a", 10, 0);
-        throttle.recordReport("a", 10, 0);
-        assertThat(throttle.isThrottling(0)).isFalse();
-    }
+    void forgetsAReportAfter1500Milliseconds() {
+        throttle.recordReport("first", 10, 0);
 
-    @Test
-    void forgetsReplicaThatStopsReporting() {
-        throttle.recordReport("a", 10, 0);
-        long lifetimeNanos = TimeUnit.MILLISECONDS.toNanos(1500);
-        assertThat(throttle.isThrottling(lifetimeNanos)).isTrue();
-        assertThat(throttle.isThrottling(lifetimeNanos + 1)).isFalse();
+        assertThat(throttle.isThrottling(1_500_000_000)).isTrue();
+        assertThat(throttle.isThrottling(1_500_000_001)).isFalse();
     }
 }
