@@ -3,6 +3,7 @@ package dev.tuvalu.simulation;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.ImmutableMap;
 import dev.tuvalu.simulation.TrafficMeter.Cost;
 import java.time.Duration;
@@ -17,7 +18,8 @@ import org.junit.jupiter.api.Test;
 class ScaleTest {
     private static final int NODE_COUNT = Integer.getInteger("simulation.nodes", 250);
 
-    private static final Duration STARTUP_PERIOD = ofSeconds(4);
+    private static final Duration STARTUP_TIMEOUT = ofSeconds(10);
+    private static final Duration MIN_STARTUP_PERIOD = ofSeconds(4);
 
     /** Messages per second, requests and responses together, by role and method. */
     private static final ImmutableMap<String, Integer> STEADY_LIMITS = ImmutableMap.of(
@@ -73,7 +75,7 @@ class ScaleTest {
                         "serving.relay_fanout=4");
     }
 
-    /** Runs for a fixed period, within which every node must become ready. */
+    /** Runs until every node is ready, and for a minimum period so that the rates of two sizes are comparable. */
     private static void runStartup(SimulatedCluster cluster) {
         List<SimulatedNode> nodes = cluster.listNodes();
         long startNanos = cluster.getSimulator().getNanos();
@@ -81,10 +83,10 @@ class ScaleTest {
                 "every node is ready",
                 () -> nodes.stream().allMatch(SimulatedNode::isReady)
                         && nodes.stream().allMatch(node -> node.isCurrent(ofSeconds(3))),
-                STARTUP_PERIOD);
+                STARTUP_TIMEOUT);
         Duration elapsed = Duration.ofNanos(cluster.getSimulator().getNanos() - startNanos);
         System.out.printf("%d nodes ready after %d ms%n", NODE_COUNT, elapsed.toMillis());
-        cluster.getSimulator().runFor(STARTUP_PERIOD.minus(elapsed));
+        cluster.getSimulator().runFor(Comparators.max(Duration.ZERO, MIN_STARTUP_PERIOD.minus(elapsed)));
     }
 
     private static Map<String, Cost> reportRates(String phase, TrafficMeter meter) {

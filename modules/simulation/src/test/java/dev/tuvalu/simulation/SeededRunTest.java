@@ -8,7 +8,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SeededRunTest {
-    private static final int SEEDS_PER_CORE = 4;
+    private static final int SEEDS_PER_CORE = 64;
 
     @Test
     void invariantsHoldAndClusterConvergesUnderRandomFaults() {
