@@ -1,0 +1,45 @@
+# Whole-cluster simulation
+
+## Problem
+
+The shard, trainer and serving protocols interact with the log and the controller through timeouts, takeovers and
+placement changes. Tests on real processes reach few interleavings and cannot repeat one. The simulation runs the
+production classes of every role on one thread in virtual time; [Testing](../docs/testing.md) describes it.
+
+## Choice of reference
+
+| Option | Assessment |
+|---|---|
+| Compare event counts with the acknowledged batches at the end | Misses a wrong response during a fault, and cannot work once rows expire. Kept only as a final check of the dense event count. |
+| Inspect the nodes' tables after each simulator event | Needs access to internals, and a run has about 230,000 events. Not built. |
+| Rebuild the state from each entry that the storage commits | Chosen. It gives every row at every version, so each response has one expected value, and a doubled or dropped range fails at the step that commits it. |
+
+The reference applies steps with the production `ShardTable` and scores with the production `Scorer`. It therefore
+checks the protocols, not those two classes, which have their own references.
+
+## Defects found
+
+No run has shown a lost, doubled or wrong value. All six defects concern liveness, availability or scale.
+
+| Found by | Symptom | Cause | Fix |
+|---|---|---|---|
+| 11 of the first 200 seeds | A standby or replica stays in `loading` forever. | A chunk was brought forward from the step window only. With a rate-limited donor and a small window, every chunk was too old on arrival. | Each transfer collects the steps that arrive during it. |
+| 1 of 300 seeds | 20 s after the last fault, two of four replicas are 4.8 s behind on one shard. | A replay from the log first waited up to 200 ms for a head proof that it does not need. It held one of two replay slots meanwhile and ended a step behind, so it never returned to a small window and starved the other followers. | An active owner replays up to its committed version at once. |
+| Rolling restart with `serving.copies=1` | A request fails with `UNAVAILABLE` while a shard moves. | The previous holder dropped the shard, and reported itself drained, before its peers had the new placement. The test had passed before an unrelated change shifted the timing. | A moved shard is kept for 1 s, and a drain waits for that. |
+| `ScaleTest`, restart | The busiest replica handles 744 step messages/s at 250 nodes and 2,476 at 1,000. | Loading copies had no position in the relay tree, so all followed the owner or the first level. | They are the tree's last positions, and retry a starting parent for 2 s. |
+| `ScaleTest`, steady | The dense shard's owner handles 908 head messages/s at 250 nodes and 3,668 at 1,000. | Every replica holds the dense shard and read its head twice a second. | Holders skip rounds beyond 256 holders: 1,013 messages/s at 1,000 nodes. A slow dense relay is then noticed after up to 2 s instead of 0.5 s. |
+| `ScaleTest`, startup | A coordinator still answers head reads seconds after it stopped owning any shard. | Before the first trainer is assigned, 917 replicas each ask it for 257 heads, and each head cost two tasks on its control loop. | One task per request and loop. |
+
+## Wrong guesses
+
+- Giving loading copies a tree position fixed only the trainer's load (1,529 to 259 messages/s at 250 nodes). The busiest
+  replica stayed at 753, because children left a parent that had not joined the stream yet.
+- Making such a parent hold the poll for 250 ms was part of that attempt and did not help. It was replaced by retries in
+  the child, which gave 279 messages/s over the same phase.
+- The first convergence check required only readiness. A partitioned replica is ready while it loads, and any replica is
+  ready within `serving.max_lag`, so the check both failed on healthy clusters and could pass with a starved follower. It
+  now requires complete copies within 1.5 s for 4 s in a row.
+- One digest failure was the test's error: a quarantine ended, and a copy moved, during the comparison. The comparison is
+  repeated when the placement changes.
+- A startup limit of 4 s, tried to shorten `ScaleTest`, failed at 1,000 nodes, where placements are at least 2 s apart.
+  The original limit of 10 s is back.
