@@ -46,6 +46,10 @@ class TimingTest(unittest.TestCase):
         self.assertAlmostEqual(self.get_fault_timing().max_visibility_s, 4)
         self.assertEqual(self.get_fault_timing().get_missed_limits(), ["visibility"])
 
+    def test_measures_late_probe_that_finds_batch_invisible(self) -> None:
+        self.add_slow_probes("replica-2").invoked_us += SECOND_US // 2
+        self.assertAlmostEqual(self.get_fault_timing().max_visibility_s, 4)
+
     def test_omits_faulted_and_unreachable_replicas(self) -> None:
         self.add_slow_probes("replica-1")
         self.add_slow_probes("replica-2").status = NO_RESPONSE
