@@ -14,7 +14,7 @@ FRESHNESS_LIMIT_S = 5.0
 SCORING_LIMIT_S = 0.05
 # Operations that start this soon after a fault's end still count as affected by it.
 _RECOVERY_US = 3 * SECOND_US
-# A probe that starts later and succeeds at once, such as that of an old duplicate, would measure its own delay.
+# A probe that starts later and finds its batch present would measure its own delay.
 _MAX_PROBE_DELAY_US = SECOND_US // 4
 
 
@@ -106,7 +106,7 @@ def _measure_visibility(index: HistoryIndex) -> list[Duration]:
             last_read = next((read for read in reads if read.token_reflected), reads[-1])
             acknowledged_us = index.acknowledged_us[batch]
             is_recent = reads[0].invoked_us - acknowledged_us < _MAX_PROBE_DELAY_US
-            if (is_recent or not reads[0].token_reflected) and all(read.status != NO_RESPONSE for read in reads):
+            if (is_recent or not all(reads[0].present)) and all(read.status != NO_RESPONSE for read in reads):
                 durations.append(Duration(node, acknowledged_us, last_read.completed_us))
     return durations
 

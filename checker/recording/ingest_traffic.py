@@ -19,7 +19,10 @@ _MAX_TIMEOUT_S = 5.0
 
 
 class IngestTraffic:
-    """Publishes the newest batch number and tokens to the readers. Each method runs on its own threads."""
+    """Publishes the newest batch number and tokens to the readers. Each method runs on its own threads.
+
+    Unlike batch_tokens, writer_tokens omits the duplicates, whose batches may have been visible for a long time.
+    """
 
     def __init__(self, membership: Membership, stopped: threading.Event) -> None:
         self._membership = membership
@@ -27,6 +30,7 @@ class IngestTraffic:
         self._batch_numbers = itertools.count()
         self.newest_batch = 0
         self.batch_tokens: deque[Token] = deque(maxlen=1)
+        self.writer_tokens: deque[Token] = deque(maxlen=1)
         self.barrier_tokens: deque[Token] = deque(maxlen=1)
         self.last_failure_time_s = float("-inf")
 
@@ -73,5 +77,7 @@ class IngestTraffic:
     def _publish_outcome(self, send: Send, token: Token | None) -> None:
         if token:
             self.batch_tokens.append(token)
+            if not send.is_duplicate:
+                self.writer_tokens.append(token)
         elif workload.get_expected_refusal(send.batch) is None:
             self.last_failure_time_s = time.monotonic()

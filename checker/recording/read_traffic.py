@@ -41,7 +41,7 @@ class ReadTraffic:
         """Reads the newest acknowledged batch until the node reflects it, which measures its freshness."""
         probed_token = None
         while not self._stopped.wait(_PROBE_INTERVAL_S):
-            token = self._ingest.batch_tokens[-1]
+            token = self._ingest.writer_tokens[-1]
             while token is not probed_token:
                 node = self._membership.get_node(name)
                 read = RowsRead(

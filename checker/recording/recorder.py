@@ -88,7 +88,7 @@ class _Recorder:
             f"discovery of an ingest node through {self._access.seed_urls} with the given API token",
         )
         token = send_until_acknowledged(self._create_client(), membership, ingest.allocate_batch(), settings.timeout_s)
-        ingest.batch_tokens.append(token)
+        ingest.writer_tokens.append(token)
         for _ in range(_WRITER_COUNT):
             self._start_client(ingest.send_new_batches, _WRITER_COUNT / settings.batch_rate)
         for _ in range(2):
