@@ -141,7 +141,8 @@ groups:
   - name: tuvalu-memory
     rules:
       - alert: TuvaluTableMemoryHigh
-        expr: tuvalu_table_memory_bytes / (tuvalu_table_memory_limit_bytes > 0) > 0.9
+        # Training pauses at 0.9.
+        expr: tuvalu_table_memory_bytes / (tuvalu_table_memory_limit_bytes > 0) > 0.8
         for: 1m
         labels: { severity: critical }
         annotations:

@@ -13,7 +13,7 @@ import { formatOptional } from "./format.js";
 /** The time axis starts with the shortest window, and takes the next one when the points have filled it. */
 const WINDOWS_SECONDS = [60, 120, 300, 600];
 const MAX_WINDOW_SECONDS = Math.max(...WINDOWS_SECONDS);
-const MARGIN_PIXELS = { top: 8, right: 2, bottom: 16, left: 50 };
+const MARGIN_PIXELS = { top: 8, right: 2, bottom: 18, left: 50 };
 
 /** A panel that plots series over time, with their latest values in the legend. */
 export class Chart {

@@ -71,13 +71,13 @@ record ClusterSnapshot(
 
     private String getState(Member member) {
         NodeSample sample = samples.get(member.getName());
-        if (sample == null && OverviewCollector.isSampled(member)) {
+        if (sample == null) {
             return "unreachable";
         }
         if (member.getDraining()) {
             return "draining";
         }
-        return (sample == null ? member.getReady() : sample.getStatus().getReady()) ? READY : "not ready";
+        return sample.getStatus().getReady() ? READY : "not ready";
     }
 
     private List<Problem> listProblems() {

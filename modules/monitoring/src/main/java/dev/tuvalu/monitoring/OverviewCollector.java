@@ -7,7 +7,6 @@ import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.core.cluster.ClusterView;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.Overview;
-import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.monitoring.proto.NodeSample;
@@ -54,11 +53,6 @@ public final class OverviewCollector {
         return CompletableFuture.supplyAsync(this::getCurrentRound, loop).thenCompose(current -> current.overview);
     }
 
-    /** Coordinators have nothing to plot. */
-    static boolean isSampled(Member member) {
-        return member.getRole() != Role.COORDINATOR;
-    }
-
     private Round getCurrentRound() {
         if (round == null || round.isExpired()) {
             round = new Round();
@@ -96,20 +90,15 @@ public final class OverviewCollector {
 
         void requestSamples() {
             for (Member member : view.getPlacement().getMembersList()) {
-                if (isSampled(member)) {
-                    pendingCount++;
-                    loop.onComplete(
-                            cluster.call(
-                                    member.getName(),
-                                    NodeSampler.GET_SAMPLE,
-                                    Empty.getDefaultInstance(),
-                                    SAMPLE_TIMEOUT),
-                            sample -> {
-                                samples.put(member.getName(), new TimedSample(sample, loop.getNanos()));
-                                finishCall();
-                            },
-                            _ -> finishCall());
-                }
+                pendingCount++;
+                loop.onComplete(
+                        cluster.call(
+                                member.getName(), NodeSampler.GET_SAMPLE, Empty.getDefaultInstance(), SAMPLE_TIMEOUT),
+                        sample -> {
+                            samples.put(member.getName(), new TimedSample(sample, loop.getNanos()));
+                            finishCall();
+                        },
+                        _ -> finishCall());
             }
             finishCall();
         }

@@ -114,6 +114,15 @@ class OverviewCollectorTest {
     }
 
     @Test
+    void reportsCrashedCoordinatorThatThePlacementStillLists() {
+        addNode("coordinator-0", Role.COORDINATOR, 0).crash();
+
+        assertThat(collectOverview().getProblemsList())
+                .extracting(Problem::getState)
+                .containsExactly("unreachable");
+    }
+
+    @Test
     void doesNotReportDrainedNodeAsMissing() {
         addNode("replica-0", Role.REPLICA, 10);
         collectOverview();

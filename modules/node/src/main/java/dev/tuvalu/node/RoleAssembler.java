@@ -58,6 +58,8 @@ public final class RoleAssembler {
             sealer.start();
             controller.start();
             collector.start(controller::isActing);
+            NodeSampler.registerHandler(
+                    context, () -> StatusResponse.newBuilder().setReady(true).build());
         });
     }
 

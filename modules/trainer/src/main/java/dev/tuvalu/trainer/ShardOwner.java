@@ -90,7 +90,9 @@ final class ShardOwner {
         this.clock = new ShardClock(lastStep.getClockMillis(), committedWatermarks, loop.getNanos());
         this.checkpointer = new Checkpointer(context, copy, writer);
         this.throttle = new FanOutThrottle(copy.getWindowBytes());
-        this.throttledPushes = context.getMetrics().counter("tuvalu.owner.throttled.pushes");
+        this.throttledPushes = Counter.builder("tuvalu.owner.throttled.pushes")
+                .description("Pushes deferred by a full step, lagging replicas or the memory limit")
+                .register(context.getMetrics());
         this.stepStage = FreshnessStage.STEP.createTimer(context.getMetrics());
         this.commitStage = FreshnessStage.COMMIT.createTimer(context.getMetrics());
     }

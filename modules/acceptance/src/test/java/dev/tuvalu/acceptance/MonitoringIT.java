@@ -1,0 +1,178 @@
+package dev.tuvalu.acceptance;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.stream.Collectors.toSet;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.tuvalu.client.EventBatchBuilder;
+import dev.tuvalu.client.ScoreRequestBuilder;
+import dev.tuvalu.client.TuvaluClient;
+import dev.tuvalu.core.runtime.FreshnessStage;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.regex.Pattern;
+import org.assertj.core.api.ListAssert;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The metrics and the status page of a real cluster under light traffic. */
+@Timeout(600)
+class MonitoringIT {
+    private static final Path REPOSITORY = Path.of("../..");
+    private static final String METRIC_NAME = "\\b(tuvalu_\\w+)";
+
+    @AutoClose
+    private static TestCluster cluster;
+
+    @AutoClose
+    private static TuvaluClient client;
+
+    private static ScheduledExecutorService traffic;
+
+    @BeforeAll
+    static void startClusterAndTraffic(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws IOException {
+        cluster = TestCluster.startCluster(directory.resolve("cluster"), "--set", "cluster.shards=2");
+        client = cluster.connectClient();
+        traffic = Executors.newSingleThreadScheduledExecutor();
+        var _ = traffic.scheduleWithFixedDelay(MonitoringIT::sendEventsAndScore, 0, 50, MILLISECONDS);
+        await().atMost(Duration.ofMinutes(2)).until(() -> scrapeMetrics().contains("tuvalu_step_rows_total{"));
+    }
+
+    @AfterAll
+    static void stopTraffic() {
+        traffic.close();
+    }
+
+    @Test
+    void exportsEveryMetricAndLabelValueThatTheAlertsName() throws IOException {
+        String rules = readFile("deploy/alerts.yml");
+        String metrics = scrapeMetrics();
+
+        assertThat(findMatches("(?m)^(\\w+)", metrics)).containsAll(findMatches(METRIC_NAME, rules));
+        assertThat(metrics).contains(findMatches("(\\w+=\"\\w+\")", rules));
+    }
+
+    @Test
+    void describesAndDocumentsEveryMetric() throws IOException {
+        String metrics = scrapeMetrics().replace("_seconds_max ", "_seconds ");
+
+        assertThat(findMatches("(?m)^# HELP (\\w+) *$", metrics)).isEmpty();
+        assertThat(findMatches("# TYPE " + METRIC_NAME, metrics))
+                .hasSameElementsAs(findMatches("(?m)^\\| `" + METRIC_NAME, readFile("docs/monitoring.md")));
+    }
+
+    @Test
+    void runbookHasTheSectionOfEveryAlert() throws IOException {
+        assertThat(findMatches("(?m)^#+ (.+)", readFile("docs/runbook.md")))
+                .containsAll(findMatches("runbook: (.+)", readFile("deploy/alerts.yml")));
+    }
+
+    @Test
+    void pageRefusesWrongTokenAndThenPlotsTheCluster() throws IOException {
+        try (var browser = new Browser()) {
+            browser.openPage(cluster.getNode("ingest-0").url());
+            browser.submitText("#token", "not-the-token");
+            browser.awaitTexts("#error", texts -> texts.containsExactly("This is not the cluster's API token."));
+            assertThat(browser.takeErrors()).singleElement().asString().contains("401");
+
+            browser.submitText("#token", getApiToken());
+            browser.awaitTexts(
+                    "#roles li",
+                    texts -> texts.containsExactly(
+                            "coordinator 3/3", "ingest 2/2", "trainer 2/2", "replica 2/2", "storage 4/4"));
+            browser.awaitTexts(
+                    "#stages tr",
+                    texts -> texts.hasSize(FreshnessStage.values().length).noneMatch(text -> text.contains("–")));
+            for (String chart : List.of("freshness", "age", "events", "scoring", "rows", "memory", "auc", "log-loss")) {
+                browser.awaitTexts(
+                        "#" + chart + " .legend b",
+                        texts -> texts.isNotEmpty().allMatch(text -> text.matches(".*[1-9].*")));
+                browser.awaitTexts("#" + chart + " path[d^=M]", ListAssert::isNotEmpty);
+            }
+            browser.awaitTexts("#lag-map .fresh", texts -> texts.hasSize(2 * 3));
+            browser.saveScreenshot("status-page");
+            assertThat(browser.takeErrors()).isEmpty();
+        }
+    }
+
+    @Test
+    void pageTakesTokenFromTheFragmentAndKeepsItOutOfUrlsAndStorage() throws IOException {
+        try (var browser = new Browser()) {
+            browser.openPage(cluster.getNode("replica-0").url() + "/#token=" + getApiToken());
+            browser.awaitTexts("#lag-map .replica", texts -> texts.hasSize(2));
+
+            String pageState = browser.evaluateAsJson("""
+                    [location.href, localStorage, sessionStorage, document.cookie, document.documentElement.outerHTML,
+                     performance.getEntriesByType("resource")]""");
+            assertThat(pageState).contains("/v1/overview").doesNotContain(getApiToken());
+        }
+    }
+
+    @Test
+    void pageNamesPausedReplicaUntilItResumes() throws IOException {
+        try (var browser = new Browser()) {
+            browser.openPage(cluster.getNode("trainer-0").url() + "/#token=" + getApiToken());
+            browser.awaitTexts("#roles li", texts -> texts.contains("replica 2/2"));
+            cluster.pauseNode("replica-1");
+            try {
+                browser.awaitTexts("#problems li", texts -> texts.contains("replica-1: missing"));
+            } finally {
+                cluster.resumeNode("replica-1");
+            }
+            browser.awaitTexts("#problems li", ListAssert::isEmpty);
+        }
+    }
+
+    private static void sendEventsAndScore() {
+        var batch = new EventBatchBuilder(List.of("user", "clip", "author", "category"));
+        for (int clip = 0; clip < 20; clip++) {
+            batch.addEvent(clip % 2 == 0 ? "like" : "skip", 1, clip, 1, 1);
+        }
+        var _ = client.sendEvents(batch.build(UUID.randomUUID().toString()));
+        var request = new ScoreRequestBuilder(List.of("clip", "author", "category"));
+        var _ = client.scoreCandidates(
+                request.addRequestId("user", 1).addCandidate(2, 1, 1).build());
+    }
+
+    private static String scrapeMetrics() throws IOException {
+        var metrics = new StringBuilder();
+        for (String url : cluster.getLocalCluster().getEndpoint().seedUrls()) {
+            try (InputStream body = URI.create(url + "/metrics").toURL().openStream()) {
+                metrics.append(new String(body.readAllBytes(), UTF_8));
+            }
+        }
+        return metrics.toString();
+    }
+
+    private static String getApiToken() throws IOException {
+        return cluster.getLocalCluster().getEndpoint().apiToken();
+    }
+
+    private static String readFile(String path) throws IOException {
+        return Files.readString(REPOSITORY.resolve(path));
+    }
+
+    private static Set<String> findMatches(String regexWithOneGroup, String text) {
+        return Pattern.compile(regexWithOneGroup)
+                .matcher(text)
+                .results()
+                .map(match -> match.group(1))
+                .collect(toSet());
+    }
+}

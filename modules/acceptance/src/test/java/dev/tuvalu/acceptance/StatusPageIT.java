@@ -1,0 +1,145 @@
+package dev.tuvalu.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.Resources;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URLConnection;
+import java.nio.charset.StandardCharsets;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.assertj.core.api.ListAssert;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The status page on prepared overviews. The server sends no content security policy that could hide an injection. */
+@Timeout(300)
+class StatusPageIT {
+    private static final int SHARD_COUNT = 16;
+
+    @AutoClose
+    private Browser browser;
+
+    private HttpServer server;
+    /** Empty makes the server answer 503. */
+    private volatile String overview = "";
+
+    @BeforeEach
+    void startServerAndOpenPage() throws IOException {
+        server = HttpServer.create(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", this::handleRequest);
+        server.start();
+        browser = new Browser();
+        browser.openPage("http://localhost:%d/index.html#token=any"
+                .formatted(server.getAddress().getPort()));
+    }
+
+    @AfterEach
+    void stopServer() {
+        server.stop(0);
+    }
+
+    @Test
+    void showsEveryCopyOfSixtyReplicasInNumericOrder() throws IOException {
+        Stream<String> unhealthy = Stream.of(
+                formatReplica("replica-3", "lagging", 45_000),
+                formatReplica("replica-2", "serving", 8_000),
+                formatReplica("replica-1", "serving", 1_500),
+                formatReplica("replica-0", "loading", Integer.MAX_VALUE));
+        Stream<String> healthy =
+                IntStream.range(4, 60).mapToObj(index -> formatReplica("replica-" + index, "serving", 300));
+        overview = formatOverview(
+                "replica-0", 60, Stream.concat(unhealthy, healthy).toList());
+
+        browser.awaitTexts(
+                ".replica > :first-child",
+                texts -> texts.isEqualTo(IntStream.range(0, 60)
+                        .mapToObj(index -> "replica-" + index)
+                        .toList()));
+        browser.awaitTexts(
+                ".replica > :last-child", texts -> texts.startsWith("unknown", "1.5 s", "8 s", "45 s", "300 ms"));
+        for (String className : List.of("loading", "delayed", "late", "lagging")) {
+            browser.awaitTexts("#lag-map ." + className, texts -> texts.hasSize(SHARD_COUNT + 1));
+        }
+        browser.saveScreenshot("status-page-60-replicas");
+        assertThat(Double.parseDouble(browser.evaluateAsJson("document.getElementById('lag-map').offsetHeight")))
+                .isLessThan(400);
+    }
+
+    @Test
+    void statesThatTheMapOmitsReplicas() {
+        overview = formatOverview(
+                "replica-0",
+                1_000,
+                List.of(formatReplica("replica-0", "serving", 1), formatReplica("replica-1", "serving", 1)));
+
+        browser.awaitTexts(
+                "#lag-caption", texts -> texts.singleElement().asString().startsWith("the 2 worst of 1000"));
+    }
+
+    @Test
+    void showsMarkupInNodeNamesAsText() {
+        String name = "<img src=x onerror='alert(1)'>";
+        overview = formatOverview(name, 1, List.of(formatReplica(name, "serving", 1)));
+
+        browser.awaitTexts(
+                "#collector, #problems li, .replica", texts -> texts.hasSize(3).allMatch(text -> text.contains(name)));
+        assertThat(browser.evaluateAsJson("document.images.length")).isEqualTo("0");
+    }
+
+    @Test
+    void marksValuesAsOutdatedWhileTheNodeFailsAndThenRecovers() {
+        String healthyOverview = formatOverview("replica-0", 1, List.of(formatReplica("replica-0", "serving", 1)));
+        overview = healthyOverview;
+        browser.awaitTexts("#dashboard:not(.outdated)", ListAssert::isNotEmpty);
+
+        overview = "";
+        browser.awaitTexts(
+                "#error, #dashboard.outdated",
+                texts -> texts.hasSize(2).first().asString().contains("503"));
+
+        overview = healthyOverview;
+        browser.awaitTexts("#error, #dashboard.outdated", ListAssert::isEmpty);
+    }
+
+    private void handleRequest(HttpExchange exchange) throws IOException {
+        try (exchange) {
+            String path = exchange.getRequestURI().getPath();
+            byte[] body = overview.getBytes(StandardCharsets.UTF_8);
+            if (!path.equals("/v1/overview")) {
+                body = Resources.toByteArray(Resources.getResource("status-page" + path));
+                exchange.getResponseHeaders().set("Content-Type", URLConnection.guessContentTypeFromName(path));
+            }
+            exchange.sendResponseHeaders(body.length == 0 ? 503 : 200, body.length);
+            exchange.getResponseBody().write(body);
+        }
+    }
+
+    private static String formatReplica(String name, String state, long lagMillis) {
+        return "{\"name\": \"%s\", \"shards\": %s, \"states\": %s, \"lags_ms\": %s}"
+                .formatted(
+                        name,
+                        IntStream.rangeClosed(0, SHARD_COUNT).boxed().toList(),
+                        Collections.nCopies(SHARD_COUNT + 1, '"' + state + '"'),
+                        Collections.nCopies(SHARD_COUNT + 1, lagMillis));
+    }
+
+    private static String formatOverview(String unreadyNode, int replicaCount, List<String> replicas) {
+        return """
+                {"collector": "%1$s", "refresh_interval_ms": 100,
+                 "roles": [{"role": "replica", "ready_count": %2$d, "node_count": %3$d}],
+                 "problems": [{"name": "%1$s", "state": "not ready"}], "problem_count": 1,
+                 "activity": {"rates": {}, "latencies": {}}, "row_count": 0, "backlog_bytes": 0, "memory_bytes": {},
+                 "shard_count": %4$d, "replicas": %5$s}
+                """.formatted(unreadyNode, replicaCount - 1, replicaCount, SHARD_COUNT, replicas);
+    }
+}
