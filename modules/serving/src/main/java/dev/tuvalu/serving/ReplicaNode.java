@@ -71,7 +71,7 @@ public final class ReplicaNode {
 
     public void start() {
         RowServer.registerHandler(context, localReader, context.getModelLoops().getLast());
-        StepServer.registerHandler(context.transport(), store);
+        StepServer.registerHandler(context, store);
         SegmentDonor.registerHandler(context, store);
         registerGauge("tuvalu.serving.lag", "every committed step", FreshnessProof::lagProvedNanos);
         registerGauge("tuvalu.serving.age", "every acknowledged event", FreshnessProof::ageProvedNanos);

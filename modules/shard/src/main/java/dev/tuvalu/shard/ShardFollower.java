@@ -1,5 +1,9 @@
 package dev.tuvalu.shard;
 
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.TuvaluException;
+import java.util.OptionalLong;
+
 import com.google.common.collect.Comparators;
 import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.core.runtime.EventLoop;
@@ -24,7 +28,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>An unset copy joins the live stream first and loads its segments afterwards. A source that fails, stalls or is
  * reported slow is penalized, and the next source of the route takes over. Steps that no source holds in memory are
- * read from the delta log through the owner; when they are too old for that, the copy is loaded again.
+ * read from the delta log through the owner; when they are too old for that, or the owner is too busy, the copy is loaded again.
  *
  * <p>Only the latest request drives the next one, but steps from any response are used, so a slow link still makes
  * progress. Confined to the copy's loop.
@@ -33,6 +37,9 @@ public final class ShardFollower {
     private static final Logger LOGGER = LoggerFactory.getLogger(ShardFollower.class);
     private static final Duration MIN_STALL_TIMEOUT = StepServer.MAX_WAIT.plusMillis(150);
     private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(8);
+    private static final Duration MIN_SLOW_BACKOFF = Duration.ofSeconds(1);
+    private static final Duration MAX_SLOW_BACKOFF = Duration.ofSeconds(8);
+    private static final Duration MAX_REPLAY_WAIT = Duration.ofSeconds(5);
     private static final Duration RETRY_DELAY = Duration.ofMillis(50);
 
     /** The preferred source may be starting too; if every unset copy left it at once, they would flood the fallbacks. */
@@ -46,11 +53,15 @@ public final class ShardFollower {
     private final Timer relayTimer;
     private final Timer applyTimer;
     private final Counter reloads;
+    private final Counter sourceChanges;
     private FollowRoute route = FollowRoute.NONE;
     private String source = "";
     private long requestNumber;
     private int joinAttemptCount;
     private Duration stallTimeout = MIN_STALL_TIMEOUT;
+    private Duration slowBackoff = MIN_SLOW_BACKOFF;
+    private long slowChangeNanos;
+    private OptionalLong gapSinceNanos = OptionalLong.empty();
     private @Nullable SegmentLoader loader;
     private boolean awaitsMemory;
     private boolean stopped;
@@ -61,6 +72,8 @@ public final class ShardFollower {
         this.copy = copy;
         this.loop = copy.getLoop();
         this.penalties = new PeerPenalties(loop::getNanos, Duration.ofSeconds(3));
+this.sourceChanges = Counter.builder("tuvalu.follower.source.changes").description("Times that a copy left a source of steps that failed or was slow").register(context.metrics());
+        this.slowChangeNanos = loop.getNanos() - MAX_SLOW_BACKOFF.toNanos();
         this.relayTimer = FreshnessStage.RELAY.createTimer(context.metrics());
         this.applyTimer = FreshnessStage.APPLY.createTimer(context.metrics());
         this.reloads = Counter.builder("tuvalu.catch.up.reloads")
@@ -76,11 +89,20 @@ public final class ShardFollower {
         }
     }
 
-    /** Leaves the current source, which delivers steps late, if the route has a better one. */
+    /**
+     * Leaves the current source, which delivers steps late, unless it is the owner. While changing sources does not help,
+     * the cause is overload, which each change makes worse, so the changes become rarer.
+     */
     public void reportSlowSource() {
-        if (!source.equals(route.owner())) {
-            abandonSource();
+        long sinceChangeNanos = loop.getNanos() - slowChangeNanos;
+        if (source.equals(route.owner()) || sinceChangeNanos < slowBackoff.toNanos()) {
+            return;
         }
+        boolean isRecurring = sinceChangeNanos
+                < slowBackoff.plus(MIN_SLOW_BACKOFF.multipliedBy(2)).toNanos();
+        slowBackoff = isRecurring ? Comparators.min(slowBackoff.multipliedBy(2), MAX_SLOW_BACKOFF) : MIN_SLOW_BACKOFF;
+        slowChangeNanos = loop.getNanos();
+        abandonSource();
     }
 
     /** Stops for good. A copy that is still loading is discarded. */
@@ -105,6 +127,9 @@ public final class ShardFollower {
         if (!copy.isUnset()) {
             request.setAfterVersion(copy.getVersion());
         }
+        if (source.equals(route.owner()) && !route.isOwnerChild()) {
+            request.setFallbackFollower(context.name());
+        }
         long number = ++requestNumber;
         long sentNanos = loop.getNanos();
         EventLoop.Timer stallTimer = loop.schedule(timeout, () -> {
@@ -119,7 +144,8 @@ public final class ShardFollower {
                 response -> {
                     stallTimer.cancel();
                     if (loop.getNanos() - sentNanos < MIN_STALL_TIMEOUT.toNanos()) {
-                        stallTimeout = MIN_STALL_TIMEOUT;
+                        stallTimeout =
+                                Comparators.max(stallTimeout.multipliedBy(7).dividedBy(8), MIN_STALL_TIMEOUT);
                     }
                     if (!stopped) {
                         handleResponse(method, response, number == requestNumber);
@@ -127,8 +153,8 @@ public final class ShardFollower {
                 },
                 error -> {
                     stallTimer.cancel();
-                    if (number == requestNumber) {
-                        abandonSource();
+                    if (number == requestNumber && !stopped) {
+                        handleFailure(error);
                     }
                 });
     }
@@ -147,15 +173,14 @@ public final class ShardFollower {
         if (!isLatest) {
             return;
         }
+        if (response.getOutcome() == Outcome.STEPS || copy.isUnset()) {
+            gapSinceNanos = OptionalLong.empty();
+        } else if (gapSinceNanos.isEmpty()) {
+            gapSinceNanos = OptionalLong.of(loop.getNanos());
+        }
         boolean isFromLog = method.equals(ShardMethods.READ_STEPS);
         if (response.getOutcome() == Outcome.SNAPSHOT_REQUIRED) {
-            LOGGER.warn(
-                    "Too far behind to replay; loading a snapshot: shard={}, version={}",
-                    copy.getShard(),
-                    copy.getVersion());
-            reloads.increment();
-            discardCopy();
-            fetchSteps();
+            reloadCopy();
         } else if (copy.isUnset()
                 && route.sources().indexOf(source) == 0
                 && ++joinAttemptCount % MAX_JOIN_ATTEMPTS != 0) {
@@ -168,6 +193,24 @@ public final class ShardFollower {
             penalties.clearPenalty(source);
             fetchSteps();
         }
+    }
+
+    /** When many followers have a gap, most would wait long for the owner's few replays, while peers can donate at once. */
+    private void handleFailure(Throwable error) {
+        boolean isRefused = error instanceof TuvaluException failure && failure.getCode() == ErrorCode.OVERLOADED;
+        if (isRefused && gapSinceNanos.isPresent() && loop.getNanos() - gapSinceNanos.getAsLong() > MAX_REPLAY_WAIT.toNanos()) {
+            reloadCopy();
+        } else {
+            abandonSource();
+        }
+    }
+
+    private void reloadCopy() {
+        LOGGER.warn("Too far behind to replay; loading a snapshot: shard={}, version={}", copy.getShard(), copy.getVersion());
+        reloads.increment();
+        gapSinceNanos = OptionalLong.empty();
+        discardCopy();
+        fetchSteps();
     }
 
     private void addSteps(FetchStepsResponse response) {
@@ -211,6 +254,7 @@ public final class ShardFollower {
     }
 
     private void abandonSource() {
+        sourceChanges.increment();
         penalties.penalizePeer(source);
         boolean hasAlternative = route.sources().stream().anyMatch(node -> !penalties.isPenalized(node));
         fetchStepsAfter(hasAlternative ? Duration.ZERO : RETRY_DELAY);

@@ -1,9 +1,10 @@
 package dev.tuvalu.shard;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.collect.Lists;
-import dev.tuvalu.core.runtime.Transport;
+import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.log.EntryWindow;
 import dev.tuvalu.shard.ShardCopy.TimedStep;
 import dev.tuvalu.shard.proto.FetchStepsRequest;
@@ -22,17 +23,27 @@ public final class StepServer {
     /** Longer than the owner's heartbeat interval, so that an empty response means that the stream has stalled. */
     static final Duration MAX_WAIT = Duration.ofMillis(250);
 
+    /** If every replica could fall back to the owner, they would starve its children, and with them the whole tree. */
+    private static final int MAX_FALLBACK_FOLLOWERS = 2;
+
     private static final FetchStepsResponse NOT_IN_MEMORY =
             FetchStepsResponse.newBuilder().setOutcome(Outcome.NOT_IN_MEMORY).build();
 
     private StepServer() {}
 
-    public static void registerHandler(Transport transport, ShardStore store) {
-        transport.register(
-                ShardMethods.FETCH_STEPS,
-                request -> store.findCopy(request.getShard()) == null
-                        ? completedFuture(NOT_IN_MEMORY)
-                        : store.runOnCopy(request.getShard(), (copy, result) -> fetchSteps(copy, request, result)));
+    public static void registerHandler(NodeContext context, ShardStore store) {
+        var leases = new ShardLeases(MAX_FALLBACK_FOLLOWERS);
+        context.transport().register(ShardMethods.FETCH_STEPS, request -> {
+            int shard = request.getShard();
+            if (store.findCopy(shard) == null) {
+                return completedFuture(NOT_IN_MEMORY);
+            }
+            if (request.hasFallbackFollower()
+                    && !leases.tryAcquireLease(shard, request.getFallbackFollower(), context.getNanos())) {
+                return failedFuture(leases.createRefusal(shard, "followers from outside its relay tree"));
+            }
+            return store.runOnCopy(shard, (copy, result) -> fetchSteps(copy, request, result));
+        });
     }
 
     /** Returns the response that carries {@code steps}, without optimizer state unless it was requested. */

@@ -7,19 +7,20 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells an owner to stop accepting gradients while most replicas are far behind its steps.
+ * Tells an owner to stop accepting gradients while over a quarter of the replicas are far behind its steps.
  *
  * <p>Trainers work off a backlog faster than the relay trees can deliver it. Without throttling, every replica would
- * leave the windows at once, pass the lag limit and refuse requests; with it, the backlog waits in the event log. Only a
- * majority counts, so a slow replica delays no other, and a replica that makes no progress at all does not count,
+ * leave the windows at once, pass the lag limit and refuse requests; with it, the backlog waits in the event log. One
+ * slow replica among several never throttles, so it delays no other. A replica that makes no progress for seconds does not count,
  * because waiting cannot help it. Confined to the owner's loop.
  */
 final class FanOutThrottle {
     private static final long MIN_LIMIT_BYTES = 4 << 20;
     private static final int MAX_TRACKED_STEPS = 1024;
     private static final long REPORT_LIFETIME_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+    private static final long MAX_STALL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-    private record Report(long version, long receivedNanos, boolean isBehind) {}
+    private record Report(long version, long advancedNanos, long receivedNanos, boolean isBehind) {}
 
     private final long limitBytes;
     private final Deque<Integer> recentStepBytes = new ArrayDeque<>();
@@ -47,8 +48,9 @@ final class FanOutThrottle {
 
     void recordReport(String replica, long version, long nowNanos) {
         Report previous = reports.remove(replica);
-        boolean isAdvancing = previous == null || version > previous.version();
-        var report = new Report(version, nowNanos, isAdvancing && version < oldestCloseVersion);
+        long advancedNanos = previous == null || version > previous.version() ? nowNanos : previous.advancedNanos();
+        boolean isAdvancing = nowNanos - advancedNanos <= MAX_STALL_NANOS;
+        var report = new Report(version, advancedNanos, nowNanos, isAdvancing && version < oldestCloseVersion);
         reports.put(replica, report);
         behindCount += countBehind(report) - countBehind(previous);
     }
@@ -58,7 +60,7 @@ final class FanOutThrottle {
                 && nowNanos - reports.firstEntry().getValue().receivedNanos() > REPORT_LIFETIME_NANOS) {
             behindCount -= countBehind(reports.pollFirstEntry().getValue());
         }
-        return 2 * behindCount > reports.size();
+        return behindCount > Math.max(1, reports.size() / 4) || (behindCount == 1 && reports.size() == 1);
     }
 
     private static int countBehind(@Nullable Report report) {

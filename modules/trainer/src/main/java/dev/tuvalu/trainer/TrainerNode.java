@@ -67,7 +67,7 @@ public final class TrainerNode {
         IntFunction<FreshnessProof> proofs = shard -> new FreshnessProof(0, node.getNanos(), node.getNanos());
         var reader = new LocalRowReader(node, store, proofs, Duration.ofDays(1));
         RowServer.registerHandler(node, reader, node.getModelLoops().getLast());
-        StepServer.registerHandler(node.transport(), store);
+        StepServer.registerHandler(node, store);
         SegmentDonor.registerHandler(node, store);
         registerQualityGauge("tuvalu.model.auc", "AUC", Quality::auc);
         registerQualityGauge("tuvalu.model.log.loss", "Log loss", Quality::logLoss);

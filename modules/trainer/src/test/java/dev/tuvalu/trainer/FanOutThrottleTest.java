@@ -2,43 +2,68 @@ package dev.tuvalu.trainer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.LongStream;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** The limit is 4 MiB, so with steps of 1 MiB a replica is far behind from five steps on. */
 class FanOutThrottleTest {
-    private final FanOutThrottle throttle = new FanOutThrottle(0);
+    private static final int STEP_BYTES = 1 << 20;
 
-    FanOutThrottleTest() {
-        LongStream.rangeClosed(1, 100).forEach(version -> throttle.recordStep(version, 1 << 20));
+    /** Its limit is 8 steps, so after 100 steps version 92 is the oldest that is not behind. */
+    private final FanOutThrottle throttle = new FanOutThrottle(32L * STEP_BYTES);
+
+    @BeforeEach
+    void recordSteps() {
+        for (int version = 1; version <= 100; version++) {
+            throttle.recordStep(version, STEP_BYTES);
+        }
     }
 
     @Test
-    void throttlesOnlyWhileMostReplicasAreFarBehind() {
-        throttle.recordReport("first", 95, 0);
-        throttle.recordReport("second", 96, 0);
-        assertThat(throttle.isThrottling(0)).isFalse();
-
-        throttle.recordReport("third", 95, 0);
+    void throttlesWhileSeveralReplicasAreBeyondTheLimit() {
+        throttle.recordReport("a", 91, 0);
+        throttle.recordReport("b", 91, 0);
+        throttle.recordReport("c", 100, 0);
         assertThat(throttle.isThrottling(0)).isTrue();
 
-        throttle.recordReport("third", 96, 0);
+        throttle.recordReport("a", 92, 0);
         assertThat(throttle.isThrottling(0)).isFalse();
     }
 
     @Test
-    void ignoresAReplicaThatMakesNoProgress() {
-        throttle.recordReport("first", 10, 0);
-        throttle.recordReport("first", 10, 1);
+    void throttlesOnlyAboveAQuarterOfManyReplicas() {
+        for (int replica = 0; replica < 60; replica++) {
+            throttle.recordReport("replica-" + replica, replica < 15 ? 10 : 100, 0);
+        }
+        assertThat(throttle.isThrottling(0)).isFalse();
 
-        assertThat(throttle.isThrottling(1)).isFalse();
+        throttle.recordReport("replica-15", 10, 0);
+        assertThat(throttle.isThrottling(0)).isTrue();
     }
 
     @Test
-    void forgetsAReportAfter1500Milliseconds() {
-        throttle.recordReport("first", 10, 0);
+    void ignoresOneSlowReplicaOfTwo() {
+        throttle.recordReport("a", 10, 0);
+        throttle.recordReport("b", 100, 0);
+        assertThat(throttle.isThrottling(0)).isFalse();
+    }
 
-        assertThat(throttle.isThrottling(1_500_000_000)).isTrue();
-        assertThat(throttle.isThrottling(1_500_000_001)).isFalse();
+    @Test
+    void ignoresReplicaThatMakesNoProgress() {
+        long stallNanos = TimeUnit.SECONDS.toNanos(5);
+        throttle.recordReport("a", 10, 0);
+        throttle.recordReport("a", 10, stallNanos);
+        assertThat(throttle.isThrottling(stallNanos)).isTrue();
+
+        throttle.recordReport("a", 10, stallNanos + 1);
+        assertThat(throttle.isThrottling(stallNanos + 1)).isFalse();
+    }
+
+    @Test
+    void forgetsReplicaThatStopsReporting() {
+        throttle.recordReport("a", 10, 0);
+        long lifetimeNanos = TimeUnit.MILLISECONDS.toNanos(1500);
+        assertThat(throttle.isThrottling(lifetimeNanos)).isTrue();
+        assertThat(throttle.isThrottling(lifetimeNanos + 1)).isFalse();
     }
 }
