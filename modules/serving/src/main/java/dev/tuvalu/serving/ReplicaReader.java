@@ -100,7 +100,7 @@ final class ReplicaReader {
                 respond.run();
             } else {
                 result.completeExceptionally(
-                        createFailure(read.getPendingShards().nextSetBit(0), sawLaggingCopy));
+                        createFailure(read, sawLaggingCopy));
             }
         };
         if (!read.getOptions().allowStale()) {
@@ -113,8 +113,9 @@ final class ReplicaReader {
         });
     }
 
-    private TuvaluException createFailure(int shard, boolean sawLaggingCopy) {
-        if (sawLaggingCopy || localReader.hasLaggingCopy(shard)) {
+    private TuvaluException createFailure(RowRead read, boolean sawLaggingCopy) {
+        int shard = read.getPendingShards().nextSetBit(0);
+        if (!read.getOptions().allowStale() && (sawLaggingCopy || localReader.hasLaggingCopy(shard))) {
             return new TuvaluException(
                     ErrorCode.STALE,
                     "No reachable copy of shard %d is proved to be within serving.max_lag (%d ms); set allow_stale to read a lagging one"
