@@ -99,8 +99,7 @@ final class ReplicaReader {
             if (read.isComplete()) {
                 respond.run();
             } else {
-                result.completeExceptionally(
-                        createFailure(read, sawLaggingCopy));
+                result.completeExceptionally(createFailure(read, sawLaggingCopy));
             }
         };
         if (!read.getOptions().allowStale()) {

@@ -30,11 +30,9 @@ final class Routes {
         List<String> holders = listHolders(shard);
         List<String> peers =
                 holders.stream().filter(holder -> !holder.equals(self)).toList();
-        List<String> sources = listSources(shard, assignment, holders);
         return new FollowRoute(
                 assignment.getOwner(),
-                sources.getFirst().equals(assignment.getOwner()) && (relayFanout == 0 || holders.contains(self)),
-                sources,
+                listSources(shard, assignment, holders),
                 List.of(peers, assignment.getStandbysList(), List.of(assignment.getOwner())));
     }
 

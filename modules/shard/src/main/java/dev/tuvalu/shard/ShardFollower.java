@@ -1,10 +1,8 @@
 package dev.tuvalu.shard;
 
+import com.google.common.collect.Comparators;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
-import java.util.OptionalLong;
-
-import com.google.common.collect.Comparators;
 import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.FreshnessStage;
@@ -18,6 +16,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -72,7 +71,9 @@ public final class ShardFollower {
         this.copy = copy;
         this.loop = copy.getLoop();
         this.penalties = new PeerPenalties(loop::getNanos, Duration.ofSeconds(3));
-this.sourceChanges = Counter.builder("tuvalu.follower.source.changes").description("Times that a copy left a source of steps that failed or was slow").register(context.metrics());
+        this.sourceChanges = Counter.builder("tuvalu.follower.source.changes")
+                .description("Times that a copy left a source of steps that failed or was slow")
+                .register(context.metrics());
         this.slowChangeNanos = loop.getNanos() - MAX_SLOW_BACKOFF.toNanos();
         this.relayTimer = FreshnessStage.RELAY.createTimer(context.metrics());
         this.applyTimer = FreshnessStage.APPLY.createTimer(context.metrics());
@@ -198,7 +199,9 @@ this.sourceChanges = Counter.builder("tuvalu.follower.source.changes").descripti
     /** When many followers have a gap, most would wait long for the owner's few replays, while peers can donate at once. */
     private void handleFailure(Throwable error) {
         boolean isRefused = error instanceof TuvaluException failure && failure.getCode() == ErrorCode.OVERLOADED;
-        if (isRefused && gapSinceNanos.isPresent() && loop.getNanos() - gapSinceNanos.getAsLong() > MAX_REPLAY_WAIT.toNanos()) {
+        if (isRefused
+                && gapSinceNanos.isPresent()
+                && loop.getNanos() - gapSinceNanos.getAsLong() > MAX_REPLAY_WAIT.toNanos()) {
             reloadCopy();
         } else {
             abandonSource();
@@ -206,7 +209,10 @@ this.sourceChanges = Counter.builder("tuvalu.follower.source.changes").descripti
     }
 
     private void reloadCopy() {
-        LOGGER.warn("Too far behind to replay; loading a snapshot: shard={}, version={}", copy.getShard(), copy.getVersion());
+        LOGGER.warn(
+                "Too far behind to replay; loading a snapshot: shard={}, version={}",
+                copy.getShard(),
+                copy.getVersion());
         reloads.increment();
         gapSinceNanos = OptionalLong.empty();
         discardCopy();

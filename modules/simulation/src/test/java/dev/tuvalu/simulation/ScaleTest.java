@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
  * the rates. {@code -Dsimulation.nodes=1000} runs 1,000 nodes with 256 shards.
  */
 class ScaleTest {
-    private static final int NODE_COUNT = Integer.getInteger("simulation.nodes", 250);
+    private static final int CLUSTER_SIZE = Integer.getInteger("simulation.nodes", 250);
 
     private static final Duration STARTUP_TIMEOUT = ofSeconds(10);
     private static final Duration MIN_STARTUP_PERIOD = ofSeconds(4);
@@ -56,16 +56,16 @@ class ScaleTest {
         assertLimits(steadyRates, STEADY_LIMITS);
         assertLimits(restartRates, RESTART_LIMITS);
         // A coordinator hears from every node, so its limit is per member.
-        assertLimits(steadyRates, Map.of("coordinator Heartbeat", 8 * NODE_COUNT));
+        assertLimits(steadyRates, Map.of("coordinator Heartbeat", 8 * CLUSTER_SIZE));
     }
 
     private static ClusterSpec createSpec() {
-        int ingestCount = NODE_COUNT * 16 / 1000;
+        int ingestCount = CLUSTER_SIZE * 16 / 1000;
         int trainerCount = 4 * ingestCount;
         return new ClusterSpec(
                         ingestCount,
                         trainerCount,
-                        NODE_COUNT - 3 - ingestCount - trainerCount,
+                        CLUSTER_SIZE - 3 - ingestCount - trainerCount,
                         ClusterSpec.DEFAULT.overrides())
                 .withOverrides(
                         "cluster.shards=" + 4 * trainerCount,
@@ -85,7 +85,7 @@ class ScaleTest {
                         && nodes.stream().allMatch(node -> node.isCurrent(ofSeconds(3))),
                 STARTUP_TIMEOUT);
         Duration elapsed = Duration.ofNanos(cluster.getSimulator().getNanos() - startNanos);
-        System.out.printf("%d nodes ready after %d ms%n", NODE_COUNT, elapsed.toMillis());
+        System.out.printf("%d nodes ready after %d ms%n", CLUSTER_SIZE, elapsed.toMillis());
         cluster.getSimulator().runFor(Comparators.max(Duration.ZERO, MIN_STARTUP_PERIOD.minus(elapsed)));
     }
 

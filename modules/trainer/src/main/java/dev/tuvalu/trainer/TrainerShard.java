@@ -56,7 +56,7 @@ final class TrainerShard {
         if (follower == null) {
             follower = new ShardFollower(context.node(), context.cluster(), copy);
         }
-        follower.updateRoute(new FollowRoute(owner, true, List.of(owner), List.of(List.of(owner))));
+        follower.updateRoute(new FollowRoute(owner, List.of(owner), List.of(List.of(owner))));
     }
 
     private void stopFollowing() {
