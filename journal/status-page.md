@@ -30,6 +30,12 @@ local cluster, on an oversubscribed 32-core machine:
 
 The sum follows the median and says nothing about the tail, so the page also lists each stage's p99.
 
+## Histograms
+
+Percentiles that a node computes itself cannot be combined over nodes, so every timer has the same 22 fixed buckets. In a
+single-threaded loop of 3M recordings, a timer took 56 to 63 ns without them and 126 to 148 ns with them, over five
+alternating runs. At 5,000 requests per second that is under 0.1% of a core.
+
 ## Mistakes
 
 - The controller's gauges were registered in coordinators, where nothing could scrape them. Every other node now exports how
