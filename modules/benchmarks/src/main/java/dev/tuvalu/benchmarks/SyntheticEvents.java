@@ -18,12 +18,17 @@ final class SyntheticEvents {
     }
 
     void replayEvents(long eventsPerSecond, EventConsumer consumer) {
+        replayEvents(events, 0, eventsPerSecond, consumer);
+    }
+
+    /** Replays a batch that follows {@code previousEventCount} events of a stream. */
+    static void replayEvents(EventBatch events, long previousEventCount, long eventsPerSecond, EventConsumer consumer) {
         var ids = new long[Population.FEATURES.size()];
         for (int event = 0; event < events.getSize(); event++) {
             for (int feature = 0; feature < ids.length; feature++) {
                 ids[feature] = events.getColumn(feature)[event];
             }
-            consumer.addEvent(ids, events.getLabels()[event] == 1, 1000L * event / eventsPerSecond);
+            consumer.addEvent(ids, events.getLabels()[event] == 1, 1000 * (previousEventCount + event) / eventsPerSecond);
         }
     }
 }

@@ -19,7 +19,7 @@ public final class Evaluator implements AutoCloseable {
 
     private final DelayedTrainer trainer;
     private final EventBatch events;
-    private final QualityMonitor monitor = new QualityMonitor();
+    private QualityMonitor monitor = new QualityMonitor();
     private long step = Math.floorDiv(Long.MIN_VALUE, STEP_MILLIS);
     private int stepEventCount;
 
@@ -55,6 +55,12 @@ public final class Evaluator implements AutoCloseable {
     public Quality finish() {
         flushEvents();
         return monitor.getQuality();
+    }
+
+    /** Excludes the events so far from later results. */
+    public void resetQuality() {
+        flushEvents();
+        monitor = new QualityMonitor();
     }
 
     /** Frees the table's off-heap memory. */

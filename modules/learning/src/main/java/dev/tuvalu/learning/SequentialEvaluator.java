@@ -17,10 +17,20 @@ import java.util.List;
 /**
  * The reference for model quality: the same model and optimizers with fp32 weights and gradients, updated after every
  * event. Its distance from {@link Evaluator} is the cost of batching, delay and 16-bit numbers. Rows are on the heap,
- * at about 150 bytes each for 16 dimensions.
+ * at about 110 bytes each for 16 dimensions.
  */
 public final class SequentialEvaluator {
     private static final int[] ROW_INDEXES = {0};
+    private static final int PAGE_ROWS = 1 << 14;
+
+    private static final class Page {
+        final float[] weights;
+        final int[] optimizerStates = new int[PAGE_ROWS];
+
+        Page(int rowLength) {
+            weights = new float[PAGE_ROWS * rowLength];
+        }
+    }
 
     private final RowOptimizer rowOptimizer;
     private final DenseOptimizer denseOptimizer;
@@ -28,26 +38,16 @@ public final class SequentialEvaluator {
     private final BackwardPass backward;
     private final DenseGradient denseGradient;
     private final RowGradients rowGradients;
-    private final QualityMonitor monitor = new QualityMonitor();
     private final KeyIndex keyIndex = new KeyIndex();
-    private final List<Row> rows = new ArrayList<>();
-    private final Row[] eventRows;
+    private final List<Page> pages = new ArrayList<>();
+    private final int[] eventRows;
     private final short[] initialRow;
     private final float[] update;
     private final float[] probability = new float[1];
     private final byte[] label = new byte[1];
+    private QualityMonitor monitor = new QualityMonitor();
     private DenseNetwork network;
     private ByteString denseState = ByteString.EMPTY;
-
-    private static final class Row {
-        final float[] weights;
-        int optimizerState;
-        boolean initialized;
-
-        Row(int length) {
-            weights = new float[length];
-        }
-    }
 
     public SequentialEvaluator(Schema schema, ModelSettings settings) {
         rowOptimizer = new RowOptimizer(schema, settings);
@@ -56,7 +56,7 @@ public final class SequentialEvaluator {
         denseGradient = new DenseGradient(schema, settings);
         backward = new BackwardPass(forward, denseGradient);
         rowGradients = new RowGradients(schema.dimension());
-        eventRows = new Row[schema.getFeatureCount()];
+        eventRows = new int[schema.getFeatureCount()];
         initialRow = new short[schema.dimension() + 1];
         update = new float[schema.dimension() + 1];
         network = DenseNetwork.createInitial(schema, settings);
@@ -64,14 +64,13 @@ public final class SequentialEvaluator {
 
     /** Predicts one event, whose IDs are in schema order, and then learns from it. */
     public void addEvent(long[] ids, boolean positive) {
+        int previousRowCount = keyIndex.getKeys().getSize();
         keyIndex.reserveKeys(eventRows.length);
         for (int feature = 0; feature < eventRows.length; feature++) {
-            int index = keyIndex.addKey(feature, ids[feature]);
-            if (index == rows.size()) {
-                rows.add(new Row(update.length));
-            }
-            eventRows[feature] = rows.get(index);
-            forward.setRow(0, feature, eventRows[feature].weights);
+            eventRows[feature] = keyIndex.addKey(feature, ids[feature]);
+        }
+        for (int feature = 0; feature < eventRows.length; feature++) {
+            forward.setRow(0, feature, getPage(eventRows[feature]).weights, getWeightOffset(eventRows[feature]));
         }
         forward.predictEvents(network, 1);
         probability[0] = forward.getProbability(0);
@@ -79,7 +78,7 @@ public final class SequentialEvaluator {
         monitor.recordPredictions(probability, label, 1);
 
         for (int feature = 0; feature < eventRows.length; feature++) {
-            if (!eventRows[feature].initialized) {
+            if (eventRows[feature] >= previousRowCount) {
                 initializeRow(feature, ids[feature]);
             }
         }
@@ -88,7 +87,7 @@ public final class SequentialEvaluator {
         for (int feature = 0; feature < eventRows.length; feature++) {
             updateRow(feature);
         }
-        var result = denseOptimizer.applyGradients(network, denseState, List.of(denseGradient.encode()));
+        var result = denseOptimizer.applyGradient(network, denseState, denseGradient);
         network = result.network();
         denseState = result.state();
     }
@@ -97,24 +96,41 @@ public final class SequentialEvaluator {
         return monitor.getQuality();
     }
 
+    /** Excludes the events so far from later results. */
+    public void resetQuality() {
+        monitor = new QualityMonitor();
+    }
+
     private void initializeRow(int feature, long id) {
-        Row row = eventRows[feature];
+        int row = eventRows[feature];
         rowOptimizer.initializeRow(feature, id, initialRow, 0);
         for (int index = 0; index < initialRow.length; index++) {
-            row.weights[index] = initialRow[index] * RowBatch.WEIGHT_UNIT;
+            getPage(row).weights[getWeightOffset(row) + index] = initialRow[index] * RowBatch.WEIGHT_UNIT;
         }
-        row.initialized = true;
-        forward.setRow(0, feature, row.weights);
+        forward.setRow(0, feature, getPage(row).weights, getWeightOffset(row));
     }
 
     private void updateRow(int feature) {
-        Row row = eventRows[feature];
+        int row = eventRows[feature];
+        Page page = getPage(row);
         rowGradients.clear();
         rowGradients.growTo(1);
         backward.addRowGradients(feature, ROW_INDEXES, 0, rowGradients);
-        row.optimizerState = rowOptimizer.computeUpdate(feature, rowGradients, 0, 0, row.optimizerState, update);
+        page.optimizerStates[row % PAGE_ROWS] =
+                rowOptimizer.computeUpdate(feature, rowGradients, 0, 0, page.optimizerStates[row % PAGE_ROWS], update);
         for (int index = 0; index < update.length; index++) {
-            row.weights[index] += update[index];
+            page.weights[getWeightOffset(row) + index] += update[index];
         }
+    }
+
+    private Page getPage(int row) {
+        if (row / PAGE_ROWS == pages.size()) {
+            pages.add(new Page(update.length));
+        }
+        return pages.get(row / PAGE_ROWS);
+    }
+
+    private int getWeightOffset(int row) {
+        return row % PAGE_ROWS * update.length;
     }
 }

@@ -39,6 +39,11 @@ public final class DenseOptimizer {
     public Result applyGradients(DenseNetwork network, ByteString state, List<ByteString> gradients) {
         var gradient = new DenseGradient(shape);
         gradients.forEach(gradient::addEncoded);
+        return applyGradient(network, state, gradient);
+    }
+
+    /** Applies one gradient that has not been encoded. */
+    public Result applyGradient(DenseNetwork network, ByteString state, DenseGradient gradient) {
         long eventCount = gradient.getEventCount();
         if (eventCount == 0) {
             return new Result(network, state, 0);

@@ -93,12 +93,12 @@ public final class ForwardPass {
         convertRows(feature, weights, event, event + 1);
     }
 
-    /** Sets one feature of one event of the block from a row in real units. */
-    public void setRow(int event, int feature, float[] weights) {
+    /** Sets one feature of one event of the block from a row in real units, which starts at {@code offset}. */
+    public void setRow(int event, int feature, float[] weights, int offset) {
         int position = featurePositions[feature];
         Matrix target = embeddings[position];
-        System.arraycopy(weights, 0, target.values(), target.getRowOffset(event), shape.dimension());
-        biases[position][event] = weights[shape.dimension()];
+        System.arraycopy(weights, offset, target.values(), target.getRowOffset(event), shape.dimension());
+        biases[position][event] = weights[offset + shape.dimension()];
     }
 
     /** Predicts events whose rows have all been set. */
