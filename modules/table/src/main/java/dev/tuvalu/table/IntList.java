@@ -14,6 +14,15 @@ final class IntList {
         values[size++] = value;
     }
 
+    /** Sets the size, and returns the backing array for the caller to fill. */
+    int[] resetValues(int newSize) {
+        if (newSize > values.length) {
+            values = new int[newSize + newSize / 4];
+        }
+        size = newSize;
+        return values;
+    }
+
     int getValue(int index) {
         return values[index];
     }
@@ -24,6 +33,11 @@ final class IntList {
 
     void sortValues() {
         Arrays.sort(values, 0, size);
+    }
+
+    /** Searches a list that is sorted. */
+    boolean containsSorted(int value) {
+        return Arrays.binarySearch(values, 0, size, value) >= 0;
     }
 
     void clear() {

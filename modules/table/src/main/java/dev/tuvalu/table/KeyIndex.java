@@ -71,6 +71,13 @@ final class KeyIndex {
         return (descriptor >>> BUCKET_COUNT_BITS << ALIGNMENT_BITS) + (long) bucket * BUCKET_BYTES;
     }
 
+    static long getNextBucketAddress(long descriptor, long bucketAddress) {
+        long next = bucketAddress + BUCKET_BYTES;
+        return next == getBucketAddress(descriptor, getBucketCount(descriptor))
+                ? getBucketAddress(descriptor, 0)
+                : next;
+    }
+
     /** Returns a mask with one bit for each slot whose tag matches {@code hash}. */
     static long matchSlots(long header, long hash) {
         return findEmptySlots(header ^ computeTag(hash) * TAG_LOW_BITS);

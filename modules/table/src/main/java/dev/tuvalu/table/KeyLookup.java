@@ -5,8 +5,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the rows of a block of keys, possibly in different tables. Each dependent memory access is a separate short loop
- * over the block, without branches on the loaded data, so the processor overlaps the cache misses of many keys. Not
- * thread-safe.
+ * over the block, without branches on the loaded data, so the processor overlaps the cache misses of many keys. Java
+ * has no prefetch instruction, and a load that misses stays in the reorder buffer, so the loops that miss do nothing
+ * else. Not thread-safe.
  */
 final class KeyLookup {
     interface BlockAction {
@@ -18,18 +19,26 @@ final class KeyLookup {
     /** Keys with longer probe sequences are looked up one at a time. */
     private static final int MAX_PROBE_ROUNDS = 8;
 
-    private final long[] hashes = new long[BLOCK_SIZE];
-    private final int[] shards = new int[BLOCK_SIZE];
+    /** Each key may add the row of a second matching tag after the block's own entries. */
+    private static final int MAX_CANDIDATES = 2 * BLOCK_SIZE;
+
+    private final long[] hashes = new long[MAX_CANDIDATES];
+    private final int[] shards = new int[MAX_CANDIDATES];
     private final long[] descriptors = new long[BLOCK_SIZE];
-    private final int[] buckets = new int[BLOCK_SIZE];
     /** The offsets of the keys whose next bucket must be probed. */
     private final int[] pendingOffsets = new int[BLOCK_SIZE];
     /** The row index of each key's first matching tag, or a negative number. */
-    private final int[] rowIndexes = new int[BLOCK_SIZE];
+    private final int[] rowIndexes = new int[MAX_CANDIDATES];
 
-    private final int[] positions = new int[BLOCK_SIZE];
-    private final long[] addresses = new long[BLOCK_SIZE];
+    private final int[] positions = new int[MAX_CANDIDATES];
+    private final int[] pageEntries = new int[MAX_CANDIDATES];
+    /** The address of each key's current bucket, and later of its row. */
+    private final long[] addresses = new long[MAX_CANDIDATES];
+
     private final long[] insertionAddresses = new long[BLOCK_SIZE];
+
+    private long[][] pageTables = new long[0][];
+    private int candidateCount;
 
     /** Receives the prefetching loads, which the compiler would otherwise remove. */
     @SuppressWarnings("UnusedVariable")
@@ -46,25 +55,22 @@ final class KeyLookup {
      * shard has no store is absent.
      */
     void findRows(@Nullable RowStore[] storesByShard, RowFormat format, KeyBatch keys, int start, int count) {
-        locateBuckets(storesByShard, keys, start, count);
+        hashKeys(keys, start, count);
+        locateBuckets(storesByShard, count);
         prefetchBuckets(count);
-        int pendingCount = count;
-        for (int round = 0; round < MAX_PROBE_ROUNDS && pendingCount > 0; round++) {
-            pendingCount = probeBuckets(pendingCount);
-        }
-        // Any row serves as the candidate of an unfinished key: a mismatch leads to a full lookup.
-        for (int index = 0; index < pendingCount; index++) {
-            rowIndexes[pendingOffsets[index]] = 0;
-        }
-        locateCandidates(storesByShard, count);
-        prefetchRows(addresses, count, format);
+        probeBuckets(count);
+        locateCandidates(storesByShard, candidateCount);
+        prefetchRows(addresses, candidateCount, format);
         verifyCandidates(storesByShard, format, keys, start, count);
     }
 
     /** Resolves and prefetches the rows at {@code count} positions from {@code start} on, for {@link #getAddress}. */
     void findRowsAtPositions(RowStore store, IntList rowPositions, int start, int count) {
+        // Ascending positions read the page table in order, so it needs no loop of its own.
+        RowPages pages = store.getPages();
+        long[] pageTable = pages.getPageTable();
         for (int offset = 0; offset < count; offset++) {
-            addresses[offset] = store.getAddress(rowPositions.getValue(start + offset));
+            addresses[offset] = pages.getAddress(pageTable, rowPositions.getValue(start + offset));
         }
         prefetchRows(addresses, count, store.getFormat());
     }
@@ -99,18 +105,23 @@ final class KeyLookup {
         return addresses[offset];
     }
 
-    private void locateBuckets(@Nullable RowStore[] storesByShard, KeyBatch keys, int start, int count) {
+    private void hashKeys(KeyBatch keys, int start, int count) {
         for (int offset = 0; offset < count; offset++) {
-            long hash = KeyBatch.hashKey(keys.getFeature(start + offset), keys.getId(start + offset));
-            int shard = KeyBatch.selectShard(hash, storesByShard.length);
+            hashes[offset] = KeyBatch.hashKey(keys.getFeature(start + offset), keys.getId(start + offset));
+        }
+    }
+
+    private void locateBuckets(@Nullable RowStore[] storesByShard, int count) {
+        for (int offset = 0; offset < count; offset++) {
+            int shard = KeyBatch.selectShard(hashes[offset], storesByShard.length);
             RowStore store = storesByShard[shard];
-            long descriptor = store == null ? KeyIndex.EMPTY_DESCRIPTOR : store.getIndexDescriptor(hash);
-            hashes[offset] = hash;
             shards[offset] = shard;
-            descriptors[offset] = descriptor;
-            buckets[offset] = KeyIndex.getHomeBucket(descriptor, hash);
-            addresses[offset] = KeyIndex.getBucketAddress(descriptor, buckets[offset]);
-            pendingOffsets[offset] = offset;
+            descriptors[offset] = store == null ? KeyIndex.EMPTY_DESCRIPTOR : store.peekIndexDescriptor(hashes[offset]);
+        }
+        for (int offset = 0; offset < count; offset++) {
+            long descriptor = descriptors[offset];
+            addresses[offset] =
+                    KeyIndex.getBucketAddress(descriptor, KeyIndex.getHomeBucket(descriptor, hashes[offset]));
         }
     }
 
@@ -122,34 +133,76 @@ final class KeyLookup {
         prefetchSink = sink;
     }
 
-    /** Probes one bucket for each pending key, and returns the number of keys that remain pending. */
-    private int probeBuckets(int pendingCount) {
-        int remainingCount = 0;
-        for (int index = 0; index < pendingCount; index++) {
-            int offset = pendingOffsets[index];
-            long address = KeyIndex.getBucketAddress(descriptors[offset], buckets[offset]);
-            long header = NativeMemory.getLong(address);
-            long slots = KeyIndex.matchSlots(header, hashes[offset]);
-            int missMask = (int) ((slots - 1) >> 63);
-            rowIndexes[offset] = KeyIndex.getRowIndex(address, slots) | missMask;
-            buckets[offset] = KeyIndex.getNextBucket(descriptors[offset], buckets[offset]);
-            pendingOffsets[remainingCount] = offset;
-            remainingCount += (missMask & -KeyIndex.getOverflowCount(header)) >>> 31;
+    private void probeBuckets(int count) {
+        candidateCount = count;
+        int pendingCount = 0;
+        for (int offset = 0; offset < count; offset++) {
+            pendingOffsets[pendingCount] = offset;
+            pendingCount += probeBucket(offset);
         }
-        return remainingCount;
+        for (int round = 1; round < MAX_PROBE_ROUNDS && pendingCount > 0; round++) {
+            int remainingCount = 0;
+            for (int index = 0; index < pendingCount; index++) {
+                int offset = pendingOffsets[index];
+                addresses[offset] = KeyIndex.getNextBucketAddress(descriptors[offset], addresses[offset]);
+                pendingOffsets[remainingCount] = offset;
+                remainingCount += probeBucket(offset);
+            }
+            pendingCount = remainingCount;
+        }
+        // Any row serves as the candidate of an unfinished key: a mismatch leads to a full lookup.
+        for (int index = 0; index < pendingCount; index++) {
+            rowIndexes[pendingOffsets[index]] = 0;
+        }
+    }
+
+    /** Probes a key's current bucket, and returns 1 if its next bucket must be probed too, or else 0. */
+    private int probeBucket(int offset) {
+        long address = addresses[offset];
+        long header = NativeMemory.getLong(address);
+        long slots = KeyIndex.matchSlots(header, hashes[offset]);
+        int missMask = (int) ((slots - 1) >> 63);
+        rowIndexes[offset] = KeyIndex.getRowIndex(address, slots) | missMask;
+        long otherSlots = slots & (slots - 1);
+        if (otherSlots != 0) {
+            // The first tag may be another key's. The full lookup that follows then finds this row in the cache.
+            hashes[candidateCount] = hashes[offset];
+            shards[candidateCount] = shards[offset];
+            rowIndexes[candidateCount++] = KeyIndex.getRowIndex(address, otherSlots);
+        }
+        return (missMask & -KeyIndex.getOverflowCount(header)) >>> 31;
     }
 
     private void locateCandidates(@Nullable RowStore[] storesByShard, int count) {
+        long[][] tables = collectPageTables(storesByShard);
         for (int offset = 0; offset < count; offset++) {
             RowStore store = storesByShard[shards[offset]];
-            if (store == null || rowIndexes[offset] < 0) {
-                positions[offset] = RowStore.NO_POSITION;
-                addresses[offset] = RowFormat.ABSENT_ROW;
-            } else {
-                positions[offset] = store.getPosition(hashes[offset], rowIndexes[offset]);
-                addresses[offset] = store.getAddress(positions[offset]);
-            }
+            int position = store == null ? RowStore.NO_POSITION : store.getPosition(hashes[offset], rowIndexes[offset]);
+            // NO_POSITION has all bits set, and is beyond every page table.
+            positions[offset] = position |= rowIndexes[offset] >> 31;
+            pageEntries[offset] = store == null ? 0 : store.getPages().getEntry(position);
         }
+        for (int offset = 0; offset < count; offset++) {
+            addresses[offset] = RowPages.getPage(tables[shards[offset]], pageEntries[offset]);
+        }
+        for (int offset = 0; offset < count; offset++) {
+            RowStore store = storesByShard[shards[offset]];
+            addresses[offset] = store == null
+                    ? RowFormat.ABSENT_ROW
+                    : store.getPages().getAddressInPage(addresses[offset], positions[offset]);
+        }
+    }
+
+    private long[][] collectPageTables(@Nullable RowStore[] storesByShard) {
+        if (pageTables.length != storesByShard.length) {
+            pageTables = new long[storesByShard.length][];
+        }
+        for (int shard = 0; shard < storesByShard.length; shard++) {
+            RowStore store = storesByShard[shard];
+            pageTables[shard] =
+                    store == null ? RowPages.NO_PAGES : store.getPages().getPageTable();
+        }
+        return pageTables;
     }
 
     private void prefetchRows(long[] rows, int count, RowFormat format) {
@@ -166,7 +219,7 @@ final class KeyLookup {
         for (int offset = 0; offset < count; offset++) {
             int feature = keys.getFeature(start + offset);
             long id = keys.getId(start + offset);
-            if (rowIndexes[offset] >= 0 && !format.hasKey(addresses[offset], feature, id)) {
+            if (!format.peekKey(addresses[offset], feature, id) && rowIndexes[offset] >= 0) {
                 RowStore store = storesByShard[shards[offset]];
                 if (store != null) {
                     positions[offset] = store.findPosition(hashes[offset], feature, id);

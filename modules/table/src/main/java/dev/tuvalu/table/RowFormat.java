@@ -23,7 +23,10 @@ import jdk.incubator.vector.VectorSpecies;
 record RowFormat(int weightCount, int featureOffset, int replicaRowBytes, int rowBytes) {
     static final int WEIGHTS_OFFSET = Long.BYTES;
     static final int NO_FEATURE = -1;
-    private static final VectorSpecies<Short> SHORTS = ShortVector.SPECIES_128;
+    /** The vector size that every supported processor has. */
+    static final VectorSpecies<Short> SHORTS = ShortVector.SPECIES_128;
+
+    private static final int DEFAULT_WEIGHT_COUNT = 17;
     private static final int EVENT_COUNT_OFFSET = Integer.BYTES;
     private static final int UPDATE_TIME_OFFSET = EVENT_COUNT_OFFSET + Long.BYTES;
     private static final int OPTIMIZER_BYTES = UPDATE_TIME_OFFSET + Long.BYTES;
@@ -60,6 +63,11 @@ record RowFormat(int weightCount, int featureOffset, int replicaRowBytes, int ro
         return Byte.toUnsignedInt(NativeMemory.getByte(row + featureOffset)) - 1;
     }
 
+    /** Compares without a fence, for a caller that discards the result if the writer has changed any row meanwhile. */
+    boolean peekKey(long row, int feature, long id) {
+        return getId(row) == id && getFeature(row) == feature;
+    }
+
     /** Loads in the opposite order of {@link #writeKey}, so that a half-written key matches nothing. */
     boolean hasKey(long row, int feature, long id) {
         int rowFeature = getFeature(row);
@@ -78,15 +86,19 @@ record RowFormat(int weightCount, int featureOffset, int replicaRowBytes, int ro
     }
 
     void readWeights(long row, short[] weights, int offset) {
-        // MemorySegment.copy takes several times as long for so few bytes.
-        long address = row + WEIGHTS_OFFSET;
+        // For so few bytes MemorySegment.copy takes several times as long, and even a loop's setup exceeds the copy.
+        if (weightCount == DEFAULT_WEIGHT_COUNT) {
+            readWeightVector(row, 0, weights, offset);
+            readWeightVector(row, SHORTS.length(), weights, offset);
+            readWeight(row, DEFAULT_WEIGHT_COUNT - 1, weights, offset);
+            return;
+        }
         int index = 0;
         for (; index + SHORTS.length() <= weightCount; index += SHORTS.length()) {
-            ShortVector.fromMemorySegment(SHORTS, NativeMemory.ADDRESS_SPACE, address + 2L * index, LITTLE_ENDIAN)
-                    .intoArray(weights, offset + index);
+            readWeightVector(row, index, weights, offset);
         }
         for (; index < weightCount; index++) {
-            weights[offset + index] = NativeMemory.getShort(address + 2L * index);
+            readWeight(row, index, weights, offset);
         }
     }
 
@@ -107,5 +119,15 @@ record RowFormat(int weightCount, int featureOffset, int replicaRowBytes, int ro
         NativeMemory.putInt(row + replicaRowBytes, optimizerState);
         NativeMemory.putLong(row + replicaRowBytes + EVENT_COUNT_OFFSET, eventCount);
         NativeMemory.putLong(row + replicaRowBytes + UPDATE_TIME_OFFSET, updateMillis);
+    }
+
+    private static void readWeightVector(long row, int index, short[] weights, int offset) {
+        long address = row + WEIGHTS_OFFSET + (long) index * Short.BYTES;
+        ShortVector.fromMemorySegment(SHORTS, NativeMemory.ADDRESS_SPACE, address, LITTLE_ENDIAN)
+                .intoArray(weights, offset + index);
+    }
+
+    private static void readWeight(long row, int index, short[] weights, int offset) {
+        weights[offset + index] = NativeMemory.getShort(row + WEIGHTS_OFFSET + (long) index * Short.BYTES);
     }
 }

@@ -9,13 +9,14 @@ import java.util.Arrays;
 final class RowPages {
     private static final int ROWS_PER_PAGE_BITS = 7;
     static final int ROWS_PER_PAGE = 1 << ROWS_PER_PAGE_BITS;
+    static final long[] NO_PAGES = {};
 
     private final TableMemory memory;
     private final int rowBytes;
     private final int segmentBits;
     private final int segmentMask;
     /** Page addresses at {@code pageIndex * segmentCount + segment}; 0 where a segment has no such page. */
-    private volatile long[] pages = new long[0];
+    private volatile long[] pages = NO_PAGES;
 
     RowPages(TableLayout layout, TableMemory memory) {
         this.memory = memory;
@@ -39,11 +40,32 @@ final class RowPages {
 
     /** Returns the address of a row, or {@link RowFormat#ABSENT_ROW} if its page is not allocated. */
     long getAddress(int position) {
-        int rowIndex = getRowIndex(position);
-        int entry = getEntry(getSegment(position), rowIndex);
-        long[] currentPages = pages;
-        long page = entry < currentPages.length ? currentPages[entry] : 0;
-        return page == 0 ? RowFormat.ABSENT_ROW : page + (long) (rowIndex & (ROWS_PER_PAGE - 1)) * rowBytes;
+        return getAddress(pages, position);
+    }
+
+    long getAddress(long[] pageTable, int position) {
+        return getAddressInPage(getPage(pageTable, getEntry(position)), position);
+    }
+
+    /** Returns the current page table, which may lack pages that are added later. */
+    long[] getPageTable() {
+        return pages;
+    }
+
+    /** Returns the index of a position's page in the page table. */
+    int getEntry(int position) {
+        return getEntry(getSegment(position), getRowIndex(position));
+    }
+
+    /** Returns a page's address, or 0 if it is not allocated. */
+    static long getPage(long[] pageTable, int entry) {
+        return entry < pageTable.length ? pageTable[entry] : 0;
+    }
+
+    long getAddressInPage(long page, int position) {
+        return page == 0
+                ? RowFormat.ABSENT_ROW
+                : page + (long) (getRowIndex(position) & (ROWS_PER_PAGE - 1)) * rowBytes;
     }
 
     /** Allocates the page that starts at {@code rowIndex} and returns its address. */

@@ -177,7 +177,7 @@ public final class RowReader {
         long start = snapshot.startSequence();
         VarHandle.loadLoadFence();
         long end = log.getEndSequence();
-        if (!log.retainsEntries(start, end)) {
+        if (!log.retainsEntries(start)) {
             return false;
         }
         // Newest first, so that a key's oldest entry is the one that remains.
@@ -191,7 +191,7 @@ public final class RowReader {
             }
         }
         VarHandle.loadLoadFence();
-        return log.retainsEntries(start, log.getEndSequence());
+        return log.retainsEntries(start);
     }
 
     private int selectChain(long id) {

@@ -69,6 +69,11 @@ final class RowStore {
         return indexDescriptors.get(pages.getSegment(hash));
     }
 
+    /** Reads without a fence, for a caller that discards the result if the writer has changed any row meanwhile. */
+    long peekIndexDescriptor(long hash) {
+        return indexDescriptors.getPlain((int) hash & (indexDescriptors.length() - 1));
+    }
+
     int getPosition(long hash, int rowIndex) {
         return pages.getPosition(pages.getSegment(hash), rowIndex);
     }

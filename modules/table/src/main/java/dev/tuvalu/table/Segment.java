@@ -133,8 +133,9 @@ final class Segment {
     /** Rebuilds the index with room for a fifth more rows, which is all that the memory budget allows. */
     private void replaceIndex() {
         long descriptor = KeyIndex.allocateIndex(memory, rowCount + rowCount / 5 + 1);
+        long row = 0;
         for (int rowIndex = 0; rowIndex < rowIndexLimit; rowIndex++) {
-            long row = getRowAddress(rowIndex);
+            row = rowIndex % RowPages.ROWS_PER_PAGE == 0 ? getRowAddress(rowIndex) : row + format.rowBytes();
             if (format.getFeature(row) != RowFormat.NO_FEATURE) {
                 KeyIndex.addEntry(descriptor, hashRowKey(row), rowIndex);
             }

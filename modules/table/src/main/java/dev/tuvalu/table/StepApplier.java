@@ -16,6 +16,8 @@ final class StepApplier {
     private final long[] segmentVersions;
     private final StepColumns columns;
     private final KeyLookup lookup = new KeyLookup();
+    private final long[] selectedRows = new long[KeyLookup.BLOCK_SIZE];
+    private final int[] selectedIndexes = new int[KeyLookup.BLOCK_SIZE];
     private long baseVersion;
 
     /** {@code segmentVersions} is the table's array, which selects the segments that a step applies to. */
@@ -48,38 +50,44 @@ final class StepApplier {
     }
 
     private void applyUpdates(UndoLog undoLog, long clockMillis, int start, int count) {
-        IntList positions = columns.getUpdatePositions();
+        int selectedCount = selectRows(columns.getUpdatePositions(), start, count);
+        undoLog.appendEntries(selectedRows, selectedCount);
+        for (int offset = 0; offset < selectedCount; offset++) {
+            columns.applyUpdate(selectedIndexes[offset], selectedRows[offset]);
+        }
         int firstChange = columns.getKeys().getSize();
-        lookup.findRowsAtPositions(store, positions, start, count);
-        for (int index = start; index < start + count; index++) {
-            if (isSelected(positions.getValue(index))) {
-                long row = lookup.getAddress(index - start);
-                logResidentRow(undoLog, row, positions.getValue(index));
-                columns.applyUpdate(index, row);
-                recordTraining(row, firstChange + index, clockMillis);
-            }
+        for (int offset = 0; offset < selectedCount && format.hasOptimizerState(); offset++) {
+            recordTraining(selectedRows[offset], firstChange + selectedIndexes[offset], clockMillis);
         }
     }
 
     private void applyTombstones(UndoLog undoLog, int start, int count) {
         IntList positions = columns.getTombstonePositions();
-        lookup.findRowsAtPositions(store, positions, start, count);
-        for (int index = start; index < start + count; index++) {
-            if (isSelected(positions.getValue(index))) {
-                logResidentRow(undoLog, lookup.getAddress(index - start), positions.getValue(index));
-                store.removeRow(positions.getValue(index));
-            }
+        int selectedCount = selectRows(positions, start, count);
+        undoLog.appendEntries(selectedRows, selectedCount);
+        for (int offset = 0; offset < selectedCount; offset++) {
+            store.removeRow(positions.getValue(selectedIndexes[offset]));
         }
     }
 
-    private void logResidentRow(UndoLog undoLog, long row, int position) {
-        int feature = format.getFeature(row);
-        checkState(
-                feature != RowFormat.NO_FEATURE,
-                "This copy has diverged from its log: a step changes position %s, which is free at version %s",
-                position,
-                baseVersion);
-        undoLog.appendEntry(feature, format.getId(row), row);
+    /** Lists the rows of a block of positions whose segments are at the step's base version, and returns their number. */
+    private int selectRows(IntList positions, int start, int count) {
+        lookup.findRowsAtPositions(store, positions, start, count);
+        int selectedCount = 0;
+        for (int offset = 0; offset < count; offset++) {
+            int position = positions.getValue(start + offset);
+            if (isSelected(position)) {
+                long row = lookup.getAddress(offset);
+                checkState(
+                        format.getFeature(row) != RowFormat.NO_FEATURE,
+                        "This copy has diverged from its log: a step changes position %s, which is free at version %s",
+                        position,
+                        baseVersion);
+                selectedRows[selectedCount] = row;
+                selectedIndexes[selectedCount++] = start + offset;
+            }
+        }
+        return selectedCount;
     }
 
     private void applyKeyedRows(UndoLog undoLog, long clockMillis, int start, int count) {

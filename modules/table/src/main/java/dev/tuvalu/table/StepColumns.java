@@ -39,6 +39,7 @@ final class StepColumns {
     private final IntList updatePositions = new IntList();
     private final IntList updateOffsets = new IntList();
     private final IntList tombstonePositions = new IntList();
+    private final IntList tombstoneOffsets = new IntList();
     private final IntList optimizerStates = new IntList();
     private final IntList eventCounts = new IntList();
     private ByteBuffer rowColumn = ByteBuffer.allocate(0);
@@ -101,17 +102,18 @@ final class StepColumns {
         int offset = keyedRowsOffset + index * keyedRowBytes + KEY_BYTES;
         long address = row + RowFormat.WEIGHTS_OFFSET;
         int byteCount = keyedRowBytes - KEY_BYTES;
+        byte[] input = rowColumn.array();
         int copied = 0;
         for (; copied + Long.BYTES <= byteCount; copied += Long.BYTES) {
-            NativeMemory.putLong(address + copied, rowColumn.getLong(offset + copied));
+            NativeMemory.putLong(address + copied, Bytes.getLong(input, offset + copied));
         }
         for (; copied < byteCount; copied += Short.BYTES) {
-            NativeMemory.putShort(address + copied, rowColumn.getShort(offset + copied));
+            NativeMemory.putShort(address + copied, Bytes.getShort(input, offset + copied));
         }
     }
 
     void applyUpdate(int index, long row) {
-        codec.applyUpdate(rowColumn, updateOffsets.getValue(index), row + RowFormat.WEIGHTS_OFFSET);
+        codec.applyUpdate(rowColumn.array(), updateOffsets.getValue(index), row + RowFormat.WEIGHTS_OFFSET);
     }
 
     private void parseRowColumn(long version) {
@@ -128,12 +130,8 @@ final class StepColumns {
         int updateCount = input.getInt();
         int tombstoneCount = input.getInt();
         parseKeyedRows(keyedRowCount);
-        parseUpdates(updateCount);
-        tombstonePositions.clear();
-        for (int index = 0, position = -1; index < tombstoneCount; index++) {
-            position = readPosition(position);
-            tombstonePositions.addValue(position);
-        }
+        parseRecords(updateCount, codec.getUpdateBytes(), updatePositions, updateOffsets);
+        parseRecords(tombstoneCount, 0, tombstonePositions, tombstoneOffsets);
         ROW_COLUMN.checkField("number of surplus bytes", input.remaining(), 0);
     }
 
@@ -149,44 +147,60 @@ final class StepColumns {
         }
     }
 
-    private void parseUpdates(int count) {
-        ByteBuffer input = rowColumn;
-        int updateBytes = codec.getUpdateBytes();
-        updatePositions.clear();
-        updateOffsets.clear();
-        for (int index = 0, position = -1; index < count; index++) {
-            position = readPosition(position);
-            if (input.remaining() < updateBytes) {
-                throw new BufferUnderflowException();
-            }
-            updatePositions.addValue(position);
-            updateOffsets.addValue(input.position());
-            input.position(input.position() + updateBytes);
+    /** Parses records that consist of a position gap and a body, whose offset goes to {@code bodyOffsets}. */
+    private void parseRecords(int count, int bodyBytes, IntList positions, IntList bodyOffsets) {
+        ROW_COLUMN.checkRange("record count", count, rowColumn.remaining());
+        byte[] input = rowColumn.array();
+        int[] positionValues = positions.resetValues(count);
+        int[] offsetValues = bodyOffsets.resetValues(count);
+        int limit = rowColumn.limit();
+        int offset = rowColumn.position();
+        long position = -1;
+        for (int index = 0; index < count; index++) {
+            long word = Bytes.getLong(input, offset);
+            long gap = Varints.getValue(word);
+            offset += Varints.getLength(word);
+            offsetValues[index] = offset;
+            offset += bodyBytes;
+            checkOffset(offset, limit);
+            ROW_COLUMN.checkRange("position gap", gap, Integer.MAX_VALUE - 1L - position);
+            position += 1 + gap;
+            positionValues[index] = (int) position;
         }
-    }
-
-    private int readPosition(int previousPosition) {
-        int gap = Varints.readVarint(rowColumn);
-        ROW_COLUMN.checkRange("position gap", gap, Integer.MAX_VALUE - 1L - previousPosition);
-        return previousPosition + 1 + gap;
+        rowColumn.position(offset);
     }
 
     private void parseOptimizerColumn(int rowChecksum) {
         ByteBuffer input = optimizerColumn;
-        optimizerStates.clear();
-        eventCounts.clear();
-        for (int remaining = keys.getSize() + updatePositions.getSize(); remaining > 0; remaining--) {
-            optimizerStates.addValue(input.getInt());
-            eventCounts.addValue(Varints.readVarint(input));
+        byte[] bytes = optimizerColumn.array();
+        int changeCount = keys.getSize() + updatePositions.getSize();
+        int[] states = optimizerStates.resetValues(changeCount);
+        int[] counts = eventCounts.resetValues(changeCount);
+        int limit = input.limit();
+        int offset = input.position();
+        for (int change = 0; change < changeCount; change++) {
+            states[change] = Bytes.getInt(bytes, offset);
+            long word = Bytes.getLong(bytes, offset + Integer.BYTES);
+            counts[change] = (int) Varints.getValue(word);
+            offset += Integer.BYTES + Varints.getLength(word);
+            checkOffset(offset, limit);
         }
+        input.position(offset);
         OPTIMIZER_COLUMN.checkField("row column checksum", input.getInt(), rowChecksum);
         OPTIMIZER_COLUMN.checkField("number of surplus bytes", input.remaining(), 0);
     }
 
-    /** Copies to one kind of buffer, so that parsing is compiled once whatever backs the {@code ByteString}. */
+    private static void checkOffset(int offset, int limit) {
+        if (offset > limit) {
+            throw new BufferUnderflowException();
+        }
+    }
+
+    /** Copies to an array with room to read a whole word at any offset, whatever backs the {@code ByteString}. */
     private static ByteBuffer copyColumn(ByteString column, ByteBuffer reusable) {
+        int capacity = column.size() + Long.BYTES;
         ByteBuffer buffer =
-                reusable.capacity() >= column.size() ? reusable.clear() : ByteBuffer.allocate(column.size() * 5 / 4);
+                reusable.capacity() >= capacity ? reusable.clear() : ByteBuffer.allocate(capacity + capacity / 4);
         column.copyTo(buffer);
         return buffer.flip();
     }

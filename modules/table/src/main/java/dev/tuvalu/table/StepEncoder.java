@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowUpdates;
 import dev.tuvalu.core.data.Schema;
+import java.util.Arrays;
 import java.util.random.RandomGenerator;
 
 /**
@@ -16,22 +17,27 @@ import java.util.random.RandomGenerator;
 public final class StepEncoder {
     private static final EncodedStep EMPTY_STEP = new EncodedStep(ByteString.EMPTY, ByteString.EMPTY, 0, 0, 0, 0);
 
+    /** The rows whose weights and updates stay in the L1 cache between computing and rounding. */
+    private static final int BLOCK_ROWS = 32;
+
     private final UpdateEncoding encoding;
     private final long maxRowCount;
     private final TombstoneSelector tombstoneSelector;
     private final KeyLookup lookup = new KeyLookup();
     private final StepWriter writer;
     private final IntList updatedPositions = new IntList();
-    private final short[] weights;
-    private final float[] update;
+    private final int dimension;
+    private final short[][] blockWeights;
+    private final float[][] blockUpdates;
 
     public StepEncoder(Schema schema, TableSettings settings) {
         encoding = settings.updateEncoding();
         maxRowCount = settings.maxRows() == 0 ? Long.MAX_VALUE : Math.ceilDiv(settings.maxRows(), schema.shardCount());
         tombstoneSelector = new TombstoneSelector(schema);
         writer = new StepWriter(new UpdateCodec(schema.dimension(), encoding.getBitsPerWeight()));
-        weights = new short[schema.dimension() + 1];
-        update = new float[schema.dimension() + 1];
+        dimension = schema.dimension();
+        blockWeights = new short[BLOCK_ROWS][dimension + 1];
+        blockUpdates = new float[BLOCK_ROWS][dimension + 1];
     }
 
     /**
@@ -48,10 +54,10 @@ public final class StepEncoder {
                 table.getMinVersion(),
                 table.getMaxVersion());
         checkArgument(
-                table.getLayout().dimension() == weights.length - 1,
+                table.getLayout().dimension() == dimension,
                 "table has dimension %s; expected %s",
                 table.getLayout().dimension(),
-                weights.length - 1);
+                dimension);
         long version = table.getMinVersion() + 1;
         RowStore store = table.getStore();
         int keyCount = updates.getKeys().getSize();
@@ -60,8 +66,10 @@ public final class StepEncoder {
         RowStore[] singleStore = {store};
         KeyLookup.forEachBlock(keyCount, (start, count) -> {
             lookup.findRows(singleStore, store.getFormat(), updates.getKeys(), start, count);
-            for (int offset = 0; offset < count; offset++) {
-                encodeRow(store.getFormat(), updates, start + offset, offset);
+            for (int from = 0; from < count; from += BLOCK_ROWS) {
+                int to = Math.min(count, from + BLOCK_ROWS);
+                computeUpdates(store.getFormat(), updates, start, from, to);
+                writeRows(updates.getKeys(), start, from, to);
             }
         });
 
@@ -79,23 +87,41 @@ public final class StepEncoder {
                 columns.rows(), columns.optimizer(), insertedCount, updatedCount, expiredCount, evictedCount);
     }
 
-    private void encodeRow(RowFormat format, RowUpdates updates, int index, int lookupOffset) {
-        int position = lookup.getPosition(lookupOffset);
-        long row = lookup.getAddress(lookupOffset);
-        format.readWeights(row, weights, 0);
-        if (position == RowStore.NO_POSITION) {
-            updates.initializeRow(index, weights, 0);
-        } else {
-            updatedPositions.addValue(position);
+    /** Computing and rounding are long dependency chains. In separate loops, the processor overlaps several rows. */
+    private void computeUpdates(RowFormat format, RowUpdates updates, int start, int from, int to) {
+        for (int offset = from; offset < to; offset++) {
+            int index = start + offset;
+            long row = lookup.getAddress(offset);
+            short[] weights = blockWeights[offset - from];
+            if (row == RowFormat.ABSENT_ROW) {
+                Arrays.fill(weights, (short) 0);
+                updates.initializeRow(index, weights, 0);
+            } else {
+                format.readWeights(row, weights, 0);
+                updatedPositions.addValue(lookup.getPosition(offset));
+            }
+            int optimizerState = updates.computeUpdate(
+                    index,
+                    weights,
+                    0,
+                    format.getEventCount(row),
+                    format.getOptimizerState(row),
+                    blockUpdates[offset - from]);
+            writer.writeOptimizerEntry(index, optimizerState, updates.getEventCount(index));
         }
-        int optimizerState = updates.computeUpdate(
-                index, weights, 0, format.getEventCount(row), format.getOptimizerState(row), update);
-        if (position == RowStore.NO_POSITION || encoding == UpdateEncoding.ABSOLUTE) {
-            KeyBatch keys = updates.getKeys();
-            writer.writeKeyedRow(keys.getFeature(index), keys.getId(index), weights, update);
-        } else {
-            writer.writeUpdate(position, weights, update);
+    }
+
+    private void writeRows(KeyBatch keys, int start, int from, int to) {
+        for (int offset = from; offset < to; offset++) {
+            int index = start + offset;
+            int position = lookup.getPosition(offset);
+            short[] weights = blockWeights[offset - from];
+            float[] update = blockUpdates[offset - from];
+            if (position == RowStore.NO_POSITION || encoding == UpdateEncoding.ABSOLUTE) {
+                writer.writeKeyedRow(index, keys.getFeature(index), keys.getId(index), weights, update);
+            } else {
+                writer.writeUpdate(index, position, weights, update);
+            }
         }
-        writer.writeOptimizerEntry(optimizerState, updates.getEventCount(index));
     }
 }

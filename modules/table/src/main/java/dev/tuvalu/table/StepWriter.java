@@ -1,121 +1,146 @@
 package dev.tuvalu.table;
 
-import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.VectorSpecies;
 
 /** Collects changes in any order and writes them in the format that {@link StepColumns} specifies. Reusable. */
 final class StepWriter {
     record Columns(ByteString rows, ByteString optimizer) {}
 
+    private static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_128;
+    /** Copies and varints are written in whole vectors and words, which may extend this far past their end. */
+    private static final int PADDING_BYTES = BYTES.length();
+
     private final UpdateCodec codec;
     private final UpdateRounder rounder;
     private final int keyedRowBytes;
-    private final IntList keyedChanges = new IntList();
-    private final IntList optimizerStates = new IntList();
-    private final IntList eventCounts = new IntList();
-    private ByteBuffer keyedRows = ByteBuffer.allocate(0);
+    private final int updateBytes;
+    private byte[] keyedRows = new byte[0];
+    private int[] keyedChanges = new int[0];
     /** The quantized update of change {@code i} is in the {@code i}th slot. */
-    private ByteBuffer updateSlots = ByteBuffer.allocate(0);
+    private byte[] updateSlots = new byte[0];
     /** For each quantized update: its position in the upper half and its change number in the lower half. */
     private long[] updateOrder = new long[0];
+    /** For each change: its optimizer state in the upper half and its event count in the lower half. */
+    private long[] optimizerEntries = new long[0];
 
+    private int keyedCount;
     private int updateCount;
 
     StepWriter(UpdateCodec codec) {
         this.codec = codec;
         this.rounder = new UpdateRounder(codec.dimension());
         this.keyedRowBytes = StepColumns.getKeyedRowBytes(codec.dimension());
+        this.updateBytes = codec.getUpdateBytes();
     }
 
+    /** Starts a step whose changes are numbered from 0 to {@code changeCount - 1}. */
     void startStep(int changeCount, int seed) {
         if (updateOrder.length < changeCount) {
             int capacity = changeCount + changeCount / 4;
+            keyedRows = new byte[Math.multiplyExact(capacity, keyedRowBytes)];
+            keyedChanges = new int[capacity];
+            updateSlots = new byte[Math.multiplyExact(capacity, updateBytes) + PADDING_BYTES];
             updateOrder = new long[capacity];
-            keyedRows = ByteBuffer.allocate(Math.multiplyExact(capacity, keyedRowBytes))
-                    .order(LITTLE_ENDIAN);
-            updateSlots = ByteBuffer.allocate(Math.multiplyExact(capacity, codec.getUpdateBytes()))
-                    .order(LITTLE_ENDIAN);
+            optimizerEntries = new long[capacity];
         }
         rounder.setSeed(seed);
-        keyedRows.clear();
-        keyedChanges.clear();
-        optimizerStates.clear();
-        eventCounts.clear();
+        keyedCount = 0;
         updateCount = 0;
     }
 
-    void writeKeyedRow(int feature, long id, short[] weights, float[] update) {
-        keyedChanges.addValue(optimizerStates.getSize());
-        int[] changes = rounder.roundUpdate(weights, update, 1);
-        int offset = keyedRows.position();
-        keyedRows.put((byte) feature).putLong(id).position(offset + keyedRowBytes);
+    void writeKeyedRow(int change, int feature, long id, short[] weights, float[] update) {
+        short[] levels = rounder.roundUpdate(weights, update, 1);
+        int offset = keyedCount * keyedRowBytes;
+        keyedChanges[keyedCount++] = change;
+        keyedRows[offset] = (byte) feature;
+        Bytes.putLong(keyedRows, offset + Byte.BYTES, id);
         for (int index = 0; index < weights.length; index++) {
-            keyedRows.putShort(
-                    offset + StepColumns.KEY_BYTES + index * Short.BYTES, (short) (weights[index] + changes[index]));
+            Bytes.putShort(
+                    keyedRows, offset + StepColumns.KEY_BYTES + index * Short.BYTES, weights[index] + levels[index]);
         }
     }
 
-    void writeUpdate(int position, short[] weights, float[] update) {
-        int change = optimizerStates.getSize();
-        updateOrder[updateCount++] = ((long) position << Integer.SIZE) | change;
-        codec.writeUpdate(rounder, weights, update, updateSlots, change * codec.getUpdateBytes());
+    void writeUpdate(int change, int position, short[] weights, float[] update) {
+        updateOrder[updateCount++] = joinHalves(position, change);
+        codec.writeUpdate(rounder, weights, update, updateSlots, change * updateBytes);
     }
 
-    /** Completes the keyed row or the quantized update that was written last. */
-    void writeOptimizerEntry(int optimizerState, int eventCount) {
-        optimizerStates.addValue(optimizerState);
-        eventCounts.addValue(eventCount);
+    void writeOptimizerEntry(int change, int optimizerState, int eventCount) {
+        optimizerEntries[change] = joinHalves(optimizerState, eventCount);
     }
 
     Columns finishStep(TableLayout layout, long version, IntList sortedTombstones) {
         Arrays.sort(updateOrder, 0, updateCount);
         ByteBuffer rows = Envelope.ROW_COLUMN
                 .startFrame(StepColumns.HEADER_BYTES
-                        + keyedRows.position()
-                        + updateCount * codec.getUpdateBytes()
-                        + (updateCount + sortedTombstones.getSize()) * Varints.MAX_BYTES)
+                        + keyedCount * keyedRowBytes
+                        + updateCount * updateBytes
+                        + (updateCount + sortedTombstones.getSize()) * Varints.MAX_BYTES
+                        + PADDING_BYTES)
                 .putLong(version)
                 .putShort((short) layout.dimension())
                 .putShort((short) layout.segmentCount())
                 .put((byte) codec.bits())
-                .putInt(keyedChanges.getSize())
+                .putInt(keyedCount)
                 .putInt(updateCount)
                 .putInt(sortedTombstones.getSize())
-                .put(keyedRows.flip());
-        copyUpdates(rows);
+                .put(keyedRows, 0, keyedCount * keyedRowBytes);
+        int offset = copyUpdates(rows.array(), rows.position());
         for (int index = 0, previousPosition = -1; index < sortedTombstones.getSize(); index++) {
-            previousPosition = writePosition(rows, sortedTombstones.getValue(index), previousPosition);
+            int position = sortedTombstones.getValue(index);
+            offset = writePosition(rows.array(), offset, position, previousPosition);
+            previousPosition = position;
         }
-        ByteBuffer optimizer = createOptimizerColumn(Envelope.finishFrame(rows));
+        ByteBuffer optimizer = createOptimizerColumn(Envelope.finishFrame(rows.position(offset)));
         return new Columns(UnsafeByteOperations.unsafeWrap(rows), UnsafeByteOperations.unsafeWrap(optimizer));
     }
 
-    private void copyUpdates(ByteBuffer rows) {
-        int updateBytes = codec.getUpdateBytes();
+    /** Writes the updates in the order of their positions, and returns the offset after them. */
+    private int copyUpdates(byte[] output, int startOffset) {
+        int vectorBound = BYTES.loopBound(updateBytes + BYTES.length() - 1);
+        int offset = startOffset;
         for (int index = 0, previousPosition = -1; index < updateCount; index++) {
-            previousPosition = writePosition(rows, (int) (updateOrder[index] >>> Integer.SIZE), previousPosition);
-            rows.put(updateSlots.array(), (int) updateOrder[index] * updateBytes, updateBytes);
+            int position = (int) (updateOrder[index] >>> Integer.SIZE);
+            int slotOffset = (int) updateOrder[index] * updateBytes;
+            offset = writePosition(output, offset, position, previousPosition);
+            for (int copied = 0; copied != vectorBound; copied += BYTES.length()) {
+                ByteVector.fromArray(BYTES, updateSlots, slotOffset + copied).intoArray(output, offset + copied);
+            }
+            offset += updateBytes;
+            previousPosition = position;
         }
+        return offset;
     }
 
     private ByteBuffer createOptimizerColumn(int rowChecksum) {
-        ByteBuffer output = Envelope.OPTIMIZER_COLUMN.startFrame(
-                optimizerStates.getSize() * (Integer.BYTES + Varints.MAX_BYTES) + Integer.BYTES);
-        int keyedCount = keyedChanges.getSize();
-        for (int index = 0; index < optimizerStates.getSize(); index++) {
-            int change = index < keyedCount ? keyedChanges.getValue(index) : (int) updateOrder[index - keyedCount];
-            Varints.writeVarint(output.putInt(optimizerStates.getValue(change)), eventCounts.getValue(change));
+        int changeCount = keyedCount + updateCount;
+        ByteBuffer column =
+                Envelope.OPTIMIZER_COLUMN.startFrame(changeCount * (Integer.BYTES + Varints.MAX_BYTES) + PADDING_BYTES);
+        byte[] output = column.array();
+        int offset = column.position();
+        for (int index = 0; index < changeCount; index++) {
+            long entry =
+                    optimizerEntries[index < keyedCount ? keyedChanges[index] : (int) updateOrder[index - keyedCount]];
+            Bytes.putInt(output, offset, (int) (entry >>> Integer.SIZE));
+            offset = Varints.writeVarint(output, offset + Integer.BYTES, (int) entry);
         }
-        Envelope.finishFrame(output.putInt(rowChecksum));
-        return output;
+        Envelope.finishFrame(column.position(offset).putInt(rowChecksum));
+        return column;
     }
 
-    private static int writePosition(ByteBuffer rows, int position, int previousPosition) {
-        Varints.writeVarint(rows, position - previousPosition - 1);
-        return position;
+    private static int writePosition(byte[] output, int offset, int position, int previousPosition) {
+        checkArgument(position > previousPosition, "updates repeats the key of the row at position %s", position);
+        return Varints.writeVarint(output, offset, position - previousPosition - 1);
+    }
+
+    private static long joinHalves(int upper, int lower) {
+        return (long) upper << Integer.SIZE | Integer.toUnsignedLong(lower);
     }
 }

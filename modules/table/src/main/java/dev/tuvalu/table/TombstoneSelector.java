@@ -1,6 +1,5 @@
 package dev.tuvalu.table;
 
-import static com.google.common.base.Preconditions.checkArgument;
 import static dev.tuvalu.table.RowPages.ROWS_PER_PAGE;
 
 import dev.tuvalu.core.data.Schema;
@@ -29,9 +28,12 @@ final class TombstoneSelector {
     private final long[] ttlMillisByFeature;
     private final double cycleMillis;
     private final IntList tombstones = new IntList();
-    private final IntList retainedPositions = new IntList();
-    /** One bit per position: the row is retained or already has a tombstone. */
-    private long[] excludedBits = new long[0];
+    /** One bit per position: the row already has a tombstone. */
+    private long[] tombstoneBits = new long[0];
+    /** Sorted on first use, because most steps have no row to remove. */
+    private IntList retainedPositions = new IntList();
+
+    private boolean retainedPositionsSorted;
 
     private Progress committedProgress = new Progress(ShardTable.NO_VERSION, 0, 0, 0);
     private Progress proposedProgress = committedProgress;
@@ -44,21 +46,20 @@ final class TombstoneSelector {
                 Math.max(1.0, (double) Arrays.stream(ttlMillisByFeature).min().orElseThrow() / SCANS_PER_TTL);
     }
 
-    /** Starts a selection that spares the rows at {@code updatedPositions}. */
+    /** Starts a selection that spares the rows at {@code updatedPositions}, which it may reorder. */
     void startStep(RowStore store, IntList updatedPositions) {
-        clearExclusions(tombstones);
-        clearExclusions(retainedPositions);
+        for (int index = 0; index < tombstones.getSize(); index++) {
+            tombstoneBits[tombstones.getValue(index) >>> 6] = 0;
+        }
+        tombstones.clear();
         long positionLimit =
                 (long) store.getMaxRowIndexLimit() * store.getLayout().segmentCount();
         int wordCount = (int) Math.ceilDiv(positionLimit, Long.SIZE);
-        if (excludedBits.length < wordCount) {
-            excludedBits = new long[wordCount + wordCount / 4];
+        if (tombstoneBits.length < wordCount) {
+            tombstoneBits = new long[wordCount + wordCount / 4];
         }
-        for (int index = 0; index < updatedPositions.getSize(); index++) {
-            int position = updatedPositions.getValue(index);
-            checkArgument(!isExcluded(position), "updates repeats the key of the row at position %s", position);
-            excludeRow(position, retainedPositions);
-        }
+        retainedPositions = updatedPositions;
+        retainedPositionsSorted = false;
     }
 
     /** Continues the scan and returns the number of rows that expire in the step of {@code version}. */
@@ -92,7 +93,7 @@ final class TombstoneSelector {
                 Math.min(remainingCount + insertedCount - maxRowCount, remainingCount - retainedPositions.getSize());
         int evictedCount = Math.clamp(excessCount, 0, insertedCount + MAX_TOMBSTONES_PER_STEP);
         for (int index = 0; index < evictedCount; index++) {
-            excludeRow(sampleIdleRow(store, random), tombstones);
+            addTombstone(sampleIdleRow(store, random));
         }
         return evictedCount;
     }
@@ -115,7 +116,7 @@ final class TombstoneSelector {
                     && clockMillis - format.getUpdateMillis(row) > ttlMillisByFeature[feature]) {
                 int position = pages.getPosition(segment, firstRowIndex + offset);
                 if (!isExcluded(position)) {
-                    excludeRow(position, tombstones);
+                    addTombstone(position);
                 }
             }
         }
@@ -144,18 +145,15 @@ final class TombstoneSelector {
     }
 
     private boolean isExcluded(int position) {
-        return (excludedBits[position >>> 6] >>> position & 1) != 0;
-    }
-
-    private void excludeRow(int position, IntList positions) {
-        excludedBits[position >>> 6] |= 1L << position;
-        positions.addValue(position);
-    }
-
-    private void clearExclusions(IntList positions) {
-        for (int index = 0; index < positions.getSize(); index++) {
-            excludedBits[positions.getValue(index) >>> 6] = 0;
+        if (!retainedPositionsSorted) {
+            retainedPositions.sortValues();
+            retainedPositionsSorted = true;
         }
-        positions.clear();
+        return (tombstoneBits[position >>> 6] >>> position & 1) != 0 || retainedPositions.containsSorted(position);
+    }
+
+    private void addTombstone(int position) {
+        tombstoneBits[position >>> 6] |= 1L << position;
+        tombstones.addValue(position);
     }
 }

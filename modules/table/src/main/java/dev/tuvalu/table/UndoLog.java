@@ -23,6 +23,9 @@ final class UndoLog {
     private final short[] weights;
     private final long[] eventCounts;
     private final AtomicLong endSequence = new AtomicLong();
+    /** The end of the entries that are being written, which overwrite the oldest ones. */
+    private final AtomicLong reservedSequence = new AtomicLong();
+
     private volatile boolean growthRequested;
 
     /** Creates a log of {@code capacity} entries, a power of two. */
@@ -46,29 +49,30 @@ final class UndoLog {
 
     /** Records the current value of a key, whose {@code row} is {@link RowFormat#ABSENT_ROW} before an insertion. */
     void appendEntry(int feature, long id, long row) {
-        long sequence = endSequence.getPlain();
-        int entry = (int) sequence & mask;
-        ids[entry] = id;
-        features[entry] = (byte) feature;
-        presence[entry] = row != RowFormat.ABSENT_ROW;
-        format.readWeights(row, weights, entry * format.weightCount());
-        if (format.hasOptimizerState()) {
-            eventCounts[entry] = format.getEventCount(row);
+        long sequence = reserveEntries(1);
+        writeEntry((int) sequence & mask, feature, id, row);
+        publishEntries(sequence + 1);
+    }
+
+    /** Records the current values of the first {@code count} of {@code rows}, which are resident. */
+    void appendEntries(long[] rows, int count) {
+        long sequence = reserveEntries(count);
+        for (int index = 0; index < count; index++) {
+            long row = rows[index];
+            writeEntry(((int) sequence + index) & mask, format.getFeature(row), format.getId(row), row);
         }
-        endSequence.setRelease(sequence + 1);
-        // A reader that sees the change, or the next entry overwriting an old one, must see this sequence.
-        VarHandle.storeStoreFence();
+        publishEntries(sequence + count);
     }
 
     /** Makes every read that started with this log start again. The writer does not append afterwards. */
     void invalidateEntries() {
-        endSequence.setRelease(INVALIDATED);
-        VarHandle.storeStoreFence();
+        reservedSequence.setRelease(INVALIDATED);
+        publishEntries(INVALIDATED);
     }
 
-    /** Returns whether the entries from {@code startSequence} to {@code end} fit beside the one being written. */
-    boolean retainsEntries(long startSequence, long end) {
-        return end - startSequence <= mask;
+    /** Returns whether the writer has not started to overwrite the entries from {@code startSequence} on. */
+    boolean retainsEntries(long startSequence) {
+        return reservedSequence.getAcquire() - startSequence <= getCapacity();
     }
 
     long getId(long sequence) {
@@ -96,5 +100,29 @@ final class UndoLog {
 
     boolean isGrowthRequested() {
         return growthRequested;
+    }
+
+    private long reserveEntries(int count) {
+        long sequence = endSequence.getPlain();
+        reservedSequence.setRelease(sequence + count);
+        // A reader that sees an old entry overwritten must see the reservation.
+        VarHandle.storeStoreFence();
+        return sequence;
+    }
+
+    private void writeEntry(int entry, int feature, long id, long row) {
+        ids[entry] = id;
+        features[entry] = (byte) feature;
+        presence[entry] = row != RowFormat.ABSENT_ROW;
+        format.readWeights(row, weights, entry * format.weightCount());
+        if (format.hasOptimizerState()) {
+            eventCounts[entry] = format.getEventCount(row);
+        }
+    }
+
+    private void publishEntries(long end) {
+        endSequence.setRelease(end);
+        // A reader that sees a changed row must see this sequence.
+        VarHandle.storeStoreFence();
     }
 }

@@ -1,6 +1,10 @@
 package dev.tuvalu.table;
 
-import java.nio.ByteBuffer;
+import static dev.tuvalu.table.RowFormat.SHORTS;
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.ShortVector;
 
 /**
  * Writes and applies a quantized update, which every copy adds exactly:
@@ -12,14 +16,12 @@ import java.nio.ByteBuffer;
  * </pre>
  *
  * <p>Within a code word, weight {@code i} is at bit {@code 16 * (i % 4) + bits * (i / 4)}. One shift and one mask thus
- * align four codes with four 16-bit weights. The encoder keeps each weight in range, so the decoder adds them as one
- * 64-bit number without carries between weights.
+ * align four codes with four 16-bit weights. The encoder keeps each weight in range, so the decoder never saturates.
+ * Codes beyond the dimension are ignored.
  */
 record UpdateCodec(int dimension, int bits) {
     private static final int CODES_OFFSET = Byte.BYTES + Short.BYTES;
-    private static final int LANE_COUNT = 4;
-    private static final long LANE_LOW_BITS = 0x0001_0001_0001_0001L;
-    private static final long LANE_SIGN_BITS = LANE_LOW_BITS << 15;
+    private static final int GROUP_WEIGHTS = 4;
     private static final int MANTISSA_BITS = 4;
 
     int getUpdateBytes() {
@@ -27,45 +29,72 @@ record UpdateCodec(int dimension, int bits) {
     }
 
     /** Quantizes an update of {@code weights} and writes it at {@code offset}. */
-    void writeUpdate(UpdateRounder rounder, short[] weights, float[] update, ByteBuffer output, int offset) {
-        int zeroCode = 1 << (bits - 1);
-        int scaleCode = encodeScale(Math.ceilDiv(rounder.boundChanges(update), zeroCode - 1));
-        int[] levels = rounder.roundUpdate(weights, update, decodeScale(scaleCode));
-        output.put(offset, (byte) scaleCode).putShort(offset + Byte.BYTES, (short) levels[dimension]);
-        // From here on the levels are padded with zeros.
-        levels[dimension] = 0;
-        int groupsPerWord = Short.SIZE / bits;
+    void writeUpdate(UpdateRounder rounder, short[] weights, float[] update, byte[] output, int offset) {
+        int scaleCode = encodeScale((int) (rounder.boundChanges(update) / (getZeroCode() - 1)) + 1);
+        short[] levels = rounder.roundUpdate(weights, update, decodeScale(scaleCode));
+        output[offset] = (byte) scaleCode;
+        Bytes.putShort(output, offset + Byte.BYTES, levels[dimension]);
         for (int index = 0, wordOffset = offset + CODES_OFFSET; index < dimension; wordOffset += Long.BYTES) {
-            long codes = 0;
-            for (int group = 0; group < groupsPerWord && index < dimension; group++, index += LANE_COUNT) {
-                long lanes = levels[index]
-                        + ((long) levels[index + 1] << 16)
-                        + ((long) levels[index + 2] << 32)
-                        + ((long) levels[index + 3] << 48);
-                codes |= (lanes + zeroCode * LANE_LOW_BITS) << (group * bits);
+            long codes = packLevels(levels, index);
+            index += SHORTS.length();
+            if (bits < Byte.SIZE) {
+                codes |= packLevels(levels, index) << Byte.SIZE;
+                index += SHORTS.length();
             }
-            output.putLong(wordOffset, codes);
+            Bytes.putLong(output, wordOffset, codes);
         }
     }
 
     /** Adds the quantized update at {@code offset} to the weights at {@code weightsAddress}. */
-    void applyUpdate(ByteBuffer input, int offset, long weightsAddress) {
-        long scale = decodeScale(Byte.toUnsignedInt(input.get(offset)));
-        long codeMask = ((1L << bits) - 1) * LANE_LOW_BITS;
-        long zeroCodes = LANE_LOW_BITS << (bits - 1);
-        long biasAddress = weightsAddress + (long) dimension * Short.BYTES;
-        int bias = NativeMemory.getShort(biasAddress) + input.getShort(offset + Byte.BYTES);
-        // The last word may cover the bias and the feature, but its surplus codes are zero and leave them unchanged.
-        for (int index = 0; index < dimension; index += LANE_COUNT) {
-            int bitOffset = index * bits;
-            long codes = input.getLong(offset + CODES_OFFSET + (bitOffset >>> 6) * Long.BYTES);
-            int groupShift = (bitOffset & (Long.SIZE - 1)) >>> 2;
-            long changes = (((codes >>> groupShift) & codeMask) - zeroCodes) * scale;
+    void applyUpdate(byte[] input, int offset, long weightsAddress) {
+        short scale = (short) decodeScale(Byte.toUnsignedInt(input[offset]));
+        int index = 0;
+        for (int vectorBound = dimension & -SHORTS.length(); index != vectorBound; index += SHORTS.length()) {
             long address = weightsAddress + (long) index * Short.BYTES;
-            long unsignedWeights = NativeMemory.getLong(address) ^ LANE_SIGN_BITS;
-            NativeMemory.putLong(address, (unsignedWeights + changes) ^ LANE_SIGN_BITS);
+            long codes = readGroup(input, offset, index);
+            LongVector.broadcast(LongVector.SPECIES_128, codes)
+                    .withLane(1, codes >>> bits)
+                    .reinterpretAsShorts()
+                    .and(getCodeMask())
+                    .sub(getZeroCode())
+                    .mul(scale)
+                    .add(ShortVector.fromMemorySegment(SHORTS, NativeMemory.ADDRESS_SPACE, address, LITTLE_ENDIAN))
+                    .intoMemorySegment(NativeMemory.ADDRESS_SPACE, address, LITTLE_ENDIAN);
         }
-        NativeMemory.putShort(biasAddress, bias);
+        for (; index < dimension; index++) {
+            int code = (int) (readGroup(input, offset, index) >>> (index % GROUP_WEIGHTS * Short.SIZE)) & getCodeMask();
+            addToWeight(weightsAddress, index, (code - getZeroCode()) * scale);
+        }
+        addToWeight(weightsAddress, dimension, Bytes.getShort(input, offset + Byte.BYTES));
+    }
+
+    /** Returns the codes of two groups, at the bits of a word's first two. */
+    private long packLevels(short[] levels, int index) {
+        LongVector groups = ShortVector.fromArray(SHORTS, levels, index)
+                .add(getZeroCode())
+                .and(getCodeMask())
+                .reinterpretAsLongs();
+        return groups.lane(0) | groups.lane(1) << bits;
+    }
+
+    /** Returns the code word of the weight at {@code index}, shifted so that the weight's group is the first. */
+    private long readGroup(byte[] input, int offset, int index) {
+        int bitOffset = (index & -GROUP_WEIGHTS) * bits;
+        long codes = Bytes.getLong(input, offset + CODES_OFFSET + (bitOffset >>> 6) * Long.BYTES);
+        return codes >>> ((bitOffset & (Long.SIZE - 1)) >>> 2);
+    }
+
+    private short getZeroCode() {
+        return (short) (1 << (bits - 1));
+    }
+
+    private short getCodeMask() {
+        return (short) ((1 << bits) - 1);
+    }
+
+    private static void addToWeight(long weightsAddress, int index, int change) {
+        long address = weightsAddress + (long) index * Short.BYTES;
+        NativeMemory.putShort(address, NativeMemory.getShort(address) + change);
     }
 
     /** Returns the code of the smallest representable scale that is at least {@code minScale}. */

@@ -2,6 +2,8 @@ package dev.tuvalu.table;
 
 import static jdk.incubator.vector.VectorOperators.ASHR;
 import static jdk.incubator.vector.VectorOperators.F2I;
+import static jdk.incubator.vector.VectorOperators.GE;
+import static jdk.incubator.vector.VectorOperators.I2S;
 import static jdk.incubator.vector.VectorOperators.LSHR;
 import static jdk.incubator.vector.VectorOperators.LT;
 import static jdk.incubator.vector.VectorOperators.MAX;
@@ -21,8 +23,8 @@ import jdk.incubator.vector.VectorSpecies;
  * does not depend on the vector width. Not thread-safe.
  */
 final class UpdateRounder {
-    /** Lets the caller read levels in groups of four. */
-    private static final int PADDING_LEVELS = 3;
+    /** Lets the caller read levels in groups of 16. */
+    private static final int PADDING_LEVELS = 16;
 
     private static final VectorSpecies<Float> FLOATS = FloatVector.SPECIES_PREFERRED;
     private static final VectorSpecies<Integer> INTS = FLOATS.withLanes(int.class);
@@ -35,63 +37,69 @@ final class UpdateRounder {
     /** The distance from the lowest weight to the highest; larger updates have the same effect. */
     private static final float MAX_UPDATE = 65_535 * RowBatch.WEIGHT_UNIT;
 
+    private static final int MAX_UPDATE_BITS = Float.floatToRawIntBits(MAX_UPDATE);
+    private static final int INFINITY_BITS = Float.floatToRawIntBits(Float.POSITIVE_INFINITY);
+
     private final int dimension;
     private final int vectorBound;
-    private final int[] levels;
+    private final short[] levels;
     private int randomCounter;
 
     UpdateRounder(int dimension) {
         this.dimension = dimension;
         this.vectorBound = FLOATS.loopBound(dimension);
-        this.levels = new int[dimension + 1 + PADDING_LEVELS];
+        this.levels = new short[dimension + 1 + PADDING_LEVELS];
     }
 
     void setSeed(int seed) {
         randomCounter = seed;
     }
 
-    /** Returns a number of fixed-point units that exceeds the change of every embedding weight. */
-    int boundChanges(float[] update) {
+    /** Returns the largest change of an embedding weight, in fixed-point units. */
+    float boundChanges(float[] update) {
         int maxBits = 0;
-        for (int index = 0; index < vectorBound; index += FLOATS.length()) {
-            maxBits = Math.max(
-                    maxBits, loadUpdate(update, index).abs().reinterpretAsInts().reduceLanes(MAX));
+        for (int index = 0; index != vectorBound; index += FLOATS.length()) {
+            maxBits = Math.max(maxBits, limitMagnitudes(loadBits(update, index)).reduceLanes(MAX));
         }
         for (int index = vectorBound; index < dimension; index++) {
             maxBits = Math.max(maxBits, Float.floatToRawIntBits(Math.abs(limitUpdate(update[index]))));
         }
-        return (int) (Float.intBitsToFloat(maxBits) / RowBatch.WEIGHT_UNIT) + 1;
+        return Float.intBitsToFloat(maxBits) / RowBatch.WEIGHT_UNIT;
     }
 
     /**
      * Returns each embedding weight's change as a multiple of {@code scale}, followed by the bias's change in
-     * fixed-point units and by {@link #PADDING_LEVELS} zeros. The next call overwrites the array.
+     * fixed-point units and by {@link #PADDING_LEVELS} zeros, all modulo 2^16. The next call overwrites the array.
      */
-    int[] roundUpdate(short[] weights, float[] update, int scale) {
+    short[] roundUpdate(short[] weights, float[] update, int scale) {
         float factor = FRACTIONS_PER_REAL_UNIT / scale;
-        boolean mayOverflow = false;
-        for (int index = 0; index < vectorBound; index += FLOATS.length()) {
-            IntVector fractions =
-                    (IntVector) loadUpdate(update, index).mul(factor).convert(F2I, 0);
-            IntVector rounded = fractions.add(createRandomFractions(index)).lanewise(ASHR, FRACTION_BITS);
-            rounded.intoArray(levels, index);
-            IntVector current =
-                    (IntVector) ShortVector.fromArray(SHORTS, weights, index).convertShape(S2I, INTS, 0);
-            mayOverflow |= !rounded.mul(scale)
-                    .add(current)
-                    .abs()
-                    .compare(LT, Short.MAX_VALUE)
-                    .allTrue();
+        int index = 0;
+        while (index != vectorBound && roundVector(weights, update, index, factor, scale)) {
+            index += FLOATS.length();
         }
-        for (int index = vectorBound; index < dimension; index++) {
+        for (; index < dimension; index++) {
             levels[index] = limitLevel(roundValue(update, index, factor), weights[index], scale);
         }
         levels[dimension] = limitLevel(roundValue(update, dimension, FRACTIONS_PER_REAL_UNIT), weights[dimension], 1);
-        for (int index = 0; mayOverflow && index < vectorBound; index++) {
-            levels[index] = limitLevel(levels[index], weights[index], scale);
-        }
         randomCounter += dimension + 1;
         return levels;
+    }
+
+    /** Returns false if a weight may overflow, which only the scalar code prevents. */
+    private boolean roundVector(short[] weights, float[] update, int index, float factor, int scale) {
+        IntVector bits = loadBits(update, index);
+        FloatVector limited =
+                limitMagnitudes(bits).or(bits.and(Integer.MIN_VALUE)).reinterpretAsFloats();
+        IntVector fractions = (IntVector) limited.mul(factor).convert(F2I, 0);
+        IntVector rounded = fractions.add(createRandomFractions(index)).lanewise(ASHR, FRACTION_BITS);
+        ((ShortVector) rounded.convertShape(I2S, SHORTS, 0)).intoArray(levels, index);
+        IntVector current =
+                (IntVector) ShortVector.fromArray(SHORTS, weights, index).convertShape(S2I, INTS, 0);
+        return rounded.mul(scale)
+                .add(current)
+                .abs()
+                .compare(LT, Short.MAX_VALUE)
+                .allTrue();
     }
 
     private int roundValue(float[] update, int index, float factor) {
@@ -99,19 +107,22 @@ final class UpdateRounder {
     }
 
     /** Returns the level nearest to {@code level} at which the weight stays in range. */
-    private static int limitLevel(int level, short weight, int scale) {
+    private static short limitLevel(int level, short weight, int scale) {
         int result = weight + level * scale;
-        return result == (short) result
-                ? level
-                : (Math.clamp(result, Short.MIN_VALUE, Short.MAX_VALUE) - weight) / scale;
+        return (short)
+                (result == (short) result
+                        ? level
+                        : (Math.clamp(result, Short.MIN_VALUE, Short.MAX_VALUE) - weight) / scale);
     }
 
-    private static FloatVector loadUpdate(float[] update, int index) {
-        FloatVector values = FloatVector.fromArray(FLOATS, update, index);
-        return FloatVector.zero(FLOATS)
-                .blend(values, values.abs().compare(LT, Float.POSITIVE_INFINITY))
-                .min(MAX_UPDATE)
-                .max(-MAX_UPDATE);
+    private static IntVector loadBits(float[] update, int index) {
+        return FloatVector.fromArray(FLOATS, update, index).reinterpretAsInts();
+    }
+
+    /** Works on the bits, because a floating-point minimum takes several instructions to order NaN and zeros. */
+    private static IntVector limitMagnitudes(IntVector bits) {
+        IntVector magnitudes = bits.and(Integer.MAX_VALUE);
+        return magnitudes.min(MAX_UPDATE_BITS).blend(0, magnitudes.compare(GE, INFINITY_BITS));
     }
 
     private static float limitUpdate(float value) {

@@ -1,31 +1,35 @@
 package dev.tuvalu.table;
 
-import java.nio.ByteBuffer;
-
-/** Non-negative integers in 7-bit groups, lowest first; the high bit of a byte announces another group. */
+/**
+ * Non-negative integers in 7-bit groups, lowest first; the high bit of a byte announces another group.
+ *
+ * <p>Lengths are unpredictable, so a value is processed as one 64-bit word without branches. An array must have 8 bytes
+ * from a value's offset on, and a write may overwrite all of them.
+ */
 final class Varints {
     static final int MAX_BYTES = 5;
 
+    private static final long VALUE_BITS = 0x7F_7F7F_7F7FL;
+    private static final long CONTINUATION_BITS = 0x80_8080_8080L;
+
     private Varints() {}
 
-    static void writeVarint(ByteBuffer output, int value) {
-        int remainder = value;
-        for (; remainder >>> 7 != 0; remainder >>>= 7) {
-            output.put((byte) (remainder | 0x80));
-        }
-        output.put((byte) remainder);
+    /** Writes a value and returns the offset after it. */
+    static int writeVarint(byte[] output, int offset, int value) {
+        long groups = Long.expand(value, VALUE_BITS);
+        int lastIndex = (Long.SIZE - 1 - Long.numberOfLeadingZeros(groups | 1)) >>> 3;
+        Bytes.putLong(output, offset, groups | (CONTINUATION_BITS & ((1L << (lastIndex * Byte.SIZE)) - 1)));
+        return offset + lastIndex + 1;
     }
 
-    /** Returns the next value, which is negative if it is malformed. */
-    static int readVarint(ByteBuffer input) {
-        int value = 0;
-        for (int shift = 0; shift < Integer.SIZE; shift += 7) {
-            byte group = input.get();
-            value |= (group & 0x7F) << shift;
-            if (group >= 0) {
-                return value;
-            }
-        }
-        return -1;
+    /** Returns the length of the value that starts {@code word}, which exceeds {@link #MAX_BYTES} if it is malformed. */
+    static int getLength(long word) {
+        return (Long.numberOfTrailingZeros(~word & CONTINUATION_BITS) >>> 3) + 1;
+    }
+
+    /** Returns the value that starts {@code word}, which is negative if it is malformed. */
+    static long getValue(long word) {
+        long lastBytes = ~word & CONTINUATION_BITS;
+        return lastBytes == 0 ? -1 : Long.compress(word & (lastBytes ^ (lastBytes - 1)), VALUE_BITS);
     }
 }
