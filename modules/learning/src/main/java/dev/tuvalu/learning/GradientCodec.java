@@ -27,7 +27,9 @@ final class GradientCodec {
     private static final VarHandle INT64_LE =
             MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
+    private final KeyBatch pushedKeys = new KeyBatch();
     private byte[] buffer = new byte[0];
+    private int[] rows = new int[0];
 
     static ByteString encodeRows(KeyBatch keys, RowBatch pulledRows, RowGradients gradients, int fromRow, int toRow) {
         if (fromRow == toRow) {
@@ -65,12 +67,25 @@ final class GradientCodec {
             buffer = new byte[Math.max(size, buffer.length * 2)];
         }
         encoded.copyTo(buffer, 0);
-        index.reserveKeys(size / rowBytes);
-        for (int offset = HEADER_BYTES; offset < size; offset += rowBytes) {
-            int countAndFeature = (int) INT32_LE.get(buffer, offset);
-            int row = index.addKey(countAndFeature & 0xFF, (long) INT64_LE.get(buffer, offset + ID_OFFSET));
-            sums.growTo(row + 1);
-            sums.addEncodedValues(row, countAndFeature >>> Byte.SIZE, buffer, offset + VALUES_OFFSET);
+        int rowCount = size / rowBytes;
+        findRows(rowCount, rowBytes, index);
+        sums.growTo(index.getKeys().getSize());
+        for (int entry = 0; entry < rowCount; entry++) {
+            int offset = HEADER_BYTES + entry * rowBytes;
+            int eventCount = (int) INT32_LE.get(buffer, offset) >>> Byte.SIZE;
+            sums.addEncodedValues(rows[entry], eventCount, buffer, offset + VALUES_OFFSET);
         }
+    }
+
+    private void findRows(int rowCount, int rowBytes, KeyIndex index) {
+        if (rowCount > rows.length) {
+            rows = new int[2 * rowCount];
+        }
+        pushedKeys.clear();
+        for (int entry = 0; entry < rowCount; entry++) {
+            int offset = HEADER_BYTES + entry * rowBytes;
+            pushedKeys.add(buffer[offset] & 0xFF, (long) INT64_LE.get(buffer, offset + ID_OFFSET));
+        }
+        index.addKeys(pushedKeys, rows);
     }
 }

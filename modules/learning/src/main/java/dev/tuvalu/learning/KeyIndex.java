@@ -13,26 +13,57 @@ final class KeyIndex {
     private int[] slots = new int[MIN_CAPACITY];
 
     private int capacity = MIN_CAPACITY;
+    /** The capacity that the reservations since the last {@link #clear} needed. */
+    private int requiredCapacity = MIN_CAPACITY;
+
+    /** Receives the prefetching loads, which the compiler would otherwise remove. */
+    @SuppressWarnings("UnusedVariable")
+    private int prefetchSink;
+
+    /** Adds the keys of {@code batch} that are new, and writes each key's index to {@code indexes}. */
+    void addKeys(KeyBatch batch, int[] indexes) {
+        int count = batch.getSize();
+        reserveKeys(count);
+        for (int entry = 0; entry < count; entry++) {
+            indexes[entry] = getHomeSlot(batch.getFeature(entry), batch.getId(entry));
+        }
+        // The probing loop mispredicts branches, which would keep its cache misses from overlapping.
+        int sink = 0;
+        for (int entry = 0; entry < count; entry++) {
+            sink += slots[indexes[entry]];
+        }
+        prefetchSink = sink;
+        for (int entry = 0; entry < count; entry++) {
+            indexes[entry] = addKey(indexes[entry], batch.getFeature(entry), batch.getId(entry));
+        }
+    }
 
     /** Makes room for {@code keyCount} more keys. */
     void reserveKeys(int keyCount) {
         int required = Math.multiplyExact(keys.getSize() + keyCount, SLOTS_PER_KEY);
-        if (required <= capacity) {
+        requiredCapacity = Math.max(requiredCapacity, Integer.highestOneBit(Math.max(1, required - 1)) * 2);
+        if (requiredCapacity <= capacity) {
             return;
         }
         Arrays.fill(slots, 0, capacity, 0);
-        capacity = Integer.highestOneBit(required - 1) * 2;
+        capacity = requiredCapacity;
         if (capacity > slots.length) {
             slots = new int[capacity];
         }
         for (int index = 0; index < keys.getSize(); index++) {
-            slots[findSlot(keys.getFeature(index), keys.getId(index))] = index + 1;
+            int feature = keys.getFeature(index);
+            long id = keys.getId(index);
+            slots[findSlot(getHomeSlot(feature, id), feature, id)] = index + 1;
         }
     }
 
     /** Returns the key's index, after adding the key to the reserved room if it is new. */
     int addKey(int feature, long id) {
-        int slot = findSlot(feature, id);
+        return addKey(getHomeSlot(feature, id), feature, id);
+    }
+
+    private int addKey(int homeSlot, int feature, long id) {
+        int slot = findSlot(homeSlot, feature, id);
         if (slots[slot] == 0) {
             keys.add(feature, id);
             slots[slot] = keys.getSize();
@@ -44,14 +75,20 @@ final class KeyIndex {
         return keys;
     }
 
+    /** Keeps the capacity that was just needed, so that a similar step does not rehash its keys. */
     void clear() {
         Arrays.fill(slots, 0, capacity, 0);
-        capacity = MIN_CAPACITY;
+        capacity = requiredCapacity;
+        requiredCapacity = MIN_CAPACITY;
         keys.clear();
     }
 
-    private int findSlot(int feature, long id) {
-        int slot = (int) KeyBatch.hashKey(feature, id) & (capacity - 1);
+    private int getHomeSlot(int feature, long id) {
+        return (int) KeyBatch.hashKey(feature, id) & (capacity - 1);
+    }
+
+    private int findSlot(int homeSlot, int feature, long id) {
+        int slot = homeSlot;
         while (slots[slot] != 0 && (keys.getId(slots[slot] - 1) != id || keys.getFeature(slots[slot] - 1) != feature)) {
             slot = (slot + 1) & (capacity - 1);
         }

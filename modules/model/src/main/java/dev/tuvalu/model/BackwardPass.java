@@ -25,7 +25,6 @@ public final class BackwardPass {
     private final float[] curvatures = new float[BLOCK_SIZE];
     private final float[] squaredNorms = new float[BLOCK_SIZE];
     private final float[] squaredInputNorms = new float[BLOCK_SIZE];
-    private final Matrix partialSums = Matrix.allocate(BLOCK_SIZE, VectorMath.MAX_LANES);
     private @Nullable DenseNetwork transposedNetwork;
     private int eventCount;
 
@@ -174,9 +173,6 @@ public final class BackwardPass {
     }
 
     private void computeSquaredNorms(Matrix rows, int columnCount, float[] norms) {
-        Arrays.fill(norms, 0, eventCount, 0);
-        Arrays.fill(partialSums.values(), 0, eventCount * partialSums.stride(), 0);
-        MatrixMath.addPartialDotProducts(1, rows, rows, partialSums, eventCount, columnCount);
-        MatrixMath.addPartialSums(partialSums, norms, eventCount);
+        MatrixMath.computeSquaredNorms(rows, norms, eventCount, columnCount);
     }
 }

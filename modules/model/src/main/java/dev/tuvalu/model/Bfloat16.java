@@ -25,7 +25,7 @@ final class Bfloat16 {
 
     static void encodeValues(float[] source, int sourceOffset, byte[] target, int targetOffset, int length) {
         int index = 0;
-        for (; index <= length - SHORTS.length(); index += LANES) {
+        for (; index != (length & -LANES); index += LANES) {
             FloatVector.fromArray(FLOATS, source, sourceOffset + index)
                     .reinterpretAsInts()
                     .add(ROUNDING_BIAS)
@@ -35,14 +35,13 @@ final class Bfloat16 {
                     .intoArray(target, targetOffset + index * Short.BYTES);
         }
         for (; index < length; index++) {
-            int bits = Float.floatToRawIntBits(source[sourceOffset + index]);
-            INT16_LE.set(target, targetOffset + index * Short.BYTES, (short) ((bits + ROUNDING_BIAS) >>> Short.SIZE));
+            writeValue(source[sourceOffset + index], target, targetOffset + index * Short.BYTES);
         }
     }
 
     static void addValues(byte[] source, int sourceOffset, float[] target, int targetOffset, int length) {
         int index = 0;
-        for (; index <= length - SHORTS.length(); index += LANES) {
+        for (; index != (length & -LANES); index += LANES) {
             ((IntVector) ByteVector.fromArray(BYTES, source, sourceOffset + index * Short.BYTES)
                             .reinterpretAsShorts()
                             .convertShape(VectorOperators.S2I, INTS, 0))
@@ -54,6 +53,10 @@ final class Bfloat16 {
         for (; index < length; index++) {
             target[targetOffset + index] += readValue(source, sourceOffset + index * Short.BYTES);
         }
+    }
+
+    static void writeValue(float value, byte[] target, int offset) {
+        INT16_LE.set(target, offset, (short) ((Float.floatToRawIntBits(value) + ROUNDING_BIAS) >>> Short.SIZE));
     }
 
     static float readValue(byte[] source, int offset) {

@@ -22,6 +22,8 @@ final class MatrixMath {
     /** The column count of a product is a multiple of this. */
     static final int TILE_COLUMNS = 2 * MAX_LANES;
 
+    private static final float[] ONES = {1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1};
+
     private MatrixMath() {}
 
     /** Computes {@code target += left * right}, over {@code depth} rows of {@code right} from {@code rightRow}. */
@@ -117,7 +119,7 @@ final class MatrixMath {
     static void convertRows(
             short[] source, int[] sourceOffsets, Matrix target, int fromRow, int toRow, int columnCount) {
         int column = 0;
-        for (; column <= columnCount - SHORTS.length(); column += LANES) {
+        for (; column <= columnCount - LANES; column += LANES) {
             for (int row = fromRow; row < toRow; row++) {
                 var converted = (FloatVector) ShortVector.fromArray(SHORTS, source, sourceOffsets[row] + column)
                         .convertShape(VectorOperators.S2F, FLOATS, 0);
@@ -200,16 +202,17 @@ final class MatrixMath {
 
     /** Adds each row's partial sums to its element of {@code totals}. */
     static void addPartialSums(Matrix partialSums, float[] totals, int rowCount) {
-        float[] values = partialSums.values();
         for (int row = 0; row < rowCount; row++) {
-            int index = partialSums.getRowOffset(row);
-            totals[row] += (sumFour(values, index) + sumFour(values, index + 4))
-                    + (sumFour(values, index + 8) + sumFour(values, index + 12));
+            totals[row] +=
+                    VectorMath.sumProducts(partialSums.values(), partialSums.getRowOffset(row), ONES, 0, MAX_LANES);
         }
     }
 
-    private static float sumFour(float[] values, int index) {
-        return (values[index] + values[index + 1]) + (values[index + 2] + values[index + 3]);
+    static void computeSquaredNorms(Matrix rows, float[] norms, int rowCount, int columnCount) {
+        for (int row = 0; row < rowCount; row++) {
+            int offset = rows.getRowOffset(row);
+            norms[row] = VectorMath.computeDotProduct(rows.values(), offset, rows.values(), offset, columnCount);
+        }
     }
 
     private static FloatVector loadVector(Matrix matrix, int row, int column) {

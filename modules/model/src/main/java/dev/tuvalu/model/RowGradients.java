@@ -57,15 +57,23 @@ public final class RowGradients {
     }
 
     public void encodeValues(int row, short pulledBias, byte[] target, int targetOffset) {
-        Bfloat16.encodeValues(values, getRowOffset(row), target, targetOffset, dimension + WEIGHTED_BIAS);
-        Bfloat16.INT16_LE.set(target, targetOffset + (dimension + WEIGHTED_BIAS) * Short.BYTES, pulledBias);
+        Bfloat16.encodeValues(values, getRowOffset(row), target, targetOffset, dimension);
+        int offset = targetOffset + dimension * Short.BYTES;
+        // The JIT unrolls a loop of constant length completely.
+        for (int index = 0; index < WEIGHTED_BIAS; index++) {
+            Bfloat16.writeValue(values[findValue(row, index)], target, offset + index * Short.BYTES);
+        }
+        Bfloat16.INT16_LE.set(target, offset + WEIGHTED_BIAS * Short.BYTES, pulledBias);
     }
 
     public void addEncodedValues(int row, int eventCount, byte[] source, int sourceOffset) {
-        Bfloat16.addValues(source, sourceOffset, values, getRowOffset(row), dimension + WEIGHTED_BIAS);
-        float curvature = Bfloat16.readValue(source, sourceOffset + (dimension + BIAS_CURVATURE) * Short.BYTES);
-        short pulledBias =
-                (short) Bfloat16.INT16_LE.get(source, sourceOffset + (dimension + WEIGHTED_BIAS) * Short.BYTES);
+        Bfloat16.addValues(source, sourceOffset, values, getRowOffset(row), dimension);
+        int offset = sourceOffset + dimension * Short.BYTES;
+        for (int index = 0; index < WEIGHTED_BIAS; index++) {
+            values[findValue(row, index)] += Bfloat16.readValue(source, offset + index * Short.BYTES);
+        }
+        float curvature = Bfloat16.readValue(source, offset + BIAS_CURVATURE * Short.BYTES);
+        short pulledBias = (short) Bfloat16.INT16_LE.get(source, offset + WEIGHTED_BIAS * Short.BYTES);
         values[findValue(row, WEIGHTED_BIAS)] += curvature * pulledBias;
         eventCounts[row] += eventCount;
     }
@@ -125,13 +133,8 @@ public final class RowGradients {
     /** Returns the squared length of a Jacobian along the row's gradient so far, or its upper bound without one. */
     private float projectOnGradient(int row, float[] jacobian, int jacobianOffset, float squaredNorm) {
         int offset = getRowOffset(row);
-        float product = 0;
-        float squaredGradient = 0;
-        for (int index = 0; index < dimension; index++) {
-            float gradient = values[offset + index];
-            product += gradient * jacobian[jacobianOffset + index];
-            squaredGradient += gradient * gradient;
-        }
+        float product = VectorMath.computeDotProduct(values, offset, jacobian, jacobianOffset, dimension);
+        float squaredGradient = VectorMath.computeDotProduct(values, offset, values, offset, dimension);
         return squaredGradient > 0 ? product * product / squaredGradient : squaredNorm;
     }
 

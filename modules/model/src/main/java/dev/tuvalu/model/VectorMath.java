@@ -3,20 +3,29 @@ package dev.tuvalu.model;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorShape;
+import jdk.incubator.vector.VectorShuffle;
 import jdk.incubator.vector.VectorSpecies;
 
-/** Element-wise operations on array ranges of any length. Results do not depend on the vector width. */
+/**
+ * Operations on array ranges of any length. Results do not depend on the vector width.
+ *
+ * <p>Most ranges are one vector long, so the loops end on {@code !=}. With {@code <} the JIT prepares a loop for
+ * unrolling, and that preparation costs more than the one iteration.
+ */
 final class VectorMath {
     /** The widest supported vector, in floats. Padded lengths are multiples of it. */
     static final int MAX_LANES = 16;
 
-    static final VectorSpecies<Float> FLOATS = FloatVector.SPECIES_PREFERRED.length() > MAX_LANES
-            ? FloatVector.SPECIES_512
-            : FloatVector.SPECIES_PREFERRED;
-    static final int LANES = FLOATS.length();
-
+    static final int LANES = Math.clamp(FloatVector.SPECIES_PREFERRED.length(), 4, MAX_LANES);
+    static final VectorSpecies<Float> FLOATS =
+            VectorSpecies.of(float.class, VectorShape.forBitSize(LANES * Float.SIZE));
     static final VectorSpecies<Short> SHORTS =
-            VectorSpecies.of(short.class, VectorShape.forBitSize(Math.max(64, LANES * Short.SIZE)));
+            VectorSpecies.of(short.class, VectorShape.forBitSize(LANES * Short.SIZE));
+
+    private static final VectorShuffle<Float> SWAP_SINGLES = createSwap(1);
+    private static final VectorShuffle<Float> SWAP_PAIRS = createSwap(2);
+    private static final VectorShuffle<Float> SWAP_FOURS = createSwap(4);
+    private static final VectorShuffle<Float> SWAP_EIGHTS = createSwap(8);
 
     private VectorMath() {}
 
@@ -29,7 +38,7 @@ final class VectorMath {
             float factor, float[] source, int sourceOffset, float[] target, int targetOffset, int length) {
         FloatVector factors = FloatVector.broadcast(FLOATS, factor);
         int index = 0;
-        for (; index <= length - LANES; index += LANES) {
+        for (; index != (length & -LANES); index += LANES) {
             FloatVector.fromArray(FLOATS, source, sourceOffset + index)
                     .fma(factors, FloatVector.fromArray(FLOATS, target, targetOffset + index))
                     .intoArray(target, targetOffset + index);
@@ -43,7 +52,7 @@ final class VectorMath {
     static void scaleAndClip(
             float factor, float limit, float[] source, int sourceOffset, float[] target, int targetOffset, int length) {
         int index = 0;
-        for (; index <= length - LANES; index += LANES) {
+        for (; index != (length & -LANES); index += LANES) {
             FloatVector scaled =
                     FloatVector.fromArray(FLOATS, source, sourceOffset + index).mul(factor);
             // Comparisons are several times cheaper than min and max, which must order NaN and signed zeros.
@@ -55,6 +64,41 @@ final class VectorMath {
         for (; index < length; index++) {
             target[targetOffset + index] = clipValue(source[sourceOffset + index] * factor, limit);
         }
+    }
+
+    static float computeDotProduct(float[] left, int leftOffset, float[] right, int rightOffset, int length) {
+        float sum = 0;
+        int index = 0;
+        for (; index != (length & -MAX_LANES); index += MAX_LANES) {
+            sum += sumProducts(left, leftOffset + index, right, rightOffset + index, MAX_LANES);
+        }
+        for (; index < length; index++) {
+            sum += left[leftOffset + index] * right[rightOffset + index];
+        }
+        return sum;
+    }
+
+    /**
+     * Adds {@code length} products in a binary tree of neighbors; the length is a power of two from {@link #LANES} on.
+     * The order of {@code reduceLanes} differs between processors and JIT tiers.
+     */
+    static float sumProducts(float[] left, int leftOffset, float[] right, int rightOffset, int length) {
+        if (length > LANES) {
+            int half = length / 2;
+            return sumProducts(left, leftOffset, right, rightOffset, half)
+                    + sumProducts(left, leftOffset + half, right, rightOffset + half, half);
+        }
+        FloatVector sums =
+                FloatVector.fromArray(FLOATS, left, leftOffset).mul(FloatVector.fromArray(FLOATS, right, rightOffset));
+        sums = sums.add(sums.rearrange(SWAP_SINGLES));
+        sums = sums.add(sums.rearrange(SWAP_PAIRS));
+        if (LANES > 4) {
+            sums = sums.add(sums.rearrange(SWAP_FOURS));
+        }
+        if (LANES > 8) {
+            sums = sums.add(sums.rearrange(SWAP_EIGHTS));
+        }
+        return sums.lane(0);
     }
 
     static float clipValue(float value, float limit) {
@@ -77,5 +121,9 @@ final class VectorMath {
         series = Math.fma(remainder, series, 1f);
         float powerOfTwo = Float.intBitsToFloat(((int) whole + Float.MAX_EXPONENT) << (Float.PRECISION - 1));
         return 1 / Math.fma(series, powerOfTwo, 1f);
+    }
+
+    private static VectorShuffle<Float> createSwap(int distance) {
+        return VectorShuffle.fromOp(FLOATS, lane -> (lane ^ distance) % LANES);
     }
 }
