@@ -28,7 +28,8 @@ final class SyntheticEvents {
             for (int feature = 0; feature < ids.length; feature++) {
                 ids[feature] = events.getColumn(feature)[event];
             }
-            consumer.addEvent(ids, events.getLabels()[event] == 1, 1000 * (previousEventCount + event) / eventsPerSecond);
+            consumer.addEvent(
+                    ids, events.getLabels()[event] == 1, 1000 * (previousEventCount + event) / eventsPerSecond);
         }
     }
 }

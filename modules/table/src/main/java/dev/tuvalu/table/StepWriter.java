@@ -10,6 +10,7 @@ import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.VectorSpecies;
 
 /** Collects changes in any order and writes them in the format that {@link StepColumns} specifies. Reusable. */
+@SuppressWarnings("ByteBufferBackingArray") // Envelope allocates each frame, so its array offset is 0.
 final class StepWriter {
     record Columns(ByteString rows, ByteString optimizer) {}
 
