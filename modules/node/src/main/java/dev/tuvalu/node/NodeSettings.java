@@ -8,10 +8,12 @@ import com.google.common.net.HostAndPort;
 import com.typesafe.config.Config;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.Role;
+import java.time.Duration;
 import java.util.List;
 
 /** The {@code node} section of the configuration, and {@code cluster.coordinators}. */
-record NodeSettings(Role role, String name, String host, int port, String machine, List<String> coordinators) {
+record NodeSettings(
+        Role role, String name, String host, int port, String machine, List<String> coordinators, Duration maxWarmUp) {
     private static final ImmutableList<Role> ROLES =
             ImmutableList.of(Role.COORDINATOR, Role.STORAGE, Role.INGEST, Role.TRAINER, Role.REPLICA);
 
@@ -22,6 +24,7 @@ record NodeSettings(Role role, String name, String host, int port, String machin
                 name);
         checkArgument(
                 !coordinators.isEmpty(), "cluster.coordinators is empty; expected the host:port of each coordinator");
+        checkArgument(!maxWarmUp.isNegative(), "node.max_warm_up is %s; expected 0s or more", maxWarmUp);
     }
 
     static NodeSettings fromConfig(Config config) {
@@ -39,7 +42,8 @@ record NodeSettings(Role role, String name, String host, int port, String machin
                 host,
                 config.getInt("node.port"),
                 machine.isEmpty() ? host : machine,
-                config.getStringList("cluster.coordinators"));
+                config.getStringList("cluster.coordinators"),
+                config.getDuration("node.max_warm_up"));
     }
 
     int getPublicPort() {

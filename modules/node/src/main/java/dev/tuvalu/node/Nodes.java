@@ -71,6 +71,9 @@ public final class Nodes implements AutoCloseable {
         if (settings.role() == Role.COORDINATOR) {
             addResource(CoordinatorServer.start(config));
         }
+        var warmUp = CompletableFuture.runAsync(
+                () -> WarmUp.compileKernels(settings.role(), config, settings.maxWarmUp()),
+                task -> Thread.ofPlatform().name("warm-up").daemon().start(task));
         var security = SecuritySettings.fromConfig(config);
         int coreCount =
                 settings.role() == Role.COORDINATOR ? 1 : Runtime.getRuntime().availableProcessors();
@@ -96,6 +99,7 @@ public final class Nodes implements AutoCloseable {
             assembler.startCoordinator(connectStorage(metrics));
             return assembler.getStarted();
         }
+        warmUp.join();
         NodeServices services = switch (settings.role()) {
             case INGEST -> assembler.startIngest(connectStorage(metrics));
             case TRAINER -> assembler.startTrainer(connectStorage(metrics), new TableMemory());

@@ -1,0 +1,117 @@
+package dev.tuvalu.node;
+
+import com.google.protobuf.ByteString;
+import com.typesafe.config.Config;
+import dev.tuvalu.core.data.KeyBatch;
+import dev.tuvalu.core.data.RowBatch;
+import dev.tuvalu.core.data.RowUpdates;
+import dev.tuvalu.core.data.Schema;
+import dev.tuvalu.model.DenseNetwork;
+import dev.tuvalu.model.ModelSettings;
+import dev.tuvalu.model.Scorer;
+import dev.tuvalu.table.EncodedStep;
+import dev.tuvalu.table.RowReader;
+import dev.tuvalu.table.ShardTable;
+import dev.tuvalu.table.StepEncoder;
+import dev.tuvalu.table.TableLayout;
+import dev.tuvalu.table.TableMemory;
+import dev.tuvalu.table.TableSettings;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/** A replica's work on a private table, for {@link WarmUp}: applying steps, reading rows and scoring. */
+final class ReplicaWorkload implements AutoCloseable {
+    private static final int ROW_COUNT = 300;
+    private static final int STEP_COUNT = 4;
+    private static final int REQUEST_COUNT = 16;
+    private static final int MAX_CANDIDATES = 200;
+
+    private record ConstantUpdates(KeyBatch keys) implements RowUpdates {
+        @Override
+        public KeyBatch getKeys() {
+            return keys;
+        }
+
+        @Override
+        public int getEventCount(int index) {
+            return 1;
+        }
+
+        @Override
+        public void initializeRow(int index, short[] weights, int offset) {}
+
+        @Override
+        public int computeUpdate(
+                int index, short[] weights, int offset, long previousEventCount, int optimizerState, float[] update) {
+            Arrays.fill(update, index % 2 == 0 ? 0.1f : -0.1f);
+            return optimizerState;
+        }
+    }
+
+    private final TableMemory memory = new TableMemory();
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final List<ByteString> steps = new ArrayList<>();
+    private final RowReader reader = new RowReader();
+    private final KeyBatch keys = new KeyBatch();
+    private final float[] scores = new float[MAX_CANDIDATES];
+    private final int featureCount;
+    private final TableLayout layout;
+    private final Scorer scorer;
+    private final DenseNetwork network;
+    private final RowBatch rows;
+
+    ReplicaWorkload(Config config) {
+        Schema schema = Schema.fromConfig(config);
+        ModelSettings modelSettings = ModelSettings.fromConfig(config);
+        TableSettings tableSettings = TableSettings.fromConfig(config);
+        featureCount = schema.getFeatureCount();
+        layout = tableSettings.createLayout(schema, false);
+        scorer = new Scorer(schema, modelSettings);
+        network = DenseNetwork.createInitial(schema, modelSettings);
+        rows = new RowBatch(schema.dimension());
+        rows.reserveRows(featureCount * MAX_CANDIDATES);
+        encodeSteps(
+                new StepEncoder(schema, tableSettings),
+                ShardTable.createEmpty(tableSettings.createLayout(schema, true), memory));
+    }
+
+    /** Replays the steps on a new table, because a step is valid for one version only, and then scores from it. */
+    void runRound() {
+        try (ShardTable table = ShardTable.createEmpty(layout, memory)) {
+            steps.forEach(step -> table.applyStep(table.getMinVersion() + 1, 0, step, ByteString.EMPTY));
+            for (int request = 0; request < REQUEST_COUNT; request++) {
+                scoreRequest(new ShardTable[] {table, null, table});
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        memory.close();
+    }
+
+    private void encodeSteps(StepEncoder encoder, ShardTable owner) {
+        for (int id = 0; id < ROW_COUNT; id++) {
+            keys.add(0, id);
+        }
+        for (int version = 1; version <= STEP_COUNT; version++) {
+            EncodedStep step = encoder.encodeStep(owner, new ConstantUpdates(keys), 0, random);
+            owner.applyStep(version, 0, step.rows(), step.optimizer());
+            steps.add(step.rows());
+        }
+    }
+
+    /** A branch that the warm-up never took would discard the compiled code, so some rows and shards are absent. */
+    private void scoreRequest(@Nullable ShardTable[] tables) {
+        int candidateCount = random.nextInt(MAX_CANDIDATES) + 1;
+        keys.clear();
+        for (int key = 0; key < featureCount * candidateCount; key++) {
+            keys.add(0, random.nextInt(2 * ROW_COUNT));
+        }
+        reader.readRows(tables, keys, rows, new long[tables.length], false);
+        scorer.scoreCandidates(network, rows, candidateCount, scores);
+    }
+}
