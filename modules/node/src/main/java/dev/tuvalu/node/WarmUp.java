@@ -21,7 +21,8 @@ import org.slf4j.LoggerFactory;
  */
 final class WarmUp {
     private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);
-    private static final Config SMALL_TABLE = ConfigFactory.parseString("table { segments = 4, max_rows = 0, max_memory = 0 }");
+    private static final Config SMALL_TABLE =
+            ConfigFactory.parseString("table { segments = 4, max_rows = 0, max_memory = 0 }");
     private static final int TRAINING_ROUND_EVENTS = 250;
     private static final int TRAINING_STEP_MILLIS = 20;
     /** Above what compiled code allocates in a round at the default model size, and below any uncompiled kernel. */

@@ -17,7 +17,7 @@ import jdk.incubator.vector.ShortVector;
  *
  * <p>Within a code word, weight {@code i} is at bit {@code 16 * (i % 4) + bits * (i / 4)}. One shift and one mask thus
  * align four codes with four 16-bit weights. The encoder keeps each weight in range, so the decoder never saturates.
- * Codes beyond the dimension are ignored.
+ * Codes beyond the dimension stand for no change.
  */
 record UpdateCodec(int dimension, int bits) {
     private static final int CODES_OFFSET = Byte.BYTES + Short.BYTES;
@@ -34,6 +34,8 @@ record UpdateCodec(int dimension, int bits) {
         short[] levels = rounder.roundUpdate(weights, update, decodeScale(scaleCode));
         output[offset] = (byte) scaleCode;
         Bytes.putShort(output, offset + Byte.BYTES, levels[dimension]);
+        // From here on the levels are padded with zeros.
+        levels[dimension] = 0;
         for (int index = 0, wordOffset = offset + CODES_OFFSET; index < dimension; wordOffset += Long.BYTES) {
             long codes = packLevels(levels, index);
             index += SHORTS.length();

@@ -11,7 +11,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class VarintsTest {
     @ParameterizedTest
-    @ValueSource(ints = {0, 127, 128, 16_383, 16_384, (1 << 21) - 1, 1 << 21, (1 << 28) - 1, 1 << 28, Integer.MAX_VALUE})
+    @ValueSource(
+            ints = {0, 127, 128, 16_383, 16_384, (1 << 21) - 1, 1 << 21, (1 << 28) - 1, 1 << 28, Integer.MAX_VALUE})
     void matchesProtobufEncodingAndIgnoresFollowingBytes(int value) throws IOException {
         byte[] expected = new byte[CodedOutputStream.computeUInt32SizeNoTag(value)];
         CodedOutputStream.newInstance(expected).writeUInt32NoTag(value);
