@@ -15,7 +15,7 @@ final class Damping {
     private static final float DELAYED_PER_FEATURE = 14;
     private static final float DENSE_LIMIT = 100;
     /** The event count at which the damping is about half of its limit. */
-    private static final float HALF_LIMIT_EVENTS = 16;
+    private static final float HALF_LIMIT_EVENTS = 6;
 
     private final float limit;
 
