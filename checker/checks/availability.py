@@ -19,6 +19,21 @@ def check_explicit_refusals(index: HistoryIndex) -> Outcomes:
                 yield None
 
 
+def check_serving_during_training_outages(index: HistoryIndex) -> Outcomes:
+    """Replicas flag their responses, and refuse none as STALE, while a fault affects only trainers."""
+    trainers = {read.node for read in index.reads if read.role == "trainer"}
+    for fault in index.faults:
+        is_isolated = not any(
+            other is not fault and other.start_us <= fault.end_us and fault.start_us <= other.end_us
+            for other in index.faults
+        )
+        if is_isolated and fault.nodes and trainers.issuperset(fault.nodes):
+            for call in index.calls:
+                if isinstance(call, Read) and fault.start_us <= call.invoked_us <= fault.end_us:
+                    is_refused = call.role == "replica" and call.error.startswith("STALE")
+                    yield f"{describe_call(call)} failed with STALE during {fault.description}" if is_refused else None
+
+
 def check_recovery(index: HistoryIndex) -> Outcomes:
     if index.footer is None:
         yield "the history has no footer: the recorder was interrupted before its final read ended"

@@ -35,6 +35,7 @@ CHECKS = (
     Check("P6", "Old results are flagged as stale", freshness.check_stale_flags),
     Check("P6", "A lagging copy is not used", freshness.check_lagging_copies_unused),
     Check("P6", "age_ms is an upper bound", freshness.check_reported_ages),
+    Check("P6", "A training outage leaves the feed up", availability.check_serving_during_training_outages),
     Check("Tokens", "A reflected token's batches are visible", freshness.check_batch_tokens),
     Check("Tokens", "A barrier covers earlier acknowledgements", freshness.check_barriers),
     Check("P8", "Absent rows have one default value", expiry.check_default_values),

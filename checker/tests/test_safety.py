@@ -7,7 +7,7 @@ from checker import workload
 from checker.checks import availability, durability, expiry, freshness, versions
 from checker.checks.index import HistoryIndex, Outcomes
 from checker.checks.safety import run_checks
-from checker.history import SECOND_US, RowsRead
+from checker.history import SECOND_US, Fault, RowsRead
 from checker.tests.reference_history import FINAL_VERSION, MAX_LAG_S, TTL_S, UNACKNOWLEDGED_BATCH, ReferenceHistory
 
 FIRST_OWN_CATEGORY = workload.get_category_indexes(0)[2]
@@ -16,6 +16,9 @@ FIRST_OWN_CATEGORY = workload.get_category_indexes(0)[2]
 class SafetyTest(unittest.TestCase):
     def setUp(self) -> None:
         self.history = ReferenceHistory()
+        self.history.records.append(
+            Fault(description="pause-trainer", start_us=2 * SECOND_US, end_us=4 * SECOND_US, nodes=["trainer-0"])
+        )
 
     def assert_violates(self, check: Callable[[HistoryIndex], Outcomes], expected_evidence: str) -> None:
         self.assertRegex("\n".join(filter(None, check(HistoryIndex(self.history.records)))), expected_evidence)
@@ -161,6 +164,13 @@ class SafetyTest(unittest.TestCase):
         read = self.add_delayed_read(1)
         read.allow_stale, read.status, read.error = True, 503, "STALE: shard 0"
         self.assert_violates(availability.check_explicit_refusals, "set allow_stale")
+
+    def test_detects_stale_refusal_only_during_training_outage(self) -> None:
+        read = self.add_delayed_read(3)
+        read.status, read.error = 503, "STALE: shard 0"
+        self.assert_passes()
+        read.invoked_us = 3 * SECOND_US
+        self.assert_violates(availability.check_serving_during_training_outages, "STALE during pause-trainer")
 
     def test_detects_node_that_never_recovers(self) -> None:
         self.history.footer.failures.append("replica-2: the final read did not succeed")
