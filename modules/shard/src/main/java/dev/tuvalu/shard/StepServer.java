@@ -46,6 +46,11 @@ public final class StepServer {
         });
     }
 
+    /** Registers the handler of an owner that holds no copies. Its response sends followers to the delta log. */
+    public static void registerEmptyHandler(NodeContext context) {
+        context.transport().register(ShardMethods.FETCH_STEPS, _ -> completedFuture(NOT_IN_MEMORY));
+    }
+
     /** Returns the response that carries {@code steps}, without optimizer state unless it was requested. */
     public static FetchStepsResponse.Builder buildResponse(FetchStepsRequest request, List<Step> steps) {
         var response = FetchStepsResponse.newBuilder();

@@ -70,6 +70,25 @@ class FreshnessGateTest {
         assertThat(scenario.scoreCandidates(replica, false).getStale()).isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"serving.relay_fanout=0", "serving.relay_fanout=2", "serving.copies=2"})
+    void stepsThatNoReplicaReceivedBeforeATrainingOutageAreReadFromTheSealedLog(String override) {
+        var scenario = Scenario.startWithTraffic(
+                ClusterSpec.DEFAULT.withReplicas(4).withOverrides(override, "serving.max_lag=5s"));
+        List<SimulatedNode> replicas = scenario.cluster.listNodes(Role.REPLICA);
+        List<Throwable> failures = scenario.collectScoringFailures(() -> replicas);
+        replicas.forEach(replica -> scenario.blockSteps(replica, 0));
+        scenario.simulator.runFor(ofMillis(500));
+
+        scenario.crashNodes(Role.TRAINER);
+        scenario.network.heal();
+        scenario.simulator.runFor(ofSeconds(12));
+
+        assertThat(failures).isEmpty();
+        assertThat(replicas)
+                .allMatch(replica -> scenario.scoreCandidates(replica, false).getStale());
+    }
+
     @Test
     void ingestOutageLeavesTheFeedUp() {
         var scenario = Scenario.startWithTraffic(ClusterSpec.DEFAULT);

@@ -5,6 +5,7 @@ import dev.tuvalu.core.proto.ShardAssignment;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.core.storage.Storage;
+import dev.tuvalu.shard.StepServer;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -32,6 +33,7 @@ public final class LogSealer {
     }
 
     public void start() {
+        StepServer.registerEmptyHandler(context);
         cluster.addListener(this::applyPlacement);
     }
 
