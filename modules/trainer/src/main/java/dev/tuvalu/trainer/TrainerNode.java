@@ -84,9 +84,12 @@ public final class TrainerNode {
         return store;
     }
 
-    /** Returns whether every assigned copy is complete and every owned shard is being written. */
+    /** Returns whether every shard has a loaded owner, and this node's copies are complete and, if owned, written. */
     public boolean isReady() {
-        return context.cluster().getView().findMember(node.name()) != null
+        ClusterView view = context.cluster().getView();
+        return view.findMember(node.name()) != null
+                && view.getPlacement().getShardsList().stream()
+                        .allMatch(shard -> shard.getLoadedList().contains(shard.getOwner()))
                 && shards.values().stream().noneMatch(shard -> getState(shard).equals("loading"));
     }
 
