@@ -19,7 +19,7 @@ checks the protocols, not those two classes, which have their own references.
 
 ## Defects found
 
-No run has shown a lost, doubled or wrong value. All six defects concern liveness, availability or scale.
+No run has shown a lost, doubled or wrong value. All seven defects concern liveness, availability or scale.
 
 | Found by | Symptom | Cause | Fix |
 |---|---|---|---|
@@ -29,6 +29,7 @@ No run has shown a lost, doubled or wrong value. All six defects concern livenes
 | `ScaleTest`, restart | The busiest replica handles 744 step messages/s at 250 nodes and 2,476 at 1,000. | Loading copies had no position in the relay tree, so all followed the owner or the first level. | They are the tree's last positions, and retry a starting parent for 2 s. |
 | `ScaleTest`, steady | The dense shard's owner handles 908 head messages/s at 250 nodes and 3,668 at 1,000. | Every replica holds the dense shard and read its head twice a second. | Holders skip rounds beyond 256 holders: 1,013 messages/s at 1,000 nodes. A slow dense relay is then noticed after up to 2 s instead of 0.5 s. |
 | `ScaleTest`, startup | A coordinator still answers head reads seconds after it stopped owning any shard. | Before the first trainer is assigned, 917 replicas each ask it for 257 heads, and each head cost two tasks on its control loop. | One task per request and loop. |
+| `CatchUpTest`, 1.5 times the live bandwidth | An empty replica is still loading after 130 s. The test had passed on an earlier commit. | On the receiver's congested link every step response looked like a stall, and each retry repeated up to 1 MiB that was already in transit: up to 699 kB/s of steps for a live rate of 243 kB/s. | The request after a repeated stall asks for one step. Doing so after every change of source cost the children of a delayed relay a round trip, and 1.08 s in `RelayTest`. |
 
 ## Wrong guesses
 

@@ -57,6 +57,7 @@ public final class ShardFollower {
     private String source = "";
     private long requestNumber;
     private int joinAttemptCount;
+    private boolean hasStalledAgain;
     private Duration stallTimeout = MIN_STALL_TIMEOUT;
     private Duration slowBackoff = MIN_SLOW_BACKOFF;
     private long slowChangeNanos;
@@ -123,8 +124,11 @@ public final class ShardFollower {
     }
 
     private void sendRequest(RpcMethod<FetchStepsRequest, FetchStepsResponse> method, Duration timeout) {
-        var request =
-                FetchStepsRequest.newBuilder().setShard(copy.getShard()).setWithOptimizer(copy.hasOptimizerState());
+        var request = FetchStepsRequest.newBuilder()
+                .setShard(copy.getShard())
+                .setWithOptimizer(copy.hasOptimizerState())
+                .setOneStepOnly(hasStalledAgain);
+        hasStalledAgain = false;
         if (!copy.isUnset()) {
             request.setAfterVersion(copy.getVersion());
         }
@@ -136,6 +140,7 @@ public final class ShardFollower {
         EventLoop.Timer stallTimer = loop.schedule(timeout, () -> {
             if (number == requestNumber) {
                 // A large response on a slow link looks like a stall; repeating it at once would slow it further.
+                hasStalledAgain = stallTimeout.compareTo(MIN_STALL_TIMEOUT) > 0;
                 stallTimeout = Comparators.min(stallTimeout.multipliedBy(2), FETCH_TIMEOUT);
                 abandonSource();
             }

@@ -73,7 +73,8 @@ public final class StepServer {
             result.complete(NOT_IN_MEMORY);
             return;
         }
-        window.awaitEntries(fromOffset, ShardMethods.MAX_FETCH_BYTES, MAX_WAIT).whenComplete((steps, error) -> {
+        int maxBytes = request.getOneStepOnly() ? 1 : ShardMethods.MAX_FETCH_BYTES;
+        window.awaitEntries(fromOffset, maxBytes, MAX_WAIT).whenComplete((steps, error) -> {
             if (error != null) {
                 result.complete(NOT_IN_MEMORY);
                 return;
