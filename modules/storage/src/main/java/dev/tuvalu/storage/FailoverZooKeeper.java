@@ -106,15 +106,7 @@ final class FailoverZooKeeper extends ZooKeeperClient {
             return;
         }
         CompletableFuture<Void> answered = new CompletableFuture<>();
-        exists(
-                "/",
-                false,
-                (code, _, _, _) -> {
-                    if (code == KeeperException.Code.OK.intValue()) {
-                        answered.complete(null);
-                    }
-                },
-                null);
+        Thread.startVirtualThread(() -> probeSession(probedSession, answered));
         try {
             answered.get(PROBE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
         } catch (TimeoutException e) {
@@ -124,6 +116,16 @@ final class FailoverZooKeeper extends ZooKeeperClient {
                 fasterSession.get().close();
             }
         }
+    }
+
+    /** The call is blocking because a callback would queue behind every other callback on the session's event thread. */
+    private void probeSession(DisposableSession probedSession, CompletableFuture<Void> answered) {
+        try {
+            probedSession.exists("/", false);
+        } catch (KeeperException | InterruptedException e) {
+            expireSession(probedSession);
+        }
+        answered.complete(null);
     }
 
     private void expireSession(@Nullable DisposableSession expected) {
