@@ -2,6 +2,7 @@ package dev.tuvalu.cli.local;
 
 import dev.tuvalu.bench.connection.GrpcConnection;
 import dev.tuvalu.client.ClientSettings;
+import java.time.Duration;
 import java.util.List;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
@@ -13,12 +14,17 @@ import org.jspecify.annotations.Nullable;
  */
 public record ClusterEndpoint(
         List<String> seedUrls, String apiToken, @Nullable TrustManagerFactory trustManagers) {
+    /** A command's first call also loads gRPC, which takes over 5 s on a loaded machine. */
+    private static final Duration COMMAND_READ_TIMEOUT = Duration.ofSeconds(20);
+
     public ClientSettings.Builder createSettingsBuilder() {
         return ClientSettings.newBuilder(apiToken).setTrustManagers(trustManagers);
     }
 
     public GrpcConnection openConnection() {
-        return new GrpcConnection(seedUrls, createSettingsBuilder().build());
+        return new GrpcConnection(
+                seedUrls,
+                createSettingsBuilder().setReadTimeout(COMMAND_READ_TIMEOUT).build());
     }
 
     /** Omits the API token. */
