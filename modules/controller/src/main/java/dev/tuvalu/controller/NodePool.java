@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param usable may keep their work for now
  * @param eligible may keep their work indefinitely: usable and not draining
  * @param targets receive work that has no node
- * @param stable receive work that is moved for balance
+ * @param stable receive work that is moved for balance: eligible, alive for the stable delay, and proved to reach storage
  */
 record NodePool(
         Map<String, LiveNode> usable, Map<String, LiveNode> eligible, List<LiveNode> targets, List<LiveNode> stable) {
@@ -32,7 +32,8 @@ record NodePool(
         }
         boolean hasWork = !assigned.isEmpty();
         List<LiveNode> stable = eligible.stream()
-                .filter(node -> node.hasUptime(settings.stableDelay()))
+                .filter(node -> node.hasUptime(settings.stableDelay())
+                        && !node.getReport().getStorageProbePending())
                 .toList();
         boolean isJoining = eligible.stream().anyMatch(node -> !node.hasUptime(settings.failureTimeout()));
         if (!hasWork && isJoining && stable.isEmpty()) {

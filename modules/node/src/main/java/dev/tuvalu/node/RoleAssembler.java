@@ -12,6 +12,7 @@ import dev.tuvalu.frontend.NodeServices;
 import dev.tuvalu.ingest.IngestNode;
 import dev.tuvalu.log.LedgerCollector;
 import dev.tuvalu.log.LogSettings;
+import dev.tuvalu.log.StorageProbe;
 import dev.tuvalu.monitoring.ClusterGauges;
 import dev.tuvalu.monitoring.NodeSampler;
 import dev.tuvalu.monitoring.OverviewCollector;
@@ -65,17 +66,20 @@ public final class RoleAssembler {
 
     public NodeServices startIngest(Storage storage) {
         var ingest = new IngestNode(context, cluster, storage);
-        MembershipClient membership = joinCluster(ingest::start, ingest::createReport);
+        var probe = new StorageProbe(storage, context.controlLoop());
+        MembershipClient membership = joinAsWriter(probe, ingest::start, ingest::createReport);
         Supplier<StatusResponse.Builder> status =
                 () -> StatusResponse.newBuilder().addAllPartitions(ingest.listPartitions());
-        var admin = createAdmin(membership, ingest::isReady, status, null);
+        var admin = createAdmin(membership, () -> probe.hasSucceeded() && ingest.isReady(), status, null);
         return new NodeServices(admin, ingest, null, null);
     }
 
     public NodeServices startTrainer(Storage storage, TableMemory memory) {
         var trainer = new TrainerNode(context, cluster, storage, memory);
-        MembershipClient membership = joinCluster(trainer::start, trainer::createReport);
-        var admin = createAdmin(membership, trainer::isReady, trainer::buildStatus, trainer.getStore());
+        var probe = new StorageProbe(storage, context.controlLoop());
+        MembershipClient membership = joinAsWriter(probe, trainer::start, trainer::createReport);
+        BooleanSupplier readiness = () -> probe.hasSucceeded() && trainer.isReady();
+        var admin = createAdmin(membership, readiness, trainer::buildStatus, trainer.getStore());
         return new NodeServices(admin, null, null, trainer.getRowService());
     }
 
@@ -96,6 +100,18 @@ public final class RoleAssembler {
         ClusterGauges.registerGauges(context.metrics(), cluster, self.getRole(), readiness);
         NodeSampler.registerHandler(context, admin::getStatus);
         return admin;
+    }
+
+    private MembershipClient joinAsWriter(StorageProbe probe, Runnable startRole, Supplier<NodeReport> createReport) {
+        probe.start();
+        return joinCluster(
+                startRole,
+                () -> probe.hasSucceeded()
+                        ? createReport.get()
+                        : createReport.get().toBuilder()
+                                .setReady(false)
+                                .setStorageProbePending(true)
+                                .build());
     }
 
     private MembershipClient joinCluster(Runnable startRole, Supplier<NodeReport> createReport) {

@@ -44,6 +44,23 @@ class MembershipChangeTest {
     }
 
     @ParameterizedTest
+    @EnumSource(names = {"INGEST", "TRAINER"})
+    void joiningNodeReceivesNoLogUntilItsStorageClientWorks(Role role) {
+        var scenario = Scenario.startWithTraffic(SPEC.withOverrides("cluster.partitions=4"));
+        List<SimulatedNode> replicas = scenario.cluster.listNodes(Role.REPLICA);
+        var conditions = scenario.simulator.getLedgerStore().getConditions();
+
+        SimulatedNode node = scenario.cluster.addNode(role);
+        conditions.setDisconnected(node.getProcess(), true);
+
+        assertThat(scenario.measureMaxVisibility(replicas, ofSeconds(10))).isLessThan(ofSeconds(1));
+        assertThat(node.isReady()).isFalse();
+        conditions.heal();
+        assertThat(scenario.measureMaxVisibility(replicas, ofSeconds(20))).isLessThan(ofSeconds(1));
+        assertThat(node.getAdmin().getStatus().getPartitionsCount()).isPositive();
+    }
+
+    @ParameterizedTest
     @EnumSource(names = {"INGEST", "TRAINER", "REPLICA"})
     void joiningNodeReceivesWorkWithoutAFailedRequest(Role role) {
         var scenario = Scenario.startWithTraffic(SPEC.withOverrides("serving.copies=2", "cluster.partitions=4"));
