@@ -144,7 +144,7 @@ final class TestCluster implements AutoCloseable {
     }
 
     /** Returns a plain BookKeeper client, to examine the state below the stores. */
-    BookKeeper getInspector() throws Exception {
+    private BookKeeper getInspector() throws Exception {
         if (inspector == null) {
             StorageSettings settings = StorageSettings.fromConfig(getConfig());
             ZooKeeper zooKeeper = FailoverZooKeeper.open(settings);
@@ -157,7 +157,9 @@ final class TestCluster implements AutoCloseable {
     }
 
     List<BookieId> readEnsembleIds(long ledgerId) throws Exception {
-        return getInspector().getLedgerMetadata(ledgerId).get().getEnsembleAt(0);
+        BookKeeper client = getInspector();
+        // The inspector's ZooKeeper server may not have applied the ledger's creation yet.
+        return retryUntilSuccess(() -> client.getLedgerMetadata(ledgerId)).getEnsembleAt(0);
     }
 
     /** Returns the nodes that hold a ledger's first entries. */
