@@ -104,12 +104,8 @@ class StorageNodeFailureIT {
         LedgerWriter writer = createLedger(ledgers, 100);
         List<NodeProcess> ensemble = cluster.readEnsemble(writer.getLedgerId());
         NodeProcess restarted = ensemble.getFirst();
-        // Without a spare node, auto-recovery cannot replace the restarted one.
-        for (NodeProcess node : cluster.getStorageNodes()) {
-            if (node.equals(restarted) || !ensemble.contains(node)) {
-                node.kill();
-            }
-        }
+        killSpareNodes(ensemble);
+        restarted.kill();
         appendEntries(writer, 100, 200);
         writer.close().join();
         restarted.start().waitForLog("missing entries of ledger " + writer.getLedgerId());
@@ -152,17 +148,28 @@ class StorageNodeFailureIT {
         writer.append(entry).join();
         writer.close().join();
         List<NodeProcess> ensemble = cluster.readEnsemble(writer.getLedgerId());
+        killSpareNodes(ensemble);
         for (NodeProcess node : ensemble.subList(0, 2)) {
             node.stop();
             corruptStoredEntry(node, entry);
+            node.start();
         }
-        cluster.startAll();
+        ensemble.forEach(NodeProcess::waitUntilReady);
         assertThat(ledgers.read(writer.getLedgerId(), 0, 1, 100).join()).containsExactly(entry);
 
         ensemble.getLast().kill();
         waitUntil(() -> assertThatThrownBy(
                         () -> ledgers.read(writer.getLedgerId(), 0, 1, 100).join())
                 .hasMessageContaining("Cannot read entry 0 of ledger " + writer.getLedgerId()));
+    }
+
+    /** Keeps auto-recovery from moving a ledger's copies while its nodes restart. */
+    private static void killSpareNodes(List<NodeProcess> ensemble) throws InterruptedException {
+        for (NodeProcess node : cluster.getStorageNodes()) {
+            if (!ensemble.contains(node)) {
+                node.kill();
+            }
+        }
     }
 
     private static void corruptStoredEntry(NodeProcess node, ByteString entry) throws IOException {
