@@ -1,16 +1,22 @@
 package dev.tuvalu.cli;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.Strings;
+import com.google.common.net.HostAndPort;
+import com.typesafe.config.Config;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.cli.local.ClusterEndpoint;
 import dev.tuvalu.cli.local.LocalCluster;
+import dev.tuvalu.cli.local.LocalNode;
+import dev.tuvalu.cli.local.NodeRole;
 import dev.tuvalu.cli.local.Polling;
 import dev.tuvalu.cli.status.StatusCollector;
 import dev.tuvalu.client.NodeClient;
-import java.io.IOException;
+import dev.tuvalu.storage.StorageClient;
 import java.time.Duration;
-import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -22,29 +28,59 @@ final class DrainCommand extends Subcommand {
     @Mixin
     private final ClusterOptions clusterOptions = new ClusterOptions();
 
-    @Parameters(paramLabel = "NODE", description = "The name of an ingest node, trainer or replica.")
+    @Mixin
+    private final ConfigOptions configOptions = new ConfigOptions();
+
+    @Parameters(
+            paramLabel = "NODE",
+            description = "A node's name. With --config, which replaces --dir and --url, a storage node's HOST:PORT.")
     private String name = "";
 
     @Option(names = "--timeout", paramLabel = "SECONDS", description = "Default: ${DEFAULT-VALUE}.")
     private int timeoutSeconds = 600;
 
     @Override
-    public Integer call() throws IOException {
-        ClusterEndpoint endpoint = clusterOptions.resolveEndpoint();
-        Optional<LocalCluster> localCluster = clusterOptions.findLocalCluster();
-        String url = localCluster.isPresent() ? localCluster.get().getNode(name).url() : findUrl(endpoint);
-        if (url == null || url.isEmpty()) {
-            throw new IllegalArgumentException(name + " is not an ingest node, trainer or replica");
+    public Integer call() throws Exception {
+        if (!clusterOptions.isSpecified() && configOptions.getFile() != null) {
+            checkArgument(
+                    name.matches(".+:\\d+"),
+                    "NODE is \"%s\"; with --config, expected a storage node's HOST:PORT",
+                    name);
+            drainStorageNode(configOptions.loadConfig(), HostAndPort.fromString(name));
+        } else if (clusterOptions.findLocalCluster().orElse(null) instanceof LocalCluster cluster) {
+            drainLocalNode(cluster);
+            getOutput().printf("%s is drained and stopped.%n", name);
+            return ExitCode.OK;
+        } else {
+            ClusterEndpoint endpoint = clusterOptions.resolveEndpoint();
+            drainByUrl(endpoint, findUrl(endpoint));
         }
+        getOutput().printf("%s is drained and can be stopped.%n", name);
+        return ExitCode.OK;
+    }
+
+    private void drainLocalNode(LocalCluster cluster) throws Exception {
+        LocalNode node = cluster.getNode(name);
+        if (node.hasRole(NodeRole.STORAGE)) {
+            drainStorageNode(cluster.loadConfig(), node.toAddress());
+        } else {
+            drainByUrl(cluster.getEndpoint(), Strings.nullToEmpty(node.url()));
+        }
+        cluster.stopNode(name);
+    }
+
+    private void drainStorageNode(Config config, HostAndPort address) throws Exception {
+        try (StorageClient client = StorageClient.connect(config)) {
+            client.drainStorageNode(address, Duration.ofSeconds(timeoutSeconds));
+        }
+    }
+
+    private void drainByUrl(ClusterEndpoint endpoint, String url) {
+        checkArgument(!url.isEmpty(), "%s is a coordinator, which needs no drain; stop one at a time", name);
         try (NodeClient client =
                 NodeClient.connect(url, endpoint.createSettingsBuilder().build())) {
             awaitDrained(client);
         }
-        if (localCluster.isPresent()) {
-            localCluster.get().stopNode(name);
-        }
-        getOutput().printf("%s is drained and %s.%n", name, localCluster.isPresent() ? "stopped" : "can be stopped");
-        return ExitCode.OK;
     }
 
     private String findUrl(ClusterEndpoint endpoint) {
@@ -52,7 +88,9 @@ final class DrainCommand extends Subcommand {
                 .filter(node -> node.getName().equals(name))
                 .map(Topology.Node::getUrl)
                 .findFirst()
-                .orElseThrow(() -> new IllegalArgumentException("The cluster has no live node named " + name));
+                .orElseThrow(() -> new IllegalArgumentException(
+                        "The cluster has no live node named %s; a storage node is drained with --config"
+                                .formatted(name)));
     }
 
     private void awaitDrained(NodeClient client) {

@@ -6,11 +6,14 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.BookKeeper;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.client.api.ListLedgersResult;
 import org.apache.bookkeeper.conf.ClientConfiguration;
+import org.apache.bookkeeper.net.BookieId;
 import org.apache.bookkeeper.proto.BookieClient;
 import org.apache.zookeeper.ZooKeeper;
 
@@ -46,6 +49,14 @@ record BookKeeperConnection(
         } catch (BKException.BKNoSuchLedgerExistsOnMetadataServerException e) {
             return Optional.empty();
         }
+    }
+
+    /** Returns the bookies that hold any of a ledger's entries; none when the ledger does not exist. */
+    Set<BookieId> readHolders(long ledgerId) throws Exception {
+        return readMetadata(ledgerId).stream()
+                .flatMap(metadata -> metadata.getAllEnsembles().values().stream())
+                .flatMap(List::stream)
+                .collect(Collectors.toSet());
     }
 
     /** The client forgets the bookies' addresses when its ZooKeeper session is replaced, and reloads them late. */

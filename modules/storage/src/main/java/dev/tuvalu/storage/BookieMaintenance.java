@@ -50,9 +50,7 @@ final class BookieMaintenance {
     private static Set<String> listReferencedBookieIds(BookKeeperConnection bookKeeper) throws Exception {
         Set<String> bookieIds = new HashSet<>();
         for (long ledgerId : bookKeeper.listLedgerIds()) {
-            bookKeeper.readMetadata(ledgerId).stream()
-                    .flatMap(metadata -> metadata.getAllEnsembles().values().stream())
-                    .forEach(ensemble -> ensemble.forEach(member -> bookieIds.add(member.getId())));
+            bookKeeper.readHolders(ledgerId).forEach(member -> bookieIds.add(member.getId()));
         }
         return bookieIds;
     }

@@ -144,7 +144,7 @@ public final class MachineAwarePlacement implements EnsemblePlacementPolicy {
         return chosen;
     }
 
-    private static String getMachine(BookieId bookie) {
+    static String getMachine(BookieId bookie) {
         int colonIndex = bookie.getId().lastIndexOf(':');
         return colonIndex < 0 ? bookie.getId() : bookie.getId().substring(0, colonIndex);
     }

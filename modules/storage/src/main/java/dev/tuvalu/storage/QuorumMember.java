@@ -1,6 +1,7 @@
 package dev.tuvalu.storage;
 
 import com.typesafe.config.ConfigException;
+import dev.tuvalu.core.runtime.FatalErrors;
 import dev.tuvalu.core.storage.MetadataStore;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -23,7 +24,6 @@ import org.slf4j.LoggerFactory;
  */
 final class QuorumMember {
     private static final Logger LOG = LoggerFactory.getLogger(QuorumMember.class);
-    private static final String DESCRIPTION = "coordinator";
     private static final Duration GUARD_INTERVAL = Duration.ofMillis(20);
     /** Long enough for every peer to receive a report that this server is a copy. */
     private static final Duration COPY_REPORT_DURATION = Duration.ofSeconds(2);
@@ -99,7 +99,7 @@ final class QuorumMember {
             try {
                 body.run();
             } catch (Exception | Error e) {
-                FatalErrors.haltProcess(DESCRIPTION, e);
+                FatalErrors.haltProcess(e);
             }
         });
     }
@@ -171,7 +171,7 @@ final class QuorumMember {
             record.withProgress(Math.max(record.counter(), peer.getRecordedCounter(peer.getMyId())), false)
                     .write(directory);
         } catch (IOException e) {
-            FatalErrors.haltProcess(DESCRIPTION, e);
+            FatalErrors.haltProcess(e);
         }
         LOG.info("Joined the coordinators' quorum as {}", peer.getServerState());
         ready.complete(null);

@@ -2,6 +2,7 @@ package dev.tuvalu.storage;
 
 import static dev.tuvalu.storage.BlockingCalls.await;
 
+import com.google.common.net.HostAndPort;
 import com.typesafe.config.Config;
 import dev.tuvalu.core.storage.Storage;
 import io.micrometer.core.instrument.Gauge;
@@ -34,11 +35,13 @@ public final class StorageClient implements AutoCloseable {
     private static final Duration CONNECT_RETRY_DELAY = Duration.ofMillis(100);
 
     private final ZooKeeper zooKeeper;
+    private final ClientConfiguration configuration;
     private final CompletableFuture<BookKeeperConnection> connection = new CompletableFuture<>();
     private final Storage storage;
 
-    private StorageClient(ZooKeeper zooKeeper, StorageSettings settings) {
+    private StorageClient(ZooKeeper zooKeeper, StorageSettings settings, ClientConfiguration configuration) {
         this.zooKeeper = zooKeeper;
+        this.configuration = configuration;
         storage = new Storage(
                 new ZooKeeperMetadataStore(zooKeeper, settings.metadataRoot()),
                 new BookKeeperLedgerStore(connection, zooKeeper, settings.metadataRoot()));
@@ -51,14 +54,14 @@ public final class StorageClient implements AutoCloseable {
         ClientConfiguration configuration = BookKeeperConfigurations.createClientConfiguration(settings);
         StorageClient client;
         try {
-            client = new StorageClient(FailoverZooKeeper.open(settings), settings);
+            client = new StorageClient(FailoverZooKeeper.open(settings), settings, configuration);
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot create a ZooKeeper client for " + settings.getConnectString(), e);
         }
         Thread.ofPlatform()
                 .name("bookkeeper-connector")
                 .daemon()
-                .start(() -> client.connectToBookKeeper(configuration, settings.ledgerRoot()));
+                .start(() -> client.connectToBookKeeper(settings.ledgerRoot()));
         return client;
     }
 
@@ -77,6 +80,13 @@ public final class StorageClient implements AutoCloseable {
     public void registerMeters(MeterRegistry registry) {
         registerNodeGauge(registry, "writable", MachineAwarePlacement::getWritableBookies);
         registerNodeGauge(registry, "read_only", MachineAwarePlacement::getReadOnlyBookies);
+    }
+
+    /** Blocks until the storage node at {@code address} is read-only and every ledger has all of its copies elsewhere. */
+    public void drainStorageNode(HostAndPort address, Duration timeout) throws Exception {
+        BookKeeperConnection bookKeeper =
+                await(BlockingCalls.startCall("connect to the coordinators", () -> await(connection)));
+        new StorageDrain(bookKeeper, configuration, new DrainRequests(storage.metadata()), address).drainNode(timeout);
     }
 
     @Override
@@ -104,7 +114,7 @@ public final class StorageClient implements AutoCloseable {
                 .register(registry);
     }
 
-    private void connectToBookKeeper(ClientConfiguration configuration, String ledgerRoot) {
+    private void connectToBookKeeper(String ledgerRoot) {
         try {
             while (!connection.isDone()) {
                 try {

@@ -4,6 +4,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.typesafe.config.Config;
 import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.core.runtime.FatalErrors;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -25,7 +26,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A storage node: a bookie with auto-recovery, in this process. It waits for ZooKeeper, checks its disk ({@link
- * BookieDisk}), and then listens. A failure after {@link #start} has returned ends the process with status 1.
+ * BookieDisk}), and then listens. A failure after {@link #start} has returned ends the process.
  *
  * <p>The JVM needs {@code -Xmx256m}, and {@code -XX:MaxDirectMemorySize} of {@code storage.write_cache} plus 640 MiB.
  * {@code --add-opens=java.base/java.io=ALL-UNNAMED} is required too, because BookKeeper reads file descriptors by reflection.
@@ -38,7 +39,6 @@ public final class StorageServer implements AutoCloseable {
     static final Duration MIN_RESTART_DURATION = Duration.ofMillis(1_200);
 
     private static final Logger LOG = LoggerFactory.getLogger(StorageServer.class);
-    private static final String DESCRIPTION = "storage node";
 
     private final StorageSettings storageSettings;
     private final ServerSettings settings;
@@ -72,7 +72,7 @@ public final class StorageServer implements AutoCloseable {
         try {
             server = new StorageServer(config);
         } catch (IOException e) {
-            throw new UncheckedIOException("Cannot start the " + DESCRIPTION + ": " + e.getMessage(), e);
+            throw new UncheckedIOException("Cannot start the storage node: " + e.getMessage(), e);
         }
         Thread.ofPlatform().name("bookie-launcher").start(() -> {
             try {
@@ -111,10 +111,8 @@ public final class StorageServer implements AutoCloseable {
     private void launchBookie() throws Exception {
         loadRocksDbLibrary();
         BookieRegistry registry = BookieRegistry.connect(configuration);
-        BookieDisk disk = new BookieDisk(
-                settings,
-                registry,
-                new ZooKeeperMetadataStore(registry.getZooKeeper(), storageSettings.metadataRoot()));
+        var metadata = new ZooKeeperMetadataStore(registry.getZooKeeper(), storageSettings.metadataRoot());
+        BookieDisk disk = new BookieDisk(settings, registry, metadata);
         DiskCounter counter = prepareDiskWithRetries(disk, registry);
         Thread.sleep(MIN_RESTART_DURATION.minusNanos(System.nanoTime() - lockedAtNanos));
         EmbeddedServer server = EmbeddedServer.builder(new BookieConfiguration(configuration))
@@ -134,6 +132,11 @@ public final class StorageServer implements AutoCloseable {
                 PeriodicTask.start("disk-counter", DiskCounter.INTERVAL, () -> advanceCounter(counter)));
         LOG.info("Bookie {} is listening on {}", configuration.getBookieId(), settings.address());
         ready.complete(null);
+        PeriodicTask.start("drain-requests", DrainRequests.POLL_INTERVAL, () -> {
+            if (!closed) {
+                new DrainRequests(metadata).serveRequest(configuration.getBookieId(), bookie.getStateManager());
+            }
+        });
 
         // The delay leaves the processors to the other nodes of a cluster that is starting.
         Thread.sleep(BookieMaintenance.INTERVAL);
@@ -176,7 +179,7 @@ public final class StorageServer implements AutoCloseable {
 
     private void handleFailure(Throwable error) {
         if (!closed) {
-            FatalErrors.haltProcess(DESCRIPTION, error);
+            FatalErrors.haltProcess(error);
         }
     }
 }

@@ -8,6 +8,7 @@ import static dev.tuvalu.storage.TestLedgers.createLedger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tuvalu.core.runtime.FatalErrors;
 import dev.tuvalu.core.storage.LedgerStore;
 import dev.tuvalu.core.storage.LedgerStore.LedgerWriter;
 import java.nio.file.Path;

@@ -1,6 +1,7 @@
 package dev.tuvalu.transport;
 
 import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.core.runtime.FatalErrors;
 import io.netty.channel.DefaultEventLoop;
 import io.netty.util.concurrent.Future;
 import java.time.Duration;

@@ -2,6 +2,8 @@ package dev.tuvalu.cli.local;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.typesafe.config.Config;
+import com.typesafe.config.ConfigValueFactory;
 import dev.tuvalu.client.ClientSettings;
 import dev.tuvalu.core.security.SecuritySettings;
 import dev.tuvalu.core.security.TlsSettings;
@@ -70,6 +72,14 @@ public final class LocalCluster {
                         .toList(),
                 file.apiToken(),
                 security.tls().map(TlsSettings::createTrustManagerFactory).orElse(null));
+    }
+
+    /** Returns the configuration that all nodes share. */
+    public Config loadConfig() throws IOException {
+        List<String> coordinators = NodeSlot.listCoordinatorAddresses(
+                ClusterFile.readFile(directory).basePort());
+        return StoredConfig.loadConfig(directory)
+                .withValue("cluster.coordinators", ConfigValueFactory.fromIterable(coordinators));
     }
 
     public List<LocalNode> listNodes() throws IOException {

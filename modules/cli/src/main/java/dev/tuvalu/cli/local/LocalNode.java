@@ -1,5 +1,6 @@
 package dev.tuvalu.cli.local;
 
+import com.google.common.net.HostAndPort;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,10 @@ public record LocalNode(
         @Nullable String dataDirectory) {
     public boolean hasRole(NodeRole expectedRole) {
         return role.equals(expectedRole.toString());
+    }
+
+    public HostAndPort toAddress() {
+        return HostAndPort.fromParts(NodeSlot.HOST, port);
     }
 
     /** Returns whether the node's process exists; it may be paused. */

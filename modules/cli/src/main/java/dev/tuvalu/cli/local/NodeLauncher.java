@@ -88,9 +88,6 @@ final class NodeLauncher {
 
     private List<String> buildCommand(NodeSlot slot, @Nullable String dataDirectory, boolean firstStart)
             throws IOException {
-        List<String> coordinators = NodeSlot.listSlots(NodeRole.COORDINATOR, NodeRole.COORDINATOR.maxNodeCount).stream()
-                .map(coordinator -> NodeSlot.HOST + ":" + coordinator.getFirstPort(basePort))
-                .toList();
         var command = new ArrayList<>(List.of(
                 "setsid",
                 findExecutable().toString(),
@@ -100,7 +97,7 @@ final class NodeLauncher {
                 "--machine=" + slot.getName(),
                 "--host=" + NodeSlot.HOST,
                 "--port=" + slot.getFirstPort(basePort),
-                "--coordinators=" + String.join(",", coordinators),
+                "--coordinators=" + String.join(",", NodeSlot.listCoordinatorAddresses(basePort)),
                 "--config=" + directory.getConfigFile()));
         security.secretFile().ifPresent(file -> command.add("--secret-file=" + file));
         security.apiTokenFile().ifPresent(file -> command.add("--api-token-file=" + file));

@@ -16,6 +16,13 @@ record NodeSlot(NodeRole role, int index) {
                 .toList();
     }
 
+    /** Returns the value of {@code cluster.coordinators}. */
+    static List<String> listCoordinatorAddresses(int basePort) {
+        return listSlots(NodeRole.COORDINATOR, NodeRole.COORDINATOR.maxNodeCount).stream()
+                .map(coordinator -> HOST + ":" + coordinator.getFirstPort(basePort))
+                .toList();
+    }
+
     static InetSocketAddress toSocketAddress(int port) {
         return new InetSocketAddress(InetAddress.ofLiteral(HOST), port);
     }

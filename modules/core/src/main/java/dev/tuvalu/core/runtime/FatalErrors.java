@@ -1,12 +1,12 @@
-package dev.tuvalu.transport;
+package dev.tuvalu.core.runtime;
 
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Terminates a process whose state can no longer be trusted. */
+/** Terminates a process whose state can no longer be trusted, or whose server can no longer run. */
 public final class FatalErrors {
     /** {@code EX_SOFTWARE} of sysexits.h. */
-    private static final int EXIT_STATUS = 70;
+    public static final int EXIT_STATUS = 70;
 
     private static final Logger LOG = LoggerFactory.getLogger(FatalErrors.class);
 
@@ -15,7 +15,7 @@ public final class FatalErrors {
     /** Logs the error and halts. Shutdown hooks do not run, because they would act on the corrupt state. */
     public static void haltProcess(Throwable error) {
         try {
-            LOG.error("Fatal error on thread {}", Thread.currentThread().getName(), error);
+            LOG.error("Fatal error on thread {}: {}", Thread.currentThread().getName(), error.getMessage(), error);
         } finally {
             Runtime.getRuntime().halt(EXIT_STATUS);
         }
