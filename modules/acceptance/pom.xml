@@ -49,7 +49,7 @@
         <artifactId>maven-failsafe-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <argLine>${runtime.flags}</argLine>
+          <argLine>${runtime.flags} --add-opens=java.base/java.io=ALL-UNNAMED</argLine>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
           <systemPropertyVariables>
             <tuvalu.home>${project.basedir}/../cli/target/distribution</tuvalu.home>

@@ -144,16 +144,7 @@ class LifecycleIT {
     }
 
     private static long readEventCount(String trainerName) throws IOException {
-        try (TuvaluClient client = cluster.connectClient();
-                NodeClient trainer = cluster.connectNode(trainerName)) {
-            RowsRequest request = RowsRequest.newBuilder()
-                    .setFeature("user")
-                    .addIds(USER_ID)
-                    .setMinToken(client.createBarrier().join().getToken())
-                    .setMaxWaitMs(30_000)
-                    .build();
-            return trainer.getRows(request).join().getEventCounts(0);
-        }
+        return cluster.readRows(trainerName, "user", List.of(USER_ID)).getEventCounts(0);
     }
 
     private static String readCommandLine(LocalNode node) throws IOException {

@@ -1,5 +1,9 @@
 package dev.tuvalu.acceptance;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.List;
+import dev.tuvalu.api.v1.RowsResponse;
+import dev.tuvalu.api.v1.RowsRequest;
 import static org.awaitility.Awaitility.await;
 
 import dev.tuvalu.cli.local.ClusterEndpoint;
@@ -74,6 +78,22 @@ public final class TestCluster implements AutoCloseable {
         return NodeClient.connect(
                 getNode(name).url(),
                 getLocalCluster().getEndpoint().createSettingsBuilder().build());
+    }
+
+    /** Reads rows from one node, with every acknowledged event reflected. */
+    public RowsResponse readRows(String nodeName, String feature, List<Long> ids) throws IOException {
+        try (TuvaluClient client = connectClient();
+                NodeClient node = connectNode(nodeName)) {
+            RowsRequest request = RowsRequest.newBuilder()
+                    .setFeature(feature)
+                    .addAllIds(ids)
+                    .setMinToken(client.createBarrier().join().getToken())
+                    .setMaxWaitMs(30_000)
+                    .build();
+            RowsResponse response = node.getRows(request).join();
+            assertThat(response.getTokenReflected()).isTrue();
+            return response;
+        }
     }
 
     /** Sends SIGKILL and returns when the process has exited. */
