@@ -43,11 +43,12 @@ class ExamplesIT {
     @Test
     void theCurlCommandsOfTheReadmeScoreASkippedClipLower() throws IOException {
         assumeInstalled("command -v jq && curl --help all | grep -e --json");
-        String example = listMatches("(?s)```sh\n(.*?)```", Files.readString(ExternalTools.REPOSITORY.resolve("README.md")))
-                .stream()
-                .filter(block -> block.contains("curl"))
-                .findFirst()
-                .orElseThrow();
+        String example =
+                listMatches("(?s)```sh\n(.*?)```", Files.readString(ExternalTools.REPOSITORY.resolve("README.md")))
+                        .stream()
+                        .filter(block -> block.contains("curl"))
+                        .findFirst()
+                        .orElseThrow();
         int portOffset = cluster.getNode("coordinator-0").port() - DEFAULT_BASE_PORT;
         String script = Pattern.compile("(?<=127\\.0\\.0\\.1:)\\d+")
                 .matcher(example.replaceAll("(?m)^\\./tuvalu (up|down) --dir /tmp/feed$", ""))
@@ -58,7 +59,9 @@ class ExamplesIT {
 
         result.assertSuccess();
         JsonNode response = new JsonMapper().readTree(result.output());
-        assertThat(response.path("token_reflected").asBoolean()).as("%s", result).isTrue();
+        assertThat(response.path("token_reflected").asBoolean())
+                .as("%s", result)
+                .isTrue();
         assertThat(response.at("/scores/0").asDouble())
                 .isLessThan(response.at("/scores/1").asDouble());
     }

@@ -64,11 +64,15 @@ class ExistingServicesIT {
         String url = "--url=http://%s:%d".formatted(HOST, basePort + PORTS_PER_NODE + 1);
         String apiToken = "--api-token-file=" + directory.resolve("api-token");
         await().atMost(Duration.ofMinutes(5))
-                .until(() -> CommandResult.runTuvalu("status", url, apiToken).output().startsWith("4 of 4 nodes"));
-        Path events = Files.writeString(directory.resolve("events.csv"), "user,clip,author,category,action\n1,2,3,4,like\n");
+                .until(() -> CommandResult.runTuvalu("status", url, apiToken)
+                        .output()
+                        .startsWith("4 of 4 nodes"));
+        Path events =
+                Files.writeString(directory.resolve("events.csv"), "user,clip,author,category,action\n1,2,3,4,like\n");
 
         CommandResult.runTuvalu("replay", events, url, apiToken).assertSuccess();
-        CommandResult.runTuvalu("export", directory.resolve("clips.csv"), "--feature=clip", url, apiToken).assertSuccess();
+        CommandResult.runTuvalu("export", directory.resolve("clips.csv"), "--feature=clip", url, apiToken)
+                .assertSuccess();
 
         assertThat(directory.resolve("clips.csv")).content().hasLineCount(2).contains("\n2,");
         assertThat(zooKeeper.getZKDatabase().getChildren("/", null, null))
@@ -76,7 +80,8 @@ class ExistingServicesIT {
     }
 
     private ZooKeeperServer startZooKeeper() throws IOException, InterruptedException {
-        ServerCnxnFactory listener = ServerCnxnFactory.createFactory(new InetSocketAddress(InetAddress.ofLiteral(HOST), 0), 0);
+        ServerCnxnFactory listener =
+                ServerCnxnFactory.createFactory(new InetSocketAddress(InetAddress.ofLiteral(HOST), 0), 0);
         resources.push(listener::shutdown);
         var server = new ZooKeeperServer(directory.toFile(), directory.toFile(), 1_000);
         listener.startup(server);
@@ -99,7 +104,9 @@ class ExistingServicesIT {
         if (isFirst) {
             BookKeeperAdmin.initNewCluster(configuration);
         }
-        var components = EmbeddedServer.builder(new BookieConfiguration(configuration)).build().getLifecycleComponentStack();
+        var components = EmbeddedServer.builder(new BookieConfiguration(configuration))
+                .build()
+                .getLifecycleComponentStack();
         resources.push(components);
         components.start();
     }

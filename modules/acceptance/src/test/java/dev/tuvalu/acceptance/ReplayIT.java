@@ -89,8 +89,13 @@ class ReplayIT {
 
         List<String> lines = Files.readAllLines(csv);
         assertThat(lines).hasSize(1 + FILE_COUNTS.get(1).elementSet().size());
-        assertThat(lines.getFirst()).startsWith("id,shard,version,bias,embedding_0,").endsWith(",embedding_15");
-        assertThat(lines.stream().skip(1).map(line -> List.of(line.split(",")).subList(1, 3)).distinct())
+        assertThat(lines.getFirst())
+                .startsWith("id,shard,version,bias,embedding_0,")
+                .endsWith(",embedding_15");
+        assertThat(lines.stream()
+                        .skip(1)
+                        .map(line -> List.of(line.split(",")).subList(1, 3))
+                        .distinct())
                 .as("the pairs of shard and version")
                 .hasSize(2);
         assertServedRows(jsonLines);
@@ -140,12 +145,18 @@ class ReplayIT {
     private static FutureTask<CommandResult> startReplay() throws IOException {
         long trainedCount = (long) EVENT_COUNT * replayCount++;
         var replay = new FutureTask<>(() -> cluster.runCommand(
-                "replay", directory.resolve("events.csv"), "--event-rate", EVENTS_PER_SECOND, "--replay-id", replayCount));
+                "replay",
+                directory.resolve("events.csv"),
+                "--event-rate",
+                EVENTS_PER_SECOND,
+                "--replay-id",
+                replayCount));
         Thread.startVirtualThread(replay);
         try (NodeClient trainer = cluster.connectNode("trainer-1")) {
             await().atMost(Duration.ofMinutes(3))
                     .ignoreExceptions()
-                    .until(() -> trainer.getStatus().join().getDense().getEventCounts(0) > trainedCount + EVENT_COUNT / 10);
+                    .until(() ->
+                            trainer.getStatus().join().getDense().getEventCounts(0) > trainedCount + EVENT_COUNT / 10);
         }
         return replay;
     }
@@ -155,21 +166,31 @@ class ReplayIT {
             Multiset<Long> counts = FILE_COUNTS.get(feature);
             List<Long> ids = List.copyOf(counts.elementSet());
             assertThat(cluster.readRows("trainer-0", FEATURES.get(feature), ids).getEventCountsList())
-                    .isEqualTo(ids.stream().map(id -> (long) replayCount * counts.count(id)).toList());
+                    .isEqualTo(ids.stream()
+                            .map(id -> (long) replayCount * counts.count(id))
+                            .toList());
         }
     }
 
     private static void assertServedRows(Path jsonLines) throws IOException {
-        List<JsonNode> rows = new JsonMapper().readerFor(JsonNode.class).<JsonNode>readValues(jsonLines.toFile()).readAll();
-        List<Long> ids = rows.stream().map(row -> Long.parseUnsignedLong(row.get("id").textValue())).toList();
+        List<JsonNode> rows = new JsonMapper()
+                .readerFor(JsonNode.class)
+                .<JsonNode>readValues(jsonLines.toFile())
+                .readAll();
+        List<Long> ids = rows.stream()
+                .map(row -> Long.parseUnsignedLong(row.get("id").textValue()))
+                .toList();
         var embeddings = new ArrayList<Float>(DIMENSION * rows.size());
         rows.forEach(row -> row.get("embedding").forEach(value -> embeddings.add(value.floatValue())));
 
         RowsResponse served = cluster.readRows("replica-0", "clip", ids);
 
-        assertThat(HashMultiset.create(ids)).isEqualTo(HashMultiset.create(FILE_COUNTS.get(1).elementSet()));
+        assertThat(HashMultiset.create(ids))
+                .isEqualTo(HashMultiset.create(FILE_COUNTS.get(1).elementSet()));
         assertThat(embeddings).isEqualTo(served.getEmbeddingsList());
-        assertThat(rows.stream().map(row -> row.get("bias").floatValue()).toList()).isEqualTo(served.getBiasesList());
-        assertThat(rows.stream().map(row -> row.get("shard").intValue()).toList()).isEqualTo(served.getShardsList());
+        assertThat(rows.stream().map(row -> row.get("bias").floatValue()).toList())
+                .isEqualTo(served.getBiasesList());
+        assertThat(rows.stream().map(row -> row.get("shard").intValue()).toList())
+                .isEqualTo(served.getShardsList());
     }
 }

@@ -1,11 +1,10 @@
 package dev.tuvalu.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.List;
-import dev.tuvalu.api.v1.RowsResponse;
-import dev.tuvalu.api.v1.RowsRequest;
 import static org.awaitility.Awaitility.await;
 
+import dev.tuvalu.api.v1.RowsRequest;
+import dev.tuvalu.api.v1.RowsResponse;
 import dev.tuvalu.cli.local.ClusterEndpoint;
 import dev.tuvalu.cli.local.LocalCluster;
 import dev.tuvalu.cli.local.LocalNode;
@@ -18,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.Stream;
 
 /**
