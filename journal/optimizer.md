@@ -39,6 +39,22 @@ The sequential figures in this table predate small changes of the default varian
 **The limit.** All hot at a delay of 20 oscillates (excess loss 2.1), with finite weights. One hot clip at a delay of 30 has an
 excess loss of 0.02.
 
+**Moderate event counts.** Version 4 was tested with one seed. When the default encoding changed, the test at 30 events a
+step failed, and 4-bit updates were the first suspect. That was wrong: over 30 seeds, all three encodings oscillated on 8 or
+9. The table counts the seeds with an excess loss above 0.03, all hot at a delay of 10.
+
+| Half of the damping at, for current and for delayed gradients | 3 events a step | 10 | 20 | 30 | 50 | Worst excess loss |
+|---|---|---|---|---|---|---|
+| 16 and 16 events (version 4) | 1 | 3 | 4 | 10 | 7 | 1.21 |
+| 16 and 2 | 2 | 1 | 0 | 0 | 0 | 0.038 |
+| 4 and 4 | 0 | 0 | 0 | 1 | 0 | 0.036 |
+| 8 and 4, with a delayed limit of 72 instead of 56 | 0 | 0 | 0 | 0 | 0 | 0.024 |
+| **8 and 1** | 0 | 0 | 0 | 0 | 0 | 0.023 |
+
+The chosen row leaves the limits, and so the very hot rows, as they were. It changes the AUC from 0.69892 to 0.69893 on
+KuaiRand, from 0.7725 to 0.7724 on 20,000 rows, and from 0.7392 to 0.7386 on 2M rows at 2M events/s. The other tables of this
+file predate it.
+
 ## Memory of a user's rate
 
 `model.request.memory_events` trades noise for the reaction of a long-time user. With version 1, the logit of the skipped

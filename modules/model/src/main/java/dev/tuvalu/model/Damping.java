@@ -14,31 +14,35 @@ final class Damping {
     private static final float CURRENT_PER_FEATURE = 1.5f;
     private static final float DELAYED_PER_FEATURE = 14;
     private static final float DENSE_LIMIT = 100;
-    /** The event count at which the damping is about half of its limit. */
-    private static final float HALF_LIMIT_EVENTS = 6;
+    private static final float HALF_LIMIT_EVENTS = 8;
+    /** Delayed embeddings oscillate at 10 to 50 events per step unless they are near their limit by then. */
+    private static final float DELAYED_HALF_LIMIT_EVENTS = 1;
 
     private final float limit;
+    /** The event count at which the damping is about half of its limit. */
+    private final float halfLimitEvents;
 
-    private Damping(float limit) {
+    private Damping(float limit, float halfLimitEvents) {
         this.limit = limit;
+        this.halfLimitEvents = halfLimitEvents;
     }
 
     /** Returns the damping for a gradient that holds at the group's committed weights. */
     static Damping createForCurrentGradients(int featureCount) {
-        return new Damping(CURRENT_PER_FEATURE * featureCount);
+        return new Damping(CURRENT_PER_FEATURE * featureCount, HALF_LIMIT_EVENTS);
     }
 
     /** Returns the damping for a gradient of an embedding that may be up to 10 steps old. */
     static Damping createForDelayedGradients(int featureCount) {
-        return new Damping(DELAYED_PER_FEATURE * featureCount);
+        return new Damping(DELAYED_PER_FEATURE * featureCount, DELAYED_HALF_LIMIT_EVENTS);
     }
 
     /** Returns the damping of a dense layer, which takes part in every step and need not change quickly. */
     static Damping createForDenseLayers() {
-        return new Damping(DENSE_LIMIT);
+        return new Damping(DENSE_LIMIT, HALF_LIMIT_EVENTS);
     }
 
     float computeFactor(float eventCount) {
-        return 1 + (limit - 1) * (eventCount - 1) / (eventCount + HALF_LIMIT_EVENTS);
+        return 1 + (limit - 1) * (eventCount - 1) / (eventCount + halfLimitEvents);
     }
 }
