@@ -13,9 +13,13 @@ import dev.tuvalu.client.NodeClient;
 import dev.tuvalu.client.TuvaluClient;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.BindException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -25,8 +29,10 @@ import java.util.stream.Stream;
  * a {@code @TempDir(cleanup = CleanupMode.ON_SUCCESS)} to keep the logs of a failed test.
  */
 public final class TestCluster implements AutoCloseable {
-    /** The system property that fixes the ports; by default a free range is chosen. */
-    private static final String BASE_PORT_PROPERTY = "tuvalu.test.base_port";
+    /** The last port of a cluster's range, which only its sixtieth replica would use. */
+    private static final int RESERVATION_PORT_OFFSET = 199;
+
+    private static final List<ServerSocket> RESERVATIONS = new ArrayList<>();
 
     private static final Duration EXIT_TIMEOUT = Duration.ofMinutes(1);
 
@@ -49,9 +55,15 @@ public final class TestCluster implements AutoCloseable {
         return cluster;
     }
 
-    public static int selectBasePort() throws IOException {
-        Integer configured = Integer.getInteger(BASE_PORT_PROPERTY);
-        return configured == null ? TemporaryCluster.findFreeBasePort() : configured;
+    /** Returns a free range of ports, and keeps concurrent test processes out of it until this one exits. */
+    public static synchronized int selectBasePort() throws IOException {
+        int basePort = TemporaryCluster.findFreeBasePort();
+        try {
+            RESERVATIONS.add(new ServerSocket(basePort + RESERVATION_PORT_OFFSET, 1, InetAddress.getLoopbackAddress()));
+            return basePort;
+        } catch (BindException _) {
+            return selectBasePort();
+        }
     }
 
     /** Runs {@code tuvalu COMMAND --dir DIRECTORY ARGUMENTS}. */
