@@ -1,0 +1,101 @@
+package dev.tuvalu.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.io.MoreFiles;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Opens the cluster that {@code scripts/make-stored-cluster} stored for each release. */
+@Timeout(600)
+class StoredClusterIT {
+    private static final JsonMapper JSON = new JsonMapper();
+    private static final List<String> FEATURES = List.of("user", "clip", "author", "category");
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path directory;
+
+    static List<Path> listArchives() throws IOException {
+        return MoreFiles.listFiles(Path.of("src/test/resources/stored-clusters"));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listArchives")
+    void restoresRowsScoresAndFingerprintsAndContinuesTraining(Path archive) throws Exception {
+        CommandResult.runProcess(new ProcessBuilder("tar", "-xf", archive.toString(), "-C", directory.toString()))
+                .assertSuccess();
+        CommandResult.runTuvalu("init", "--dir", directory.resolve("cluster")).assertSuccess();
+        try (var cluster = TestCluster.startCluster(directory.resolve("cluster"))) {
+            // Ingest must recognize both batches as retries, or the rows below would differ.
+            postJson(cluster, "ingest-0", "events", readJson("events-checkpointed"));
+            postJson(cluster, "ingest-1", "events", readJson("events-logged"));
+            long eventCount = readEventCount(cluster);
+
+            for (String feature : FEATURES) {
+                assertThat(postJson(cluster, "trainer-0", "rows", readJson(feature + "-request"))
+                                .get("rows"))
+                        .isEqualTo(readJson(feature + "-response").get("rows"));
+            }
+            assertStoredScores(cluster);
+
+            postJson(cluster, "ingest-0", "events", readJson("events-logged").put("batch_id", "new"));
+            assertThat(readEventCount(cluster))
+                    .isEqualTo(
+                            eventCount + readJson("events-logged").get("events").size());
+            cluster.runCommand("verify").assertSuccess();
+        }
+    }
+
+    private void assertStoredScores(TestCluster cluster) throws Exception {
+        JsonNode actual = postJson(cluster, "replica-0", "score", readJson("score-request"));
+        JsonNode expected = readJson("score-response");
+        assertThat(actual.get("dense_version").asLong())
+                .isGreaterThan(expected.get("dense_version").asLong());
+        for (int index = 0; index < expected.get("scores").size(); index++) {
+            // Another release may add the same terms in another order.
+            assertThat(actual.get("scores").get(index).asDouble())
+                    .isCloseTo(expected.get("scores").get(index).asDouble(), within(1e-5));
+        }
+    }
+
+    /** Returns the number of trained events, each of which has one of these categories. */
+    private static long readEventCount(TestCluster cluster) throws IOException {
+        return cluster.readRows("trainer-0", "category", List.of(0L, 1L, 2L, 3L, 4L)).getEventCountsList().stream()
+                .mapToLong(Long::longValue)
+                .sum();
+    }
+
+    private ObjectNode readJson(String name) throws IOException {
+        return JSON.readValue(directory.resolve(name + ".json").toFile(), ObjectNode.class);
+    }
+
+    private static JsonNode postJson(TestCluster cluster, String node, String call, JsonNode body) throws Exception {
+        HttpRequest request = HttpRequest.newBuilder(
+                        URI.create(cluster.getNode(node).url() + "/v1/" + call))
+                .version(HttpClient.Version.HTTP_1_1)
+                .header(
+                        "Authorization",
+                        "Bearer " + cluster.getLocalCluster().getEndpoint().apiToken())
+                .POST(HttpRequest.BodyPublishers.ofString(body.toString()))
+                .build();
+        try (HttpClient client = HttpClient.newHttpClient()) {
+            HttpResponse<String> response = client.send(request, HttpResponse.BodyHandlers.ofString());
+            assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
+            return JSON.readTree(response.body());
+        }
+    }
+}
