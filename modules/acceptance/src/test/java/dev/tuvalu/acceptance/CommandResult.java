@@ -41,6 +41,9 @@ public record CommandResult(int exitStatus, String output, String errorOutput) {
     /** Asserts a failure that is reported on one line, without a stack trace. */
     public void assertFailure(String... expectedTexts) {
         assertThat(exitStatus).as("%s", this).isEqualTo(1);
-        assertThat(errorOutput).hasLineCount(1).contains(expectedTexts);
+        // The JVM prints this warning for every command that loads the Vector API.
+        assertThat(errorOutput.replaceFirst("^WARNING: Using incubator modules.*\n", ""))
+                .hasLineCount(1)
+                .contains(expectedTexts);
     }
 }

@@ -47,8 +47,8 @@ final class DrainCommand extends Subcommand {
                     "NODE is \"%s\"; with --config, expected a storage node's HOST:PORT",
                     name);
             drainStorageNode(configOptions.loadConfig(), HostAndPort.fromString(name));
-        } else if (clusterOptions.findLocalCluster().orElse(null) instanceof LocalCluster cluster) {
-            drainLocalNode(cluster);
+        } else if (clusterOptions.findLocalCluster().isPresent()) {
+            drainLocalNode(clusterOptions.findLocalCluster().orElseThrow());
             getOutput().printf("%s is drained and stopped.%n", name);
             return ExitCode.OK;
         } else {

@@ -1,0 +1,27 @@
+# What happens when the model does not fit
+
+`table.max_memory` first made the allocator throw, and was unlimited by default. Neither setting was safe. Without a
+limit, the kernel kills the process and says nothing about the model. With one, the exception came from inside
+`applyStep`, after the commit. Every holder of the shard would apply the same step and terminate, and again after each
+restart.
+
+| Option | Verdict |
+|---|---|
+| Throw in the allocator | The crash loop above. It remains for `tuvalu evaluate`, which has no log to replay. |
+| Evict idle rows at the limit | Not built. It silently discards learned rows, and one small trainer would decide for the whole model. `table.max_rows` does this on request. |
+| Reserve a step's memory before the append | Not built. It protects the owner only; standbys and replicas hold other sets of shards. |
+| **Check between steps: pause the owner at 90%, drop a loading copy at 98% and a following one at 100%** | Chosen. Nothing is lost, because untrained events stay in the log. |
+
+The three levels keep a restart possible, since what was committed at 90% loads below 98%, and keep a new copy from
+displacing one that serves.
+
+## What the first simulator runs showed
+
+- A restore was checked only before each read. A log without a checkpoint that fits in one read passed every check, and a
+  trainer with a limit of 1,000,000 bytes ended with 1,795,200. The check now also follows the last read.
+- The test expected training to stay paused across a restart. It resumed briefly, because a trainer restores its own shards
+  before its standby copies, and is below 90% meanwhile. Counting absent standbys would prevent that, but would also stop
+  training whenever a lost trainer's standbys do not fit on the others. Training continues instead.
+
+Removed rows keep their memory for reuse, so the used bytes never fall. An owner above 90% therefore still trains while 5%
+of its rows are free; otherwise setting `table.max_rows` could not end a pause.
