@@ -1,5 +1,8 @@
 package dev.tuvalu.cli.local;
 
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.api.v1.ShardStatus;
 import dev.tuvalu.api.v1.StatusResponse;
 import dev.tuvalu.client.ClientSettings;
 import dev.tuvalu.client.NodeClient;
@@ -33,14 +36,24 @@ public final class NodeProbe {
         }
     }
 
+    /** Throws {@code TOO_LARGE} when the node is not ready and lacks the memory to become so. */
     static boolean isReady(LocalNode node, ClientSettings settings) {
         String url = node.url();
-        if (!isListening(node)) {
-            return false;
+        boolean isListening = isListening(node);
+        if (url == null || !isListening) {
+            return isListening;
         }
-        return url == null
-                || fetchStatus(url, settings)
-                        .handle((status, error) -> error == null && status.getReady())
-                        .join();
+        StatusResponse status = fetchStatus(url, settings)
+                .exceptionally(_ -> StatusResponse.getDefaultInstance())
+                .join();
+        for (ShardStatus shard : status.getShardsList()) {
+            if (!status.getReady()
+                    && shard.getState().equals("loading")
+                    && !shard.getError().isEmpty()) {
+                throw new TuvaluException(
+                        ErrorCode.TOO_LARGE, "%s: %s The nodes keep running.".formatted(node.name(), shard.getError()));
+            }
+        }
+        return status.getReady();
     }
 }
