@@ -3,6 +3,7 @@ package dev.tuvalu.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -26,6 +27,14 @@ class StoredClusterIT {
     private static final JsonMapper JSON = new JsonMapper();
     private static final List<String> FEATURES = List.of("user", "clip", "author", "category");
 
+    private record Row(
+            String id,
+            int shard,
+            boolean present,
+            List<Float> embedding,
+            float bias,
+            @JsonProperty("event_count") long eventCount) {}
+
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;
 
@@ -46,9 +55,8 @@ class StoredClusterIT {
             long eventCount = readEventCount(cluster);
 
             for (String feature : FEATURES) {
-                assertThat(postJson(cluster, "trainer-0", "rows", readJson(feature + "-request"))
-                                .get("rows"))
-                        .isEqualTo(readJson(feature + "-response").get("rows"));
+                assertThat(parseRows(postJson(cluster, "trainer-0", "rows", readJson(feature + "-request"))))
+                        .isEqualTo(parseRows(readJson(feature + "-response")));
             }
             assertStoredScores(cluster);
 
@@ -77,6 +85,10 @@ class StoredClusterIT {
         return cluster.readRows("trainer-0", "category", List.of(0L, 1L, 2L, 3L, 4L)).getEventCountsList().stream()
                 .mapToLong(Long::longValue)
                 .sum();
+    }
+
+    private static List<Row> parseRows(JsonNode response) throws IOException {
+        return List.of(JSON.treeToValue(response.get("rows"), Row[].class));
     }
 
     private ObjectNode readJson(String name) throws IOException {
