@@ -70,8 +70,7 @@ would leave 20 times the evidence of the same history in single events.
 
 ## Batching, delay and update encodings against sequential fp32
 
-Final defaults, 20M events at 2M events/s, from an empty model: `benchmarks/run.sh QualityBenchmark ROWS 20000000 2000000`
-(the reference for 20M rows needs a larger heap: `_JAVA_OPTIONS=-Xmx8g`).
+Final defaults, 20M events at 2M events/s, from an empty model, while the damping reached half of its limit at 16 events:
 
 | Rows | Sequential fp32 | absolute | int8 | int4 |
 |---|---|---|---|---|
@@ -81,4 +80,41 @@ Final defaults, 20M events at 2M events/s, from an empty model: `benchmarks/run.
 Quantizing updates to 4 bits costs at most 0.0001. Batching and delay cost 0.0047 and 0.0072, so the second case misses the
 target of 0.005. Both runs are 500 steps from nothing, in which the categories' embeddings have to find the taste subspace;
 less damping narrowed the gap (version 3 above) but was not stable. With 2,500 steps (dense taste) the gap is 0.0004, and
-on KuaiRand it is 0.0002. A run of several minutes at the peak was not measured.
+on KuaiRand it is 0.0002.
+
+Reporting the AUC per interval showed that the gap is only the start. At 2M rows it is 0.0153 in the first 5 s, 0.0019 in the
+next and at most 0.0004 from then on. After the benchmark's preload (20M rows, 120M events), stepped training is 0.0005 to
+0.0019 above the sequential run in every interval, so the damping was not reduced.
+
+## Oscillation at 30 events a step
+
+The all-hot test failed once 4-bit updates became the default. They were not the cause: over 16 seeds at a delay of 10, it
+oscillated under either encoding, and the test's seed had been a stable one. Seeds with an excess loss above 0.03, and AUC:
+
+| Damping | 10 events a step | 30 | 100 | 2M rows at 2M/s, 0-5 s | 5-10 s |
+|---|---|---|---|---|---|
+| Half of the limit at 16 events, `absolute` | 1 | 5 | 0 | | |
+| The same, `int4` | 1 | 5 | 0 | 0.7035 | 0.7706 |
+| Half at 16, delayed limit 80 instead of 56 | 0 | 0 | 0 | 0.6998 | 0.7697 |
+| Half at 8 | 0 | 1 | 0 | | |
+| **Half at 6** | 0 | 0 | 0 | 0.7029 | 0.7705 |
+| Half at 4 | 0 | 0 | 0 | 0.7028 | 0.7705 |
+
+KuaiRand stayed at 0.6989 and dense taste at 0.7725.
+
+## Three skips and the rank of a long-time user
+
+200 users with 3,000 events each skip the category that they rank 0th, 5th, 15th or 40th of 64. Trials of 50 in which the rank
+did not fall, with the damping's half at 16 events:
+
+| Setting | 0th | 5th | 15th | 40th | dense taste | KuaiRand |
+|---|---|---|---|---|---|---|
+| **Default** | 26 | 12 | 8 | 25 | 0.7725 | 0.6989 |
+| `memory_events` 128 | 21 | 9 | 10 | 19 | 0.7707 | 0.6990 |
+| `memory_events` 64 | 17 | 10 | 9 | 29 | 0.7681 | 0.6990 |
+| Category `initial_norm` 2 | 23 | 14 | 8 | 17 | 0.7724 | 0.6982 |
+| Request `embedding_variance` 0.3 | 26 | 11 | 14 | 21 | 0.7717 | 0.6985 |
+| Default, with the half at 6 | 26 | 12 | 12 | 21 | 0.7725 | 0.6989 |
+
+A larger step was expected to fix this, and does not. The likely cause is that a skip moves the user's embedding, so similar
+categories fall together. No setting was changed; a reliable fix needs state per user and category.

@@ -59,9 +59,9 @@ Tuvalu's update includes the checksum, decoding and the undo log. The code was t
 | Import a segment | 31 (28-77) | | 7M rows/s | Yes: 33M, into memory that was touched before |
 
 libcuckoo used 67.3 bytes per row. The next gain would be to remove the page table's miss, with larger pages in fewer
-segments, at the price of longer pauses for growth and export.
+segments, at the price of longer pauses for growth and export. [kernel-speed.md](kernel-speed.md) records later gains.
 
 ## Large shards
 
-`benchmarks/run.sh LargeShardCheck 50000000` grew one shard to 2.5 GB, beyond 2^31 bytes, and read every row back. A run
-of 800M rows was ended at 22 GB by the kernel's out-of-memory killer, because other processes had filled the machine.
+`benchmarks/run.sh LargeShardCheck 50000000` grew one shard to 2.5 GB, beyond 2^31 bytes, and read every row back. Two runs
+of 800M rows on a shared machine did not finish, because it ran out of memory.

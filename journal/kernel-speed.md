@@ -1,0 +1,70 @@
+# Instructions per row
+
+## Problem
+
+Lookups were 1.8 times as fast as libcuckoo's against a target of 2.5, and training ran at half its target. The profile of
+training was flat: no method had more than 6.2%.
+
+## What bounds a lookup
+
+Huge pages are obtained: `AnonHugePages` was 28.4 of the 29.7 GB of a process with a large table. Yet a dependent load takes
+407 ns, probably because the host backs the VM with small pages. A C loop over batches of 256 random lines showed how little
+other work fits between the misses:
+
+| Loop | ns per line |
+|---|---|
+| Only the load | 21.5 |
+| Software prefetches first | 22.6 |
+| 12 no-ops per load | 34.0 |
+| 40 no-ops per load | 61.5 |
+
+So a loop that misses must do nothing else. The page table's load sat in a loop that also computed positions and addresses.
+
+## Changes
+
+Both versions ran in one JVM, in separate class loaders, alternating after every 16 steps or 40,000 events. Figures are
+medians of thread CPU time on a machine at a load of 100 to 150, where the 10th and 90th percentiles lie 30% or more apart.
+The changes within a table row were not measured separately. Nanoseconds per row, at 16M rows:
+
+| Change | Operation | Before | After |
+|---|---|---|---|
+| One undo log reservation and fence per block instead of per row; a vector update; varints without branches; a row copy without a loop | Replica apply | 135 | 85 |
+| The same | Owner apply | 143 | 86 |
+| The row copy alone | Lookup | 229 | 213 |
+| Optimizer and rounding in separate loops; limits applied to the float's bits; byte arrays for `ByteBuffer`s; updated positions sorted on demand instead of marked in a bitmap | Encode | 347 | 272 |
+| The page table's load in its own loop; no fences in the optimistic pass; the row of a second matching tag prefetched too | Lookup | 198 | 141 |
+| The same | Encode | 278 | 256 |
+
+Nanoseconds per trained event, at 1M rows:
+
+| Change | Before | After |
+|---|---|---|
+| All table changes above | 2,411 | 2,099 |
+| Dot products reduced in registers, in the same order; loops that end on `!=`; no rehashing of a step's keys | 2,099 | 2,048 |
+| The owner prefetches its key index | 2,466 | 2,346 |
+
+The last two gains are within the noise. The model's kernels were expected to gain most, and gained least: scoring went from
+20.4 to 19.7 us.
+
+On an idle VM, commit `95d5ee8` against `26e624d`, alternated three times with three rounds each, at 50M rows for the table:
+
+| Median (range) | Before | After |
+|---|---|---|
+| Lookup, ns | 113 (107-140) | 78 (66-106) |
+| Replica apply, ns | 95 (88-109) | 59 (54-68) |
+| Encode, ns | 284 (276-322) | 204 (190-239) |
+| Events per CPU second | 491,000 (410,000-564,000) | 592,000 (521,000-680,000) |
+
+## What failed
+
+The faster packing of an update left the bias in the unused codes of a word. The new decoder ignores those, so every test
+passed, but the earlier decoder added them to the row's feature byte when the dimension was no multiple of four. Applying
+each version's steps with the other, at seven dimensions and three encodings, found it; the digests now agree.
+
+## Not tried
+
+- **Removing a request's repeated keys.** A repeat already hits the cache, and hashing all 601 keys once more would cost
+  about what a third fewer lookups save.
+- **Larger row pages**, for a smaller page table. At 512 rows, the first row of each segment would allocate 512 MB in all.
+- **Faster insertion.** Rebuilding an index now walks whole pages, which was not measured by itself. The first touch of
+  memory is at least 190 ns of the 0.6 us per row.
