@@ -61,6 +61,10 @@ The faster packing of an update left the bias in the unused codes of a word. The
 passed, but the earlier decoder added them to the row's feature byte when the dimension was no multiple of four. Applying
 each version's steps with the other, at seven dimensions and three encodings, found it; the digests now agree.
 
+Scoring took 16.8 to 19.4 us in three processes on the loaded machine. Without the Vector API's bounds checks it took 16.2 to
+18.2 us, which does not justify removing them. With 256-bit vectors, which cross fewer cache lines, it took 29 to 31 us. JMH
+reports 27 us or more for the same code on an idle VM; that difference is unexplained.
+
 ## Not tried
 
 - **Removing a request's repeated keys.** A repeat already hits the cache, and hashing all 601 keys once more would cost
