@@ -32,10 +32,10 @@ import org.jspecify.annotations.Nullable;
 final class FailoverZooKeeper extends ZooKeeperClient {
     private static final Duration RETRY_DEADLINE = Duration.ofSeconds(5);
     private static final Duration PROBE_INTERVAL = Duration.ofMillis(200);
-    private static final Duration PROBE_TIMEOUT = Duration.ofMillis(200);
 
     private final List<String> servers;
     private final ZooKeeperWatcherBase watchers;
+    private final ProbeTimeout probeTimeout = new ProbeTimeout();
     private final PeriodicTask stallDetector;
     /** The current session; null during a replacement. */
     private final AtomicReference<@Nullable DisposableSession> session = new AtomicReference<>();
@@ -106,9 +106,10 @@ final class FailoverZooKeeper extends ZooKeeperClient {
             return;
         }
         CompletableFuture<Void> answered = new CompletableFuture<>();
+        long startNanos = System.nanoTime();
         Thread.startVirtualThread(() -> probeSession(probedSession, answered));
         try {
-            answered.get(PROBE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+            answered.get(probeTimeout.getNanos(), TimeUnit.NANOSECONDS);
         } catch (TimeoutException e) {
             var fasterSession = SessionRace.connectToAny(servers, answered);
             if (fasterSession.isPresent()) {
@@ -116,6 +117,7 @@ final class FailoverZooKeeper extends ZooKeeperClient {
                 fasterSession.get().close();
             }
         }
+        probeTimeout.recordLatency(System.nanoTime() - startNanos);
     }
 
     /** The call is blocking because a callback would queue behind every other callback on the session's event thread. */
