@@ -61,7 +61,7 @@ public final class Controller {
     private final PlacementPlanner planner;
     private final MembershipClient membership;
     private final HeartbeatResponder responder;
-    private final WriterQuarantine quarantine = new WriterQuarantine();
+    private final WriterQuarantine quarantine;
 
     /** Null until the store has answered, because the startup grace must not elapse while the store starts. */
     private @Nullable LivenessTracker tracker;
@@ -80,6 +80,7 @@ public final class Controller {
         this.name = self.getName();
         this.controllerCount = controllerAddresses.size();
         this.settings = ControllerSettings.fromConfig(context.config());
+        this.quarantine = new WriterQuarantine(settings.failureTimeout());
         this.planner = new PlacementPlanner(
                 settings, context.schema().shardCount(), context.schema().partitionCount());
         NodeReport report = NodeReport.newBuilder().setReady(true).build();

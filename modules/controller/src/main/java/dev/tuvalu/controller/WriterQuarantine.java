@@ -26,9 +26,6 @@ import org.slf4j.LoggerFactory;
 final class WriterQuarantine {
     private static final Logger LOGGER = LoggerFactory.getLogger(WriterQuarantine.class);
 
-    /** Longer than the spread of the reports about one outage that affects every writer. */
-    private static final Duration CONFIRMATION_DELAY = Duration.ofMillis(500);
-
     /** Lets the reports that a quarantine or a restart has made obsolete disappear. */
     private static final Duration SETTLE_DELAY = Duration.ofSeconds(3);
 
@@ -43,6 +40,13 @@ final class WriterQuarantine {
 
     private final Map<String, Term> terms = new HashMap<>();
     private final Map<String, Long> suspectedAtNanos = new HashMap<>();
+
+    /** Several heartbeat intervals, which exceeds the spread of the reports about an outage that affects every writer. */
+    private final Duration confirmationDelay;
+
+    WriterQuarantine(Duration failureTimeout) {
+        this.confirmationDelay = failureTimeout.dividedBy(2);
+    }
 
     /** Updates the quarantines from the reports of {@code nodes}, and returns the names of the quarantined nodes. */
     Set<String> updateQuarantines(Placement placement, List<LiveNode> nodes, long nowNanos) {
@@ -106,7 +110,7 @@ final class WriterQuarantine {
 
     private boolean isConfirmed(LiveNode suspect, long nowNanos) {
         return nowNanos - suspectedAtNanos.computeIfAbsent(suspect.getName(), _ -> nowNanos)
-                >= CONFIRMATION_DELAY.toNanos();
+                >= confirmationDelay.toNanos();
     }
 
     private static boolean canQuarantine(LiveNode suspect, List<LiveNode> nodes, Set<String> quarantined) {

@@ -7,7 +7,6 @@ import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.typesafe.config.Config;
-import com.typesafe.config.ConfigFactory;
 import com.typesafe.config.ConfigRenderOptions;
 import com.typesafe.config.ConfigResolveOptions;
 import com.typesafe.config.ConfigValueFactory;
@@ -54,7 +53,9 @@ final class StoredConfig {
      */
     static void updateConfig(ClusterDirectory directory, ClusterSpec spec, boolean existing, boolean running) {
         Config supplied = Configuration.parseConfig(spec.configFile(), spec.overrides());
-        Config stored = existing ? parseStoredKeys(directory) : ConfigFactory.empty();
+        Config stored = existing
+                ? parseStoredKeys(directory)
+                : MachineDefaults.selectDefaults(Runtime.getRuntime().availableProcessors());
         Config merged = supplied.withFallback(stored);
         merged = makePathsAbsolute(
                 merged.resolveWith(completeConfig(directory, merged), ConfigResolveOptions.defaults()));

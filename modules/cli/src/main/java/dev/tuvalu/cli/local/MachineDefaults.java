@@ -1,0 +1,25 @@
+package dev.tuvalu.cli.local;
+
+import com.typesafe.config.Config;
+import com.typesafe.config.ConfigFactory;
+
+/**
+ * The defaults of a new local cluster that depend on its machine. When 13 processes share two cores, a healthy node can
+ * wait seconds for the CPU, and each needless failover adds to that wait. See journal/failover.md.
+ */
+final class MachineDefaults {
+    private static final int MAX_CORES_OF_SMALL_MACHINE = 2;
+    private static final String SMALL_MACHINE_DEFAULTS = """
+            controller.failure_timeout = 3s
+            controller.replica_timeout = 6s
+            storage.election_timeout = 4s
+            trainer.batch_interval = 100ms
+            trainer.step_interval = 150ms
+            """;
+
+    private MachineDefaults() {}
+
+    static Config selectDefaults(int coreCount) {
+        return ConfigFactory.parseString(coreCount <= MAX_CORES_OF_SMALL_MACHINE ? SMALL_MACHINE_DEFAULTS : "");
+    }
+}

@@ -1,0 +1,24 @@
+package dev.tuvalu.cli.local;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.typesafe.config.Config;
+import com.typesafe.config.ConfigFactory;
+import org.junit.jupiter.api.Test;
+
+class MachineDefaultsTest {
+    @Test
+    void twoCoresOnlyLengthenExistingDurations() {
+        Config defaults = MachineDefaults.selectDefaults(2);
+
+        assertThat(defaults.entrySet())
+                .isNotEmpty()
+                .allSatisfy(entry -> assertThat(defaults.getDuration(entry.getKey()))
+                        .isGreaterThan(ConfigFactory.defaultReference().getDuration(entry.getKey())));
+    }
+
+    @Test
+    void threeCoresChangeNothing() {
+        assertThat(MachineDefaults.selectDefaults(3).isEmpty()).isTrue();
+    }
+}
