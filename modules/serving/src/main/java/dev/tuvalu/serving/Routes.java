@@ -84,7 +84,7 @@ final class Routes {
         return rotated;
     }
 
-    /** Returns the position of the parent of a position below the first level; each level is dealt out in turn. */
+    /** Returns the position of the parent of a position below the first level; children are assigned round-robin. */
     private static int findParent(int position, int fanout) {
         int parentLevelStart = 0;
         int parentLevelSize = fanout;

@@ -11,11 +11,11 @@ import java.util.function.Supplier;
 
 /**
  * Fills a loading copy from donors while its follower applies live steps, so no backlog builds up however long the
- * transfer takes. The segments are split into lanes; each lane has one request in flight and keeps its donor until
+ * transfer takes. The segments are split into ranges; each range has one request in flight and keeps its donor until
  * that donor fails. Confined to the copy's loop.
  */
 final class SegmentLoader {
-    private static final int LANE_COUNT = 3;
+    private static final int RANGE_COUNT = 3;
     private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
@@ -36,8 +36,8 @@ final class SegmentLoader {
 
     void start() {
         int segmentCount = copy.getState().getSegmentCount();
-        for (int lane = 0; lane < LANE_COUNT; lane++) {
-            fetchSegments(segmentCount * lane / LANE_COUNT, segmentCount * (lane + 1) / LANE_COUNT, selectDonor());
+        for (int range = 0; range < RANGE_COUNT; range++) {
+            fetchSegments(segmentCount * range / RANGE_COUNT, segmentCount * (range + 1) / RANGE_COUNT, selectDonor());
         }
     }
 
@@ -83,7 +83,7 @@ final class SegmentLoader {
                         });
     }
 
-    /** The steps of one lane's transfer can also bring forward a chunk that another lane has rejected as too old. */
+    /** The steps of one range's transfer can also bring forward a chunk that another range has rejected as too old. */
     private boolean isLoading() {
         return !stopped && !copy.isComplete();
     }

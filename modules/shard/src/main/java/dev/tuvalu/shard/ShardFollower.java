@@ -110,8 +110,9 @@ public final class ShardFollower {
     /** Stops for good. A copy that is still loading is discarded. */
     public void stop() {
         stopped = true;
+        stopLoader();
         if (!copy.isComplete()) {
-            discardCopy();
+            copy.discardState();
         }
     }
 
@@ -248,10 +249,15 @@ public final class ShardFollower {
     }
 
     private void discardCopy() {
+        stopLoader();
+        copy.discardState();
+    }
+
+    /** A complete copy can still have a segment request in flight, whose response must not reach a later state. */
+    private void stopLoader() {
         if (loader != null) {
             loader.stop();
         }
-        copy.discardState();
     }
 
     private void releaseMemory() {

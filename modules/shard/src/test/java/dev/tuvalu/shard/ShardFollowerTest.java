@@ -1,0 +1,69 @@
+package dev.tuvalu.shard;
+
+import static java.time.Duration.ofMillis;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tuvalu.core.cluster.Cluster;
+import dev.tuvalu.core.cluster.ClusterView;
+import dev.tuvalu.core.proto.Member;
+import dev.tuvalu.core.proto.Placement;
+import dev.tuvalu.core.runtime.NodeContext;
+import dev.tuvalu.shard.proto.FetchStepsResponse;
+import dev.tuvalu.shard.proto.SegmentChunk;
+import dev.tuvalu.shard.proto.Step;
+import dev.tuvalu.simulator.Simulator;
+import dev.tuvalu.table.TableMemory;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class ShardFollowerTest {
+    private static final Step FIRST_STEP = Step.newBuilder()
+            .setFormatVersion(ShardFormat.VERSION)
+            .setVersion(1)
+            .addWatermarks(0)
+            .build();
+
+    private final Simulator simulator = new Simulator(1);
+    private final NodeContext owner = TestNodes.startNode(simulator, "owner");
+    private final NodeContext replica = TestNodes.startNode(simulator, "replica");
+
+    @Test
+    void ignoresSegmentsThatArriveAfterItsCompleteCopyWasRemoved() {
+        ShardCopy ownerCopy = new ShardStore(owner, new TableMemory(), false).addCopy(0);
+        ownerCopy.beginEmpty();
+        ownerCopy.addStep(FIRST_STEP, 0);
+        SegmentChunk chunk = ownerCopy.exportChunk(0, 2, false);
+        var lateResponse = new CompletableFuture<SegmentChunk>();
+        owner.transport().register(ShardMethods.FETCH_SEGMENTS, _ -> lateResponse);
+        ShardCopy copy = new ShardStore(replica, new TableMemory(), false).addCopy(0);
+        ShardFollower follower = startFollower(copy);
+        assertThat(copy.beginTransfer().importChunk(chunk)).isTrue();
+        assertThat(copy.isComplete()).isTrue();
+
+        follower.stop();
+        copy.discardState();
+        lateResponse.complete(chunk);
+        simulator.runFor(ofMillis(500));
+
+        assertThat(copy.isUnset()).isTrue();
+    }
+
+    /** Follows an owner that has one step, until the follower has requested its segments. */
+    private ShardFollower startFollower(ShardCopy copy) {
+        var response = FetchStepsResponse.newBuilder().addSteps(FIRST_STEP).build();
+        owner.transport()
+                .register(
+                        ShardMethods.FETCH_STEPS,
+                        request -> request.hasAfterVersion() ? new CompletableFuture<>() : completedFuture(response));
+        var cluster = new Cluster(replica.transport());
+        cluster.updateView(new ClusterView(Placement.newBuilder()
+                .addMembers(Member.newBuilder().setName("owner").setAddress("owner"))
+                .build()));
+        var follower = new ShardFollower(replica, cluster, copy);
+        follower.updateRoute(new FollowRoute("owner", List.of("owner"), List.of(List.of("owner"))));
+        simulator.runFor(ofMillis(100));
+        return follower;
+    }
+}
