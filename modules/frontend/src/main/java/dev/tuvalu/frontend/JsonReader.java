@@ -21,8 +21,9 @@ import java.util.List;
  */
 final class JsonReader {
     private static final JsonFactory FACTORY = new JsonFactory();
-    private static final long MAX_VALUE_BEFORE_DIGIT = Long.divideUnsigned(-1L, 10);
-    private static final int MAX_LAST_DIGIT = (int) Long.remainderUnsigned(-1L, 10);
+    private static final long MAX_UNSIGNED_LONG = -1L;
+    private static final long MAX_VALUE_BEFORE_DIGIT = Long.divideUnsigned(MAX_UNSIGNED_LONG, 10);
+    private static final int MAX_LAST_DIGIT = (int) Long.remainderUnsigned(MAX_UNSIGNED_LONG, 10);
 
     interface Decoder<Q> {
         Q readRequest(JsonReader reader) throws IOException;
@@ -125,16 +126,23 @@ final class JsonReader {
     }
 
     int readInteger(int maximum) throws IOException {
-        long value = readUnsignedLong();
+        long value = readDigits(maximum);
         RequestValidator.validateRange(getPath(), value, maximum);
         return (int) value;
     }
 
-    /** Reads the digits of a number or a string directly, so that no value passes through floating point. */
     long readUnsignedLong() throws IOException {
+        return readDigits(MAX_UNSIGNED_LONG);
+    }
+
+    /**
+     * Reads the digits of a number or a string directly, so that no value passes through floating point. The unsigned
+     * {@code maximum} appears only in the error.
+     */
+    private long readDigits(long maximum) throws IOException {
         JsonToken token = parser.currentToken();
         if ((token != JsonToken.VALUE_NUMBER_INT && token != JsonToken.VALUE_STRING) || parser.getTextLength() == 0) {
-            throw createUnsignedLongError();
+            throw createIntegerError(maximum);
         }
         char[] text = parser.getTextCharacters();
         int end = parser.getTextOffset() + parser.getTextLength();
@@ -142,7 +150,7 @@ final class JsonReader {
         for (int index = parser.getTextOffset(); index < end; index++) {
             int digit = text[index] - '0';
             if (digit < 0 || digit > 9 || causesOverflow(value, digit)) {
-                throw createUnsignedLongError();
+                throw createIntegerError(maximum);
             }
             value = value * 10 + digit;
         }
@@ -184,8 +192,8 @@ final class JsonReader {
         }
     }
 
-    private TuvaluException createUnsignedLongError() throws IOException {
-        return createTypeError("an integer from 0 to 18446744073709551615, in decimal digits only");
+    private TuvaluException createIntegerError(long maximum) throws IOException {
+        return createTypeError("an integer from 0 to " + Long.toUnsignedString(maximum) + ", in decimal digits only");
     }
 
     private TuvaluException createTypeError(String expectedType) throws IOException {

@@ -164,7 +164,7 @@ class HttpApiTest {
             score   | {'user': 1, 'candidates': []}                         | candidates: is empty
             score   | {'user': 1, 'candidates': [{'user': 1}]}              | candidates[0].user: unknown field
             score   | {'user': 1, 'max_wait_ms': 60001}                     | max_wait_ms: is 60001; expected 0 to 60000
-            score   | {'user': 1, 'max_wait_ms': -1}                        | max_wait_ms: is -1
+            score   | {'user': 1, 'max_wait_ms': -1}                        | max_wait_ms: is -1; expected an integer from 0 to 60000
             score   | {'user': 1, 'allow_stale': 'yes'}                     | allow_stale: is 'yes'
             score   | {'user': 1, 'candidates': [CANDIDATE], 'min_token': 'AAAAAAAA'} | min_token: 'AAAAAAAA' is not
             rows    | {'feature': 'genre', 'ids': [1]}                      | feature: 'genre' is not one of
