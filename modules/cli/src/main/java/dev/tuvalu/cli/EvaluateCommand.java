@@ -9,7 +9,7 @@ import dev.tuvalu.dataset.EventFile;
 import dev.tuvalu.dataset.EventReader;
 import dev.tuvalu.learning.Evaluator;
 import dev.tuvalu.learning.Quality;
-import dev.tuvalu.node.Configuration;
+import dev.tuvalu.node.MemoryLimit;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -43,7 +43,7 @@ final class EvaluateCommand extends Subcommand {
     @Override
     public Integer call() throws IOException {
         checkArgument(eventRate == null || eventRate > 0, "--event-rate is %s; expected a positive number", eventRate);
-        Quality quality = evaluateFile(Configuration.resolveMemoryLimit(configOptions.loadConfig()));
+        Quality quality = evaluateFile(MemoryLimit.resolveMemoryLimit(configOptions.loadConfig()));
         if (json) {
             getOutput()
                     .println(JsonNodeFactory.instance

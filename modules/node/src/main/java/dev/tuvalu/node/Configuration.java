@@ -3,15 +3,12 @@ package dev.tuvalu.node;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableSet;
-import com.sun.management.OperatingSystemMXBean;
 import com.typesafe.config.Config;
 import com.typesafe.config.ConfigFactory;
 import com.typesafe.config.ConfigParseOptions;
 import com.typesafe.config.ConfigUtil;
 import com.typesafe.config.ConfigValue;
-import com.typesafe.config.ConfigValueFactory;
 import dev.tuvalu.core.data.Schema;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -24,8 +21,6 @@ public final class Configuration {
     private static final int MAX_DIMENSION = 256;
     private static final int MAX_SHARD_COUNT = 1024;
     private static final int MAX_PARTITION_COUNT = 256;
-    private static final String MEMORY_LIMIT_KEY = "table.max_memory";
-    private static final long MIN_RESERVED_BYTES = 384L << 20;
 
     /** Field names of the JSON interface, in which features are fields too. */
     private static final ImmutableSet<String> RESERVED_NAMES =
@@ -73,23 +68,6 @@ public final class Configuration {
         }
         validateSchema(schema);
         return config;
-    }
-
-    /** Replaces a {@code table.max_memory} of 0 by what this process's machine or container has beside the heap. */
-    public static Config resolveMemoryLimit(Config config) {
-        if (config.getBytes(MEMORY_LIMIT_KEY) != 0) {
-            return config;
-        }
-        long totalBytes =
-                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-        long limitBytes = computeMemoryLimit(totalBytes, Runtime.getRuntime().maxMemory());
-        return config.withValue(MEMORY_LIMIT_KEY, ConfigValueFactory.fromAnyRef(limitBytes));
-    }
-
-    /** Leaves 5% to the kernel, the JVM and socket buffers. A heap limit near the total still leaves tables a tenth. */
-    static long computeMemoryLimit(long totalBytes, long maxHeapBytes) {
-        long reservedBytes = Math.max(MIN_RESERVED_BYTES, totalBytes / 20);
-        return Math.max(totalBytes / 10, totalBytes - maxHeapBytes - reservedBytes);
     }
 
     private static boolean isSchemaKey(List<String> path, Schema schema) {

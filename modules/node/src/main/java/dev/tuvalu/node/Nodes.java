@@ -47,7 +47,7 @@ public final class Nodes implements AutoCloseable {
 
     /** Starts the node that {@code config} describes, and returns once the coordinators have admitted it. */
     public static AutoCloseable startNode(Config config) {
-        var node = new Nodes(Configuration.resolveMemoryLimit(config));
+        var node = new Nodes(MemoryLimit.resolveMemoryLimit(config));
         if (node.settings.role() == Role.STORAGE) {
             return StorageServer.start(config);
         }
