@@ -7,7 +7,7 @@ load average of 50 to 140 (about 4 for the sampling figures). They size the gene
 ## Drawing traffic
 
 A table per ID for 200M rows would cost gigabytes on every load machine and a cache miss per draw. Instead an entity is
-an index, and its ID, author, category and taste are hashes of it. Zipf ranks come from a 1,025-entry interpolated
+an index, and its ID, author, category and preferences are hashes of it. Zipf ranks come from a 1,025-entry interpolated
 inverse distribution, which needs no `pow` per draw.
 
 | At 200M rows, on one thread | Cost |

@@ -5,10 +5,10 @@ All AUC figures are predict-then-learn from an empty model, through `Evaluator`.
 | Name | Events |
 |---|---|
 | KuaiRand | 222,444 real events at their own timestamps |
-| dense taste | the workload generator, 20,000 rows, 1M events at 20,000/s (500 per user) |
-| sparse taste | the workload generator, 300,000 rows, 2M events at 200,000/s (67 per user) |
+| dense synthetic | the workload generator, 20,000 rows, 1M events at 20,000/s (500 per user) |
+| sparse synthetic | the workload generator, 300,000 rows, 2M events at 200,000/s (67 per user) |
 | user x category | 2,000 users and 12 categories with an independent logit of +-1.5 per pair, 400,000 events |
-| user x clip | 2,000 users and 1,000 clips with a rank-4 Gaussian taste, 1M events |
+| user x clip | 2,000 users and 1,000 clips with a rank-4 Gaussian interaction, 1M events |
 | author x category | 50 authors and 16 categories with an independent logit of +-1.5 per pair, 500,000 events |
 
 The last three came from a scratch generator. They exist so that the defaults do not fit one generator or one file.
@@ -18,7 +18,7 @@ The last three came from a scratch generator. They exist so that the defaults do
 The first version multiplied only request-side with candidate-side embeddings, on the guess that the dense network would
 learn the rest. It did not: on author x category it reached 0.60. The weight of same-side pairs:
 
-| Weight | KuaiRand | dense taste | sparse taste | user x category | user x clip | author x category |
+| Weight | KuaiRand | dense synthetic | sparse synthetic | user x category | user x clip | author x category |
 |---|---|---|---|---|---|---|
 | 0 | 0.6987 | 0.7732 | 0.7201 | 0.7946 | 0.7090 | 0.6025 |
 | 0.15 | 0.6986 | 0.7729 | 0.7193 | 0.7934 | 0.7083 | 0.6944 |
@@ -27,14 +27,14 @@ learn the rest. It did not: on author x category it reached 0.60. The weight of 
 | 1 (textbook) | 0.6962 | 0.7663 | 0.7009 | 0.7584 | 0.6960 | 0.8098 |
 
 The textbook form falls below the peers' 0.697 on KuaiRand. The likely cause is that a clip determines its author and
-category, so those pairs repeat the clip's bias while pulling the embeddings away from the users' tastes.
+category, so those pairs repeat the clip's bias while pulling the embeddings away from the users' preferences.
 
 ## The dense network adds little
 
 With `model.dense_variance = 0` and a same-side weight of 0, five of the six sets change by at most 0.0002. Its damping (see `optimizer.md`) makes it
 slow. Larger initial output weights help only where same-side pairs were missing, and cost elsewhere (same-side weight 0):
 
-| Initial output weight | author x category | sparse taste | KuaiRand |
+| Initial output weight | author x category | sparse synthetic | KuaiRand |
 |---|---|---|---|
 | **0.05** | 0.6025 | 0.7201 | 0.6987 |
 | 0.2 | 0.6374 | 0.7141 | 0.6985 |
@@ -46,7 +46,7 @@ Three skips change a new user's logit for the category in proportion to the squa
 In an empty model that is the initial length. The same length for clips and authors adds noise, because most of them are
 seen a few times. With the first optimizer:
 
-| Clip and author | Category | KuaiRand | sparse taste | user x category | Three skips, empty model |
+| Clip and author | Category | KuaiRand | sparse synthetic | user x category | Three skips, empty model |
 |---|---|---|---|---|---|
 | 0.5 | 0.5 | 0.6997 | 0.6984 | 0.7787 | 0.01 |
 | 1 | 1 | 0.6988 | 0.6969 | 0.7760 | 0.03 |

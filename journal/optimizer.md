@@ -26,7 +26,7 @@ use the light damping too.
 are many different users, that is up to 16 times the curvature in any one direction. The worker now also projects each
 event's Jacobian on the row's gradient so far.
 
-| Version | sparse taste, 200,000/s | 2M rows, 20M events at 2M/s |
+| Version | sparse synthetic, 200,000/s | 2M rows, 20M events at 2M/s |
 |---|---|---|
 | 2 | 0.7083 | not run |
 | 3 | not run | 0.7353 |
@@ -60,7 +60,7 @@ file predate it.
 `model.request.memory_events` trades noise for the reaction of a long-time user. With version 1, the logit of the skipped
 category against the others, for a user with 3,000 events:
 
-| Memory | Change after three skips | dense taste |
+| Memory | Change after three skips | dense synthetic |
 |---|---|---|
 | **256** | 0.29 | 0.7684 |
 | 1,000 | 0.19 | 0.7693 |
@@ -78,8 +78,8 @@ Final defaults, 20M events at 2M events/s, from an empty model, while the dampin
 | 2M (100 events per user) | 0.7465 | 0.7393 | 0.7393 | 0.7392 |
 
 Quantizing updates to 4 bits costs at most 0.0001. Batching and delay cost 0.0047 and 0.0072, so the second case misses the
-target of 0.005. Both runs are 500 steps from nothing, in which the categories' embeddings have to find the taste subspace;
-less damping narrowed the gap (version 3 above) but was not stable. With 2,500 steps (dense taste) the gap is 0.0004, and
+target of 0.005. Both runs are 500 steps from nothing, in which the categories' embeddings have to find the preference subspace;
+less damping narrowed the gap (version 3 above) but was not stable. With 2,500 steps (dense synthetic) the gap is 0.0004, and
 on KuaiRand it is 0.0002.
 
 Reporting the AUC per interval showed that the gap is only the start. At 2M rows it is 0.0153 in the first 5 s, 0.0019 in the
@@ -100,14 +100,14 @@ oscillated under either encoding, and the test's seed had been a stable one. See
 | **Half at 6** | 0 | 0 | 0 | 0.7029 | 0.7705 |
 | Half at 4 | 0 | 0 | 0 | 0.7028 | 0.7705 |
 
-KuaiRand stayed at 0.6989 and dense taste at 0.7725.
+KuaiRand stayed at 0.6989 and dense synthetic at 0.7725.
 
 ## Three skips and the rank of a long-time user
 
 200 users with 3,000 events each skip the category that they rank 0th, 5th, 15th or 40th of 64. Trials of 50 in which the rank
 did not fall, with the damping's half at 16 events:
 
-| Setting | 0th | 5th | 15th | 40th | dense taste | KuaiRand |
+| Setting | 0th | 5th | 15th | 40th | dense synthetic | KuaiRand |
 |---|---|---|---|---|---|---|
 | **Default** | 26 | 12 | 8 | 25 | 0.7725 | 0.6989 |
 | `memory_events` 128 | 21 | 9 | 10 | 19 | 0.7707 | 0.6990 |

@@ -72,7 +72,7 @@ def measure_timings(index: HistoryIndex) -> list[Timing]:
 
 
 def _select_seconds(index: HistoryIndex, durations: list[Duration], fault: Fault | None) -> list[float]:
-    """Returns the sorted durations during fault on the nodes that it spares, or outside all faults."""
+    """Returns the sorted durations during fault on the nodes that it does not affect, or outside all faults."""
     if fault is None:
         selected = [item for item in durations if not any(item.overlaps_fault(other) for other in index.faults)]
     else:

@@ -9,7 +9,7 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>tuvalu-workload</artifactId>
-  <description>Synthetic events and scoring requests with a hidden taste model.</description>
+  <description>Synthetic events and scoring requests with a latent preference model.</description>
 
   <dependencies>
     <dependency>

@@ -83,7 +83,7 @@ final class Browser implements AutoCloseable {
                 .toList();
     }
 
-    /** Saves the window as target/NAME.png, for a person to look at. */
+    /** Saves the window as target/NAME.png, for visual inspection. */
     void saveScreenshot(String name) throws IOException {
         Files.write(Path.of("target", name + ".png"), driver.getScreenshotAs(OutputType.BYTES));
     }

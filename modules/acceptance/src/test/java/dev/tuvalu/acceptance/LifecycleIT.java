@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The life of one local cluster. The tests share it, in order, because a start takes long on a small machine. */
+/** The lifecycle of one local cluster. The tests share it, in order, because a start takes long on a small machine. */
 @Timeout(600)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class LifecycleIT {

@@ -13,7 +13,7 @@ import java.util.List;
  * The parameters of one run, which are equal on all of its generators. Rates are per second and for the whole run.
  *
  * @param runId names the run's batches and rendezvous; never reused on one cluster
- * @param seed selects the population's IDs and tastes
+ * @param seed selects the population's IDs and preferences
  * @param freshnessRate the rate of batches whose freshness is measured
  * @param aucRate the rate of events that are scored before they are sent
  * @param failover whether scoring uses the client that fails over, instead of calling each replica directly

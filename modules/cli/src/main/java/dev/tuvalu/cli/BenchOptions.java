@@ -61,7 +61,7 @@ final class BenchOptions {
             description = "Events per second that are scored before being sent.")
     private int aucRate = 500;
 
-    @Option(names = "--seed", paramLabel = "N", description = "Selects the IDs and their hidden tastes.")
+    @Option(names = "--seed", paramLabel = "N", description = "Selects the IDs and their latent preferences.")
     private long seed = 1;
 
     @Option(names = "--failover", description = "Scores through the client that hedges and fails over.")

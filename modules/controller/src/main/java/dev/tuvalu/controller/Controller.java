@@ -99,7 +99,7 @@ public final class Controller {
         loop.execute(this::readPlan);
     }
 
-    /** Returns whether this controller believes that it is acting. Two can believe so briefly. Thread-safe. */
+    /** Returns whether this controller is acting, by its own state. Two can overlap briefly. Thread-safe. */
     public boolean isActing() {
         return acting;
     }

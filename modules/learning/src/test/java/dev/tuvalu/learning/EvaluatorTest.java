@@ -34,8 +34,8 @@ class EvaluatorTest {
     private static final int EVENTS_PER_MILLI = 10;
 
     @Test
-    void learnsTasteModelBetterThanWithEmbeddingsDisabled() {
-        EventBatch events = generateTasteEvents(200_000);
+    void learnsPreferenceModelBetterThanWithEmbeddingsDisabled() {
+        EventBatch events = generatePreferenceEvents(200_000);
 
         double auc = evaluateEvents("", events, 4).auc();
 
@@ -45,7 +45,7 @@ class EvaluatorTest {
 
     @Test
     void staysCloseToSequentialReferenceWithEveryUpdateEncoding() {
-        EventBatch events = generateTasteEvents(150_000);
+        EventBatch events = generatePreferenceEvents(150_000);
         var sequential = new SequentialEvaluator(TestTrainer.SCHEMA, TestTrainer.SETTINGS);
         for (int event = 0; event < events.getSize(); event++) {
             sequential.addEvent(readIds(events, event, 4), events.getLabels()[event] == 1);
@@ -114,7 +114,7 @@ class EvaluatorTest {
         }
     }
 
-    private static EventBatch generateTasteEvents(int count) {
+    private static EventBatch generatePreferenceEvents(int count) {
         var events = new EventBatch(4);
         new TrafficGenerator(new Population(10_000, 1), TrafficMix.PEAK, 2).addEvents(events, count);
         return events;

@@ -9,7 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tuvalu.core.data.EventBatch;
 import dev.tuvalu.workload.Population;
-import dev.tuvalu.workload.TasteModel;
+import dev.tuvalu.workload.PreferenceModel;
 import dev.tuvalu.workload.TrafficGenerator;
 import dev.tuvalu.workload.TrafficMix;
 import java.util.Arrays;
@@ -77,7 +77,7 @@ class ThreeSkipsTest {
         generator.addEvents(events, count);
         for (int event = 0; event < count; event++) {
             events.getColumn(USER)[event] = SKIPPING_USER;
-            float probability = TasteModel.computeProbability(
+            float probability = PreferenceModel.computeProbability(
                     SKIPPING_USER,
                     events.getColumn(CLIP)[event],
                     events.getColumn(AUTHOR)[event],

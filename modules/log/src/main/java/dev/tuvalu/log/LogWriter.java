@@ -192,7 +192,7 @@ public final class LogWriter {
         });
     }
 
-    /** Repeats one write until its outcome is known, so that {@code stored} is never a guess. */
+    /** Repeats one write until its outcome is known, so that {@code stored} is always exact. */
     private CompletableFuture<LogMetadata> storeMetadata(LogMetadata metadata) {
         return futures.mapValue(retryWhileWriting(() -> cell.compareAndSet(stored.version(), metadata)), written -> {
             stored = written;

@@ -62,7 +62,7 @@ public final class ReplicaNode {
         this.peersByShard = Collections.nCopies(shardCount, List.of());
         this.store = new ShardStore(context, memory, false);
         this.floors = new VersionFloors(shardCount);
-        this.monitor = new FreshnessMonitor(context, cluster, store, floors, settings.maxLag(), this::leaveSlowSource);
+        this.monitor = new FreshnessMonitor(context, cluster, store, floors, settings.maxLag(), this::reportSlowSource);
         this.localReader = new LocalRowReader(context, store, monitor::getProof, settings.maxLag());
         this.service = new ReplicaService(
                 context,
@@ -171,7 +171,7 @@ public final class ReplicaNode {
         }
     }
 
-    private void leaveSlowSource(int shard) {
+    private void reportSlowSource(int shard) {
         HeldShard held = heldShards.get(shard);
         if (held != null) {
             held.copy().getLoop().execute(held.follower()::reportSlowSource);

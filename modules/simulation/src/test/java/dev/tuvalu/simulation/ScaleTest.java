@@ -55,7 +55,7 @@ class ScaleTest {
 
         assertLimits(steadyRates, STEADY_LIMITS);
         assertLimits(restartRates, RESTART_LIMITS);
-        // A coordinator hears from every node, so its limit is per member.
+        // A coordinator receives heartbeats from every node, so its limit is per member.
         assertLimits(steadyRates, Map.of("coordinator Heartbeat", 8 * CLUSTER_SIZE));
     }
 

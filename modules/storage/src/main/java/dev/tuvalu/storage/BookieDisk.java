@@ -17,7 +17,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides under which ID a storage node may serve its disk. Recovery believes a bookie that reports an entry as absent,
+ * Decides under which ID a storage node may serve its disk. Recovery trusts a bookie that reports an entry as absent,
  * so an ID is kept only by a disk that provably holds everything acknowledged under it. Any other disk starts empty
  * with a new ID, and auto-recovery rebuilds the old ID's copies.
  *
@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
  * </pre>
  */
 final class BookieDisk {
-    private static final Logger LOG = LoggerFactory.getLogger(BookieDisk.class);
+    private static final Logger LOGGER = LoggerFactory.getLogger(BookieDisk.class);
     private static final String RETIRED_PREFIX = "retired-";
 
     private final ServerSettings settings;
@@ -69,7 +69,7 @@ final class BookieDisk {
     void deleteRetiredFiles(Set<String> referencedBookieIds) throws IOException {
         for (Path path : listRetiredDirectories()) {
             if (!referencedBookieIds.contains(path.getFileName().toString().substring(RETIRED_PREFIX.length()))) {
-                LOG.info("Deleting {}, because all of its ledgers are rebuilt or deleted", path);
+                LOGGER.info("Deleting {}, because all of its ledgers are rebuilt or deleted", path);
                 MoreFiles.deleteRecursively(path, RecursiveDeleteOption.ALLOW_INSECURE);
             }
         }
@@ -95,17 +95,17 @@ final class BookieDisk {
         long recordedCounter = DiskCounter.readRecordedCounter(metadata, record.node());
         if (recordedCounter != MetadataStore.ABSENT_VERSION
                 && !getCookieFiles().stream().allMatch(Files::exists)) {
-            LOG.warn("{} has lost its journal or its ledgers", directory);
+            LOGGER.warn("{} has lost its journal or its ledgers", directory);
             return false;
         }
         if (settings.trustDisk()) {
-            LOG.warn("storage.trust_disk=true: {} is served without a check of its age", directory);
+            LOGGER.warn("storage.trust_disk=true: {} is served without a check of its age", directory);
             return true;
         }
-        return switch (DiskVerdict.judgeDisk(record, recordedCounter)) {
+        return switch (DiskState.classifyDisk(record, recordedCounter)) {
             case CURRENT -> true;
             case OUTDATED -> {
-                LOG.warn("{} is old: its counter is {}, expected {}", directory, record.counter(), recordedCounter);
+                LOGGER.warn("{} is old: its counter is {}, expected {}", directory, record.counter(), recordedCounter);
                 yield false;
             }
             case UNPROVEN_COPY -> {
@@ -121,7 +121,7 @@ final class BookieDisk {
 
     /** When a whole cluster was copied, these are the only copies of its data, and no node may abandon its own. */
     private void waitForOtherStorageNodes(DiskRecord record) throws Exception {
-        LOG.warn(
+        LOGGER.warn(
                 "{} is a copy of a node that had not stopped, and may lack its last writes. It is replaced once {} other"
                         + " storage nodes run. If all storage nodes are copies, start them with storage.trust_disk=true",
                 directory,
@@ -139,7 +139,7 @@ final class BookieDisk {
             if (Files.exists(target)) {
                 MoreFiles.deleteRecursively(target, RecursiveDeleteOption.ALLOW_INSECURE);
             }
-            LOG.warn("Moving {} to {}, and starting empty with a new bookie ID", directory, target);
+            LOGGER.warn("Moving {} to {}, and starting empty with a new bookie ID", directory, target);
             DurableFiles.renamePath(directory, target);
         }
         DiskRecord record = new DiskRecord(

@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
 
 /** A bookie's ZooKeeper session, and its view of the cluster's metadata. Calls block while ZooKeeper is down. */
 final class BookieRegistry extends ZKMetadataBookieDriver {
-    private static final Logger LOG = LoggerFactory.getLogger(BookieRegistry.class);
+    private static final Logger LOGGER = LoggerFactory.getLogger(BookieRegistry.class);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
     private final ServerConfiguration configuration;
@@ -45,7 +45,7 @@ final class BookieRegistry extends ZKMetadataBookieDriver {
                 registry.initialize(configuration, NullStatsLogger.INSTANCE);
                 return registry;
             } catch (MetadataException e) {
-                LOG.info("Waiting for ZooKeeper: {}", e.getMessage());
+                LOGGER.info("Waiting for ZooKeeper: {}", e.getMessage());
                 Thread.sleep(POLL_INTERVAL);
             }
         }
@@ -70,7 +70,7 @@ final class BookieRegistry extends ZKMetadataBookieDriver {
                 createRegistrationManager().initNewCluster();
             }
         } catch (KeeperException.NodeExistsException e) {
-            LOG.debug("Another storage node created the cluster's metadata first", e);
+            LOGGER.debug("Another storage node created the cluster's metadata first", e);
         }
         return readClusterId()
                 .orElseThrow(() -> new IOException(
@@ -92,11 +92,11 @@ final class BookieRegistry extends ZKMetadataBookieDriver {
         return readOtherAddresses(bookieId).size();
     }
 
-    /** Clients would otherwise send a former ID's requests to this bookie, and believe that its entries are absent. */
+    /** Clients would otherwise send a former ID's requests to this bookie, and conclude that its entries are absent. */
     void waitUntilAddressIsFree(String bookieId, HostAndPort address) throws Exception {
         for (int attempt = 0; readOtherAddresses(bookieId).containsValue(address); attempt++) {
             if (attempt == 0) {
-                LOG.info("Waiting until another bookie's registration at {} expires", address);
+                LOGGER.info("Waiting until another bookie's registration at {} expires", address);
             }
             Thread.sleep(POLL_INTERVAL);
         }
@@ -119,7 +119,7 @@ final class BookieRegistry extends ZKMetadataBookieDriver {
                     }
                     getZooKeeper().delete(path, -1);
                 } catch (KeeperException.NoNodeException e) {
-                    LOG.debug("There is no earlier registration at {}", path, e);
+                    LOGGER.debug("There is no earlier registration at {}", path, e);
                 } catch (KeeperException | InterruptedException e) {
                     throw new IOException("Cannot remove the earlier registration " + path, e);
                 }
@@ -148,7 +148,7 @@ final class BookieRegistry extends ZKMetadataBookieDriver {
                         .ifPresent(endpoint ->
                                 addresses.put(bookie, HostAndPort.fromParts(endpoint.getHost(), endpoint.getPort())));
             } catch (BKException.BKBookieHandleNotAvailableException e) {
-                LOG.debug("The registration of {} has just expired", bookie, e);
+                LOGGER.debug("The registration of {} has just expired", bookie, e);
             }
         }
     }

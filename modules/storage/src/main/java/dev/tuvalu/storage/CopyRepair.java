@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
  * once per process, against the local index, so an intact ledger costs no reads of entries. Not thread-safe.
  */
 final class CopyRepair {
-    private static final Logger LOG = LoggerFactory.getLogger(CopyRepair.class);
+    private static final Logger LOGGER = LoggerFactory.getLogger(CopyRepair.class);
 
     private final BookKeeperConnection bookKeeper;
     private final LedgerStorage storage;
@@ -52,7 +52,7 @@ final class CopyRepair {
                     copyMissingEntries(ledgerId, metadata.get());
                     completeLedgerIds.add(ledgerId);
                 } catch (BKException e) {
-                    LOG.warn("Cannot yet fetch the missing entries of ledger {}: {}", ledgerId, e.getMessage());
+                    LOGGER.warn("Cannot yet fetch the missing entries of ledger {}: {}", ledgerId, e.getMessage());
                 }
             }
         }
@@ -70,7 +70,7 @@ final class CopyRepair {
         if (copiedCount > 0) {
             // These entries bypassed the journal.
             storage.flush();
-            LOG.info("Fetched {} missing entries of ledger {}", copiedCount, ledgerId);
+            LOGGER.info("Fetched {} missing entries of ledger {}", copiedCount, ledgerId);
         }
     }
 }

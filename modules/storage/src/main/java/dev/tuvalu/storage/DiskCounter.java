@@ -40,14 +40,14 @@ final class DiskCounter {
         incrementFrom(readRecordedCounter(metadata, record.node()));
     }
 
-    /** Increments only when the disk and ZooKeeper still agree, and returns the verdict. */
-    synchronized DiskVerdict verifyAndIncrement() throws Exception {
+    /** Increments only when the disk and ZooKeeper still agree, and returns the state of the disk. */
+    synchronized DiskState verifyAndIncrement() throws Exception {
         long recorded = readRecordedCounter(metadata, record.node());
-        DiskVerdict verdict = DiskVerdict.judgeDisk(record, recorded);
-        if (verdict == DiskVerdict.CURRENT) {
+        DiskState diskState = DiskState.classifyDisk(record, recorded);
+        if (diskState == DiskState.CURRENT) {
             incrementFrom(recorded);
         }
-        return verdict;
+        return diskState;
     }
 
     /** Records that the server has stopped, so that even a copy of this disk is known to be complete. */

@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 record DrainRequests(MetadataStore metadata) {
     static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
-    private static final Logger LOG = LoggerFactory.getLogger(DrainRequests.class);
+    private static final Logger LOGGER = LoggerFactory.getLogger(DrainRequests.class);
     private static final String PATH = "/storage-drain";
 
     VersionedValue readRequest() throws Exception {
@@ -33,7 +33,7 @@ record DrainRequests(MetadataStore metadata) {
     void serveRequest(String bookieId, StateManager state) throws Exception {
         VersionedValue request = await(metadata.read(PATH));
         if (request.value().toStringUtf8().equals(bookieId)) {
-            LOG.info("Draining: bookie {} accepts no writes until it is restarted", bookieId);
+            LOGGER.info("Draining: bookie {} accepts no writes until it is restarted", bookieId);
             state.forceToReadOnly();
             state.transitionToReadOnlyMode().get();
             replaceRequest(request, "");

@@ -7,7 +7,7 @@ import org.slf4j.LoggerFactory;
 
 /** A daemon thread that repeats a blocking step. A failed step is logged, once per series of failures, and repeated. */
 final class PeriodicTask implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(PeriodicTask.class);
+    private static final Logger LOGGER = LoggerFactory.getLogger(PeriodicTask.class);
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(2);
 
     interface Step {
@@ -43,7 +43,7 @@ final class PeriodicTask implements AutoCloseable {
                 failing = false;
             } catch (Exception e) {
                 if (!failing && !closed) {
-                    LOG.warn("Task {} failed and will be retried: {}", thread.getName(), e.toString());
+                    LOGGER.warn("Task {} failed and will be retried: {}", thread.getName(), e.toString());
                 }
                 failing = true;
             }

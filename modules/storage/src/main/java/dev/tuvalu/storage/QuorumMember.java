@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
  * cluster.coordinators}, and its files are in the subdirectory {@code zookeeper}.
  */
 final class QuorumMember {
-    private static final Logger LOG = LoggerFactory.getLogger(QuorumMember.class);
+    private static final Logger LOGGER = LoggerFactory.getLogger(QuorumMember.class);
     private static final Duration GUARD_INTERVAL = Duration.ofMillis(20);
     /** Long enough for every peer to receive a report that this server is a copy. */
     private static final Duration COPY_REPORT_DURATION = Duration.ofSeconds(2);
@@ -90,7 +90,7 @@ final class QuorumMember {
         try {
             directoryLock.close();
         } catch (IOException e) {
-            LOG.warn("Cannot unlock {}", directory, e);
+            LOGGER.warn("Cannot unlock {}", directory, e);
         }
     }
 
@@ -149,12 +149,12 @@ final class QuorumMember {
     private void logAbstention() {
         switch (guard.getState()) {
             case EMPTY ->
-                LOG.info(
+                LOGGER.info(
                         "{} is empty. This coordinator votes once it has caught up with a quorum of the others, or"
                                 + " when node.create_cluster=true and all coordinators are running and empty",
                         directory);
             case COPY ->
-                LOG.warn(
+                LOGGER.warn(
                         "{} is a copy, which may be old. This coordinator votes once it has caught up with a quorum of"
                                 + " the others, or when all coordinators are running and are copies",
                         directory);
@@ -173,7 +173,7 @@ final class QuorumMember {
         } catch (IOException e) {
             FatalErrors.haltProcess(e);
         }
-        LOG.info("Joined the coordinators' quorum as {}", peer.getServerState());
+        LOGGER.info("Joined the coordinators' quorum as {}", peer.getServerState());
         ready.complete(null);
     }
 }

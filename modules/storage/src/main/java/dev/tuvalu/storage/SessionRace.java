@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
 
 /** Connects to every ZooKeeper server at once and keeps the first session that works. */
 final class SessionRace {
-    private static final Logger LOG = LoggerFactory.getLogger(SessionRace.class);
+    private static final Logger LOGGER = LoggerFactory.getLogger(SessionRace.class);
     /** Frequent attempts cover the duration of an election; a longer outage gets one attempt per second. */
     private static final int FREQUENT_ATTEMPT_COUNT = 60;
 
@@ -56,7 +56,7 @@ final class SessionRace {
         } catch (KeeperException e) {
             if (e.code() == KeeperException.Code.AUTHFAILED
                     || e.code() == KeeperException.Code.SESSIONCLOSEDREQUIRESASLAUTH) {
-                LOG.error("ZooKeeper at {} refused this node's credentials; check security.secret_file", server);
+                LOGGER.error("ZooKeeper at {} refused this node's credentials; check security.secret_file", server);
                 Thread.sleep(LONG_RETRY_DELAY);
             }
             candidate.close();

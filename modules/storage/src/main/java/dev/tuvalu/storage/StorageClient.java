@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
  * <p>A paused storage node can hold 96 MiB of this process's direct memory until it resumes or disconnects.
  */
 public final class StorageClient implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(StorageClient.class);
+    private static final Logger LOGGER = LoggerFactory.getLogger(StorageClient.class);
     private static final Duration CONNECT_RETRY_DELAY = Duration.ofMillis(100);
 
     private final ZooKeeper zooKeeper;
@@ -97,7 +97,7 @@ public final class StorageClient implements AutoCloseable {
             }
             zooKeeper.close();
         } catch (BKException e) {
-            LOG.warn("Cannot close the BookKeeper client", e);
+            LOGGER.warn("Cannot close the BookKeeper client", e);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
@@ -126,7 +126,7 @@ public final class StorageClient implements AutoCloseable {
                         }
                     }
                 } catch (BKException | IOException | KeeperException | IllegalArgumentException e) {
-                    LOG.info("Waiting for ZooKeeper: {}", e.toString());
+                    LOGGER.info("Waiting for ZooKeeper: {}", e.toString());
                 }
                 Thread.sleep(CONNECT_RETRY_DELAY);
             }

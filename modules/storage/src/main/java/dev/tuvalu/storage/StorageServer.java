@@ -38,7 +38,7 @@ public final class StorageServer implements AutoCloseable {
      */
     static final Duration MIN_RESTART_DURATION = Duration.ofMillis(1_200);
 
-    private static final Logger LOG = LoggerFactory.getLogger(StorageServer.class);
+    private static final Logger LOGGER = LoggerFactory.getLogger(StorageServer.class);
 
     private final StorageSettings storageSettings;
     private final ServerSettings settings;
@@ -130,7 +130,7 @@ public final class StorageServer implements AutoCloseable {
                 components,
                 counter,
                 PeriodicTask.start("disk-counter", DiskCounter.INTERVAL, () -> advanceCounter(counter)));
-        LOG.info("Bookie {} is listening on {}", configuration.getBookieId(), settings.address());
+        LOGGER.info("Bookie {} is listening on {}", configuration.getBookieId(), settings.address());
         ready.complete(null);
         PeriodicTask.start("drain-requests", DrainRequests.POLL_INTERVAL, () -> {
             if (!closed) {
@@ -156,7 +156,7 @@ public final class StorageServer implements AutoCloseable {
                 registry.waitUntilAddressIsFree(configuration.getBookieId(), settings.address());
                 return counter;
             } catch (TuvaluException | KeeperException | BookieException e) {
-                LOG.info("Waiting for ZooKeeper: {}", e.getMessage());
+                LOGGER.info("Waiting for ZooKeeper: {}", e.getMessage());
                 Thread.sleep(Duration.ofMillis(500));
             }
         }
@@ -164,9 +164,9 @@ public final class StorageServer implements AutoCloseable {
 
     /** Under metadata that was replaced or rolled back, the bookie would delete ledgers that are still needed. */
     private void advanceCounter(DiskCounter counter) throws Exception {
-        DiskVerdict verdict = counter.verifyAndIncrement();
-        if (verdict != DiskVerdict.CURRENT) {
-            handleFailure(new IOException("The coordinators' record of this running node has changed: " + verdict));
+        DiskState diskState = counter.verifyAndIncrement();
+        if (diskState != DiskState.CURRENT) {
+            handleFailure(new IOException("The coordinators' record of this running node has changed: " + diskState));
         }
     }
 

@@ -35,7 +35,7 @@ final class VotingGuard {
      */
     record PeerReport(int senderId, boolean hasData, boolean isCopy, long recipientCounter) {}
 
-    private static final Logger LOG = LoggerFactory.getLogger(VotingGuard.class);
+    private static final Logger LOGGER = LoggerFactory.getLogger(VotingGuard.class);
 
     private final int peerCount;
     private final boolean createCluster;
@@ -75,7 +75,7 @@ final class VotingGuard {
             copiedPeers.add(report.senderId());
         }
         if (state == State.VOTING && report.recipientCounter() > Math.max(diskCounter, -1)) {
-            LOG.warn(
+            LOGGER.warn(
                     "This coordinator's disk is old: its counter is {}, but coordinator {} has recorded {}."
                             + " It does not vote until it has caught up",
                     diskCounter,

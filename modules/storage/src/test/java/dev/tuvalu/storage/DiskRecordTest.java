@@ -48,8 +48,8 @@ class DiskRecordTest {
         "10, false, true, UNPROVEN_COPY",
         "12, false, false, AHEAD_OF_COORDINATORS"
     })
-    void judgesADiskAgainstRecordedCounter10(long counter, boolean stopped, boolean copied, DiskVerdict expected) {
-        assertThat(DiskVerdict.judgeDisk(new DiskRecord("node", "cluster", counter, stopped, copied), 10))
+    void classifiesADiskAgainstRecordedCounter10(long counter, boolean stopped, boolean copied, DiskState expected) {
+        assertThat(DiskState.classifyDisk(new DiskRecord("node", "cluster", counter, stopped, copied), 10))
                 .isEqualTo(expected);
     }
 }

@@ -85,11 +85,11 @@ class SecurityIT {
     @Test
     void coordinatorWithAnotherSecretCannotJoin() throws Exception {
         cluster = new TestCluster(directory, 3, 0).startAll();
-        NodeProcess stranger = cluster.getCoordinators().getLast();
-        stranger.kill();
-        stranger.start("security.secret_file = \"" + createAnotherSecret() + "\"");
+        NodeProcess unauthorized = cluster.getCoordinators().getLast();
+        unauthorized.kill();
+        unauthorized.start("security.secret_file = \"" + createAnotherSecret() + "\"");
         cluster.getCoordinators().getFirst().waitForLog("Failed to authenticate using SASL");
-        assertThat(stranger.isReady()).isFalse();
+        assertThat(unauthorized.isReady()).isFalse();
     }
 
     @Test

@@ -82,7 +82,7 @@ final class TestCluster implements AutoCloseable {
         return results.getFirst();
     }
 
-    /** Starts or resumes every node. Like a careless operator, it leaves {@code node.create_cluster} set. */
+    /** Starts or resumes every node. It leaves {@code node.create_cluster} set, which must be harmless. */
     TestCluster startAll() throws IOException, InterruptedException {
         for (NodeProcess node : getAllNodes()) {
             if (node.isAlive()) {

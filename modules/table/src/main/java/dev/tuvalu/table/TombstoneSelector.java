@@ -46,7 +46,7 @@ final class TombstoneSelector {
                 Math.max(1.0, (double) Arrays.stream(ttlMillisByFeature).min().orElseThrow() / SCANS_PER_TTL);
     }
 
-    /** Starts a selection that spares the rows at {@code updatedPositions}, which it may reorder. */
+    /** Starts a selection that excludes the rows at {@code updatedPositions}, which it may reorder. */
     void startStep(RowStore store, IntList updatedPositions) {
         for (int index = 0; index < tombstones.getSize(); index++) {
             tombstoneBits[tombstones.getValue(index) >>> 6] = 0;

@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
 
 /** The last handler of a pipeline. It closes the channel on any exception, and reports why the channel closed. */
 final class CloseHandler extends ChannelInboundHandlerAdapter {
-    private static final Logger LOG = LoggerFactory.getLogger(CloseHandler.class);
+    private static final Logger LOGGER = LoggerFactory.getLogger(CloseHandler.class);
 
     /** A misconfigured peer reconnects on each of its calls. */
     private static final RateLimiter LOG_LIMITER = RateLimiter.create(0.2);
@@ -40,7 +40,7 @@ final class CloseHandler extends ChannelInboundHandlerAdapter {
             reason = describeError(error);
             // Lost connections are routine, and reported to the callers; protocol and TLS errors need an operator.
             if (error instanceof DecoderException && LOG_LIMITER.tryAcquire()) {
-                LOG.warn("Closing the connection with {}: {}", context.channel().remoteAddress(), reason);
+                LOGGER.warn("Closing the connection with {}: {}", context.channel().remoteAddress(), reason);
             }
         }
         context.close();

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * server to client  HMAC-SHA256(secret, "server" + client's greeting + server's greeting), or zeros as a refusal
  * </pre>
  *
- * The server proves itself last, so that a stranger who connects obtains nothing to test guesses of the secret against.
+ * The server proves itself last, so that an unauthenticated client obtains nothing to test guesses of the secret against.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // The void promise reports a failed write to the pipeline.
 final class Handshake extends ByteToMessageDecoder {
@@ -43,7 +43,7 @@ final class Handshake extends ByteToMessageDecoder {
     static final int GREETING_BYTES = Integer.BYTES + Integer.BYTES + Byte.BYTES + NONCE_BYTES;
     static final int PROOF_BYTES = 32;
 
-    /** Generous, because a JVM that has just started on a busy machine needs seconds for its first TLS handshake. */
+    /** Long, because a JVM that has just started on a busy machine needs seconds for its first TLS handshake. */
     private static final long TIMEOUT_SECONDS = 10;
 
     private static final ImmutableList<TrafficClass> TRAFFIC_CLASSES =

@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 
 /** The handlers of one node. An invocation reports every exception through its future. Thread-safe. */
 final class MethodRegistry {
-    private static final Logger LOG = LoggerFactory.getLogger(MethodRegistry.class);
+    private static final Logger LOGGER = LoggerFactory.getLogger(MethodRegistry.class);
 
     private record Registration<Q extends MessageLite, R extends MessageLite>(
             RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
@@ -35,7 +35,7 @@ final class MethodRegistry {
         if (cause instanceof TuvaluException failure) {
             return failure;
         }
-        LOG.error("Unexpected failure of {}", methodName, cause);
+        LOGGER.error("Unexpected failure of {}", methodName, cause);
         return new TuvaluException(ErrorCode.INTERNAL, "%s failed: %s".formatted(methodName, cause), cause);
     }
 

@@ -20,10 +20,10 @@ import org.junit.jupiter.api.Test;
 class AuthenticationTest extends TransportFixture {
     @Test
     void refusesAClientWithAnotherSecret() {
-        NettyTransport stranger = startTransport(0, "other-secret", Optional.empty());
+        NettyTransport unauthorized = startTransport(0, "other-secret", Optional.empty());
 
         assertFailure(
-                callEcho(stranger, startTransport().getAddress()), ErrorCode.UNAVAILABLE, "different cluster secret");
+                callEcho(unauthorized, startTransport().getAddress()), ErrorCode.UNAVAILABLE, "different cluster secret");
     }
 
     @Test

@@ -28,7 +28,7 @@ public final class Population {
     private final ZipfDistribution authorDistribution;
     private final ZipfDistribution categoryDistribution = new ZipfDistribution(CATEGORY_COUNT, CATEGORY_EXPONENT);
 
-    /** Creates {@code rowCount} users, clips and authors in all. Different seeds give unrelated IDs and tastes. */
+    /** Creates {@code rowCount} users, clips and authors in all. Different seeds give unrelated IDs and preferences. */
     public Population(long rowCount, long seed) {
         if (rowCount < MIN_ROW_COUNT) {
             throw new IllegalArgumentException("rows is %d; expected at least %d".formatted(rowCount, MIN_ROW_COUNT));

@@ -110,7 +110,7 @@ public final class TrafficGenerator {
     private void addEvent(EventBatch batch, long userIndex, long clipIndex) {
         ids[USER] = population.getId(USER, userIndex);
         setClipIds(clipIndex);
-        float probability = TasteModel.computeProbability(ids[USER], ids[CLIP], ids[AUTHOR], ids[CATEGORY]);
+        float probability = PreferenceModel.computeProbability(ids[USER], ids[CLIP], ids[AUTHOR], ids[CATEGORY]);
         batch.add(ids, random.nextFloat() < probability);
     }
 

@@ -8,7 +8,7 @@ import static dev.tuvalu.workload.Population.USER;
 import dev.tuvalu.bench.report.PredictionLog;
 import dev.tuvalu.core.data.EventBatch;
 import dev.tuvalu.workload.Population;
-import dev.tuvalu.workload.TasteModel;
+import dev.tuvalu.workload.PreferenceModel;
 import dev.tuvalu.workload.TrafficGenerator;
 import java.util.Arrays;
 import java.util.Queue;
@@ -73,7 +73,7 @@ final class QualitySampler {
                             && context.interval().contains(dueNanos)) {
                         predictions.addPrediction(
                                 response.getScores(0),
-                                TasteModel.computeProbability(ids[USER], ids[CLIP], ids[AUTHOR], ids[CATEGORY]),
+                                PreferenceModel.computeProbability(ids[USER], ids[CLIP], ids[AUTHOR], ids[CATEGORY]),
                                 event.positive());
                     }
                 });

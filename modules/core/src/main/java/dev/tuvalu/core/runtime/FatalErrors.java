@@ -8,14 +8,14 @@ public final class FatalErrors {
     /** {@code EX_SOFTWARE} of sysexits.h. */
     public static final int EXIT_STATUS = 70;
 
-    private static final Logger LOG = LoggerFactory.getLogger(FatalErrors.class);
+    private static final Logger LOGGER = LoggerFactory.getLogger(FatalErrors.class);
 
     private FatalErrors() {}
 
     /** Logs the error and halts. Shutdown hooks do not run, because they would act on the corrupt state. */
     public static void haltProcess(Throwable error) {
         try {
-            LOG.error("Fatal error on thread {}: {}", Thread.currentThread().getName(), error.getMessage(), error);
+            LOGGER.error("Fatal error on thread {}: {}", Thread.currentThread().getName(), error.getMessage(), error);
         } finally {
             Runtime.getRuntime().halt(EXIT_STATUS);
         }

@@ -1,7 +1,7 @@
 package dev.tuvalu.storage;
 
 /** What a storage node's {@link DiskRecord} proves about its data, given the counter in ZooKeeper. */
-enum DiskVerdict {
+enum DiskState {
     /** The disk holds everything that its bookie acknowledged. */
     CURRENT,
     /** The bookie ran on after this state of the disk. */
@@ -11,7 +11,7 @@ enum DiskVerdict {
     /** ZooKeeper lacks increments that it had acknowledged, and so perhaps ledgers that this disk holds. */
     AHEAD_OF_COORDINATORS;
 
-    static DiskVerdict judgeDisk(DiskRecord record, long recordedCounter) {
+    static DiskState classifyDisk(DiskRecord record, long recordedCounter) {
         if (record.counter() < recordedCounter) {
             return OUTDATED;
         }

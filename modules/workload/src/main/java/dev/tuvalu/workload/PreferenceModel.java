@@ -5,7 +5,7 @@ package dev.tuvalu.workload;
  *
  * <p>Each parameter is one byte of the entity's scrambled ID, read as a uniform value in (-1, 1).
  */
-public final class TasteModel {
+public final class PreferenceModel {
     private static final int RANK = 4;
     private static final float GLOBAL_BIAS = -0.8f;
     private static final float USER_BIAS_SCALE = 0.8f;
@@ -14,7 +14,7 @@ public final class TasteModel {
     private static final float CATEGORY_BIAS_SCALE = 0.4f;
     private static final float INTERACTION_SCALE = 2f;
 
-    private TasteModel() {}
+    private PreferenceModel() {}
 
     /** Returns the probability of a positive action. No learned model can predict the labels better. */
     public static float computeProbability(long userId, long clipId, long authorId, long categoryId) {
