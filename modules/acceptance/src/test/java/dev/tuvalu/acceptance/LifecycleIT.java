@@ -1,6 +1,7 @@
 package dev.tuvalu.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
@@ -12,7 +13,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -135,6 +138,22 @@ class LifecycleIT {
 
         assertThat(listNodes()).hasSize(14).allMatch(LocalNode::isRunning);
         assertThat(readEventCount("trainer-0")).isEqualTo(1);
+    }
+
+    @Test
+    @Order(7)
+    void upRestartsAnEarlierProcessThatExitsWhileItWaits() throws Exception {
+        cluster.killNode("replica-0");
+        var up = new FutureTask<>(() -> cluster.runCommand("up"));
+        Thread.startVirtualThread(up);
+        await().atMost(Duration.ofMinutes(1))
+                .pollInterval(Duration.ofMillis(10))
+                .until(() -> cluster.getNode("replica-0").isRunning());
+
+        ProcessHandle.of(cluster.getNode("replica-1").pid()).orElseThrow().destroyForcibly();
+
+        up.get().assertSuccess();
+        assertThat(listNodes()).allMatch(LocalNode::isRunning);
     }
 
     private static List<LocalNode> listNodes() throws IOException {

@@ -31,9 +31,10 @@ public final class LocalCluster {
     public static LocalCluster startCluster(Path path, ClusterSpec spec) throws IOException {
         var cluster = new LocalCluster(ClusterDirectory.createPrivateDirectory(path));
         ClusterDirectory directory = cluster.directory;
+        List<LocalNode> earlierNodes = Files.exists(directory.getClusterFile()) ? cluster.listNodes() : List.of();
         boolean created = directory.runLocked(() -> new ClusterStarter(directory).startMissingNodes(spec));
         try {
-            cluster.awaitReady();
+            cluster.awaitReady(earlierNodes);
         } catch (NodeExitException e) {
             if (created) {
                 cluster.stopCluster();
@@ -122,6 +123,11 @@ public final class LocalCluster {
 
     /** Returns when every node has been ready; fails as soon as one is not running. */
     public void awaitReady() throws IOException {
+        awaitReady(List.of());
+    }
+
+    /** Restarts any of {@code earlierNodes} that exits meanwhile, because a killed process can take seconds to exit. */
+    private void awaitReady(List<LocalNode> earlierNodes) throws IOException {
         ClientSettings settings =
                 getEndpoint().createSettingsBuilder().setConnectionsPerNode(1).build();
         List<LocalNode> nodes = listNodes();
@@ -131,6 +137,13 @@ public final class LocalCluster {
                     () -> nodes.stream().anyMatch(other -> !other.isRunning() || other.isPaused())
                             || NodeProbe.isReady(node, settings),
                     Duration.ofNanos(deadlineNanos - System.nanoTime()));
+            for (LocalNode earlier : earlierNodes) {
+                if (nodes.contains(earlier) && !earlier.isRunning()) {
+                    startNode(earlier.name());
+                    awaitReady(earlierNodes);
+                    return;
+                }
+            }
             checkRunning(nodes);
             if (!settled) {
                 throw new IOException("%s is not ready after %d s; the nodes keep running, and their logs are in %s"
