@@ -29,10 +29,10 @@ public final class StatusTable {
         List<NodeStatus> nodes = status.nodes();
         String summary = String.format(
                 Locale.ROOT,
-                "%d of %d nodes are ready. The model has %,d rows.\n\n%s%s\n\n",
+                "%d of %d nodes are ready.%s\n\n%s%s\n\n",
                 countReadyNodes(nodes),
                 nodes.size(),
-                status.rowCount(),
+                formatModelSize(status),
                 formatErrors(nodes),
                 formatRoles(nodes));
         if (listAllNodes || nodes.size() <= MAX_LISTED_NODES) {
@@ -58,6 +58,13 @@ public final class StatusTable {
                 .filter(node -> severity.applyAsLong(node) > limitMillis)
                 .sorted(Comparator.comparingLong(severity).reversed())
                 .toList();
+    }
+
+    /** Only shard owners report the model's rows, so the count is unknown without a ready trainer. */
+    private static String formatModelSize(ClusterStatus status) {
+        boolean hasReadyTrainer = status.nodes().stream()
+                .anyMatch(node -> node.role().equals(NodeRole.TRAINER.toString()) && node.state() == State.READY);
+        return hasReadyTrainer ? String.format(Locale.ROOT, " The model has %,d rows.", status.rowCount()) : "";
     }
 
     private static String formatErrors(List<NodeStatus> nodes) {

@@ -36,6 +36,13 @@ class StatusTableTest {
         assertThat(StatusTable.formatStatus(new ClusterStatus(nodes), true)).contains("replica-17");
     }
 
+    @Test
+    void omitsTheModelSizeWithoutAReadyTrainer() {
+        var status = new ClusterStatus(List.of(createNode("replica-0", "replica", State.READY, "serving", 100)));
+
+        assertThat(StatusTable.formatStatus(status, false)).startsWith("1 of 1 nodes are ready.\n");
+    }
+
     private static NodeStatus createNode(String name, String role, State state, String shardState, long lagMillis) {
         StatusResponse response = StatusResponse.newBuilder()
                 .addShards(ShardStatus.newBuilder()
