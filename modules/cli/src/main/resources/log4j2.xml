@@ -28,6 +28,10 @@
     <Logger name="org.apache.zookeeper" level="${env:TUVALU_LIBRARY_LOG_LEVEL:-error}"/>
     <!-- Logs a stack trace whenever two handles of one ledger close, because the second finds no watch to remove. -->
     <Logger name="org.apache.bookkeeper.meta.AbstractZkLedgerManager" level="${env:TUVALU_LIBRARY_LOG_LEVEL:-off}"/>
+    <!-- A new storage node logs an error with a stack trace, because its journal has no mark yet. -->
+    <Logger name="org.apache.bookkeeper.bookie.Journal">
+      <StringMatchFilter text="this is okay if it is the first time" onMatch="DENY" onMismatch="NEUTRAL"/>
+    </Logger>
     <Root level="${env:TUVALU_LIBRARY_LOG_LEVEL:-warn}">
       <!-- BookKeeper logs an error for every entry that it cannot send to a stopped storage node. -->
       <AppenderRef ref="output">

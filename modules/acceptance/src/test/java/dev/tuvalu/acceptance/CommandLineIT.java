@@ -69,6 +69,16 @@ class CommandLineIT {
     }
 
     @Test
+    void evaluateWritesNothingToStandardError() throws IOException {
+        Path events = Files.writeString(directory.resolve("events.csv"), "user,clip,author,category,action\n1,2,3,4,skip\n");
+
+        CommandResult result = runTuvalu("evaluate", events, "--json");
+
+        result.assertSuccess();
+        assertThat(result.errorOutput()).isEmpty();
+    }
+
+    @Test
     void startsNothingWhenAPortIsInUse() throws IOException {
         int basePort = TestCluster.selectBasePort();
         try (var _ = new ServerSocket(basePort + 81, 1, InetAddress.getLoopbackAddress())) {

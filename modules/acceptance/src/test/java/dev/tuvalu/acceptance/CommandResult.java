@@ -41,7 +41,7 @@ public record CommandResult(int exitStatus, String output, String errorOutput) {
     /** Asserts a failure that is reported on one line, without a stack trace. */
     public void assertFailure(String... expectedTexts) {
         assertThat(exitStatus).as("%s", this).isEqualTo(1);
-        // The JVM prints this warning for every command that loads the Vector API.
+        // The JVM prints this warning for every node that loads the Vector API.
         assertThat(errorOutput.replaceFirst("^WARNING: Using incubator modules.*\n", ""))
                 .hasLineCount(1)
                 .contains(expectedTexts);
