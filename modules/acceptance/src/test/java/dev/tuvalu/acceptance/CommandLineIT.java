@@ -70,7 +70,8 @@ class CommandLineIT {
 
     @Test
     void evaluateWritesNothingToStandardError() throws IOException {
-        Path events = Files.writeString(directory.resolve("events.csv"), "user,clip,author,category,action\n1,2,3,4,skip\n");
+        Path events =
+                Files.writeString(directory.resolve("events.csv"), "user,clip,author,category,action\n1,2,3,4,skip\n");
 
         CommandResult result = runTuvalu("evaluate", events, "--json");
 

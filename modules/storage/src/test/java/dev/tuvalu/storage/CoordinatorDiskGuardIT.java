@@ -9,8 +9,8 @@ import dev.tuvalu.core.storage.MetadataStore;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.awaitility.Awaitility;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.MethodOrderer;
@@ -28,7 +28,9 @@ class CoordinatorDiskGuardIT {
     private static final String PATH = "/value";
     private static final Duration OBSERVATION_PERIOD = Duration.ofSeconds(4);
 
+    @AutoClose
     private static TestCluster cluster;
+
     private MetadataStore metadata;
     private NodeProcess intact;
     private NodeProcess lagging;
@@ -57,11 +59,6 @@ class CoordinatorDiskGuardIT {
     @AfterEach
     void closeClients() throws Exception {
         cluster.closeClients();
-    }
-
-    @AfterAll
-    static void stopCluster() throws Exception {
-        cluster.close();
     }
 
     /** The last write is on two coordinators. One is damaged and the other is down, so a majority lacks it. */

@@ -16,8 +16,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -26,7 +26,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Coordinators that pause or die, under clients that stay connected throughout. */
 class CoordinatorFailureIT {
+    @AutoClose
     private static TestCluster cluster;
+
     private Storage storage;
 
     @BeforeAll
@@ -42,11 +44,6 @@ class CoordinatorFailureIT {
     @AfterEach
     void closeClients() throws Exception {
         cluster.closeClients();
-    }
-
-    @AfterAll
-    static void stopCluster() throws Exception {
-        cluster.close();
     }
 
     @Test

@@ -20,8 +20,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -34,7 +34,9 @@ class ForgottenFenceIT {
     /** Longer than the intervals of a bookie's flush and of its garbage collection together. */
     private static final Duration CLEANUP_DURATION = Duration.ofSeconds(7);
 
+    @AutoClose
     private static TestCluster cluster;
+
     private final ThreadEventLoop loop = new ThreadEventLoop("log");
     private Storage storage;
     private Log log;
@@ -59,11 +61,6 @@ class ForgottenFenceIT {
     void closeClients() throws Exception {
         loop.close();
         cluster.closeClients();
-    }
-
-    @AfterAll
-    static void stopCluster() throws Exception {
-        cluster.close();
     }
 
     @Test

@@ -15,8 +15,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.bookkeeper.net.BookieId;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.MethodOrderer;
@@ -31,7 +31,9 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** Storage nodes that return with an empty, old, copied or foreign disk. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class StorageDiskGuardIT {
+    @AutoClose
     private static TestCluster cluster;
+
     private LedgerStore ledgers;
 
     enum Damage {
@@ -52,11 +54,6 @@ class StorageDiskGuardIT {
     @AfterEach
     void closeClients() throws Exception {
         cluster.closeClients();
-    }
-
-    @AfterAll
-    static void stopCluster() throws Exception {
-        cluster.close();
     }
 
     /** Entries 100 to 199 are on two nodes. One is damaged and the other is down, so two running nodes lack them. */

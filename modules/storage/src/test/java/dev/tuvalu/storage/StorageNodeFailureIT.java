@@ -20,8 +20,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -32,7 +32,9 @@ import org.junit.jupiter.api.io.TempDir;
 class StorageNodeFailureIT {
     private static final ByteString ONE_MIB = ByteString.copyFrom(new byte[1 << 20]);
 
+    @AutoClose
     private static TestCluster cluster;
+
     private LedgerStore ledgers;
 
     @BeforeAll
@@ -48,11 +50,6 @@ class StorageNodeFailureIT {
     @AfterEach
     void closeClients() throws Exception {
         cluster.closeClients();
-    }
-
-    @AfterAll
-    static void stopCluster() throws Exception {
-        cluster.close();
     }
 
     @Test

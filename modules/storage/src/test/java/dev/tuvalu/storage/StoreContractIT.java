@@ -25,7 +25,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -35,7 +35,9 @@ import org.junit.jupiter.api.io.TempDir;
 class StoreContractIT {
     private static final ByteString VALUE = ByteString.copyFromUtf8("value");
 
+    @AutoClose
     private static TestCluster cluster;
+
     private static Storage first;
     private static Storage second;
 
@@ -45,11 +47,6 @@ class StoreContractIT {
         // This client exists before any server does.
         first = cluster.connectClient().getStorage();
         second = cluster.startAll().connect();
-    }
-
-    @AfterAll
-    static void stopCluster() throws Exception {
-        cluster.close();
     }
 
     @Test

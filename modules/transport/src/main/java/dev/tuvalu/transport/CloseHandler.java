@@ -40,7 +40,8 @@ final class CloseHandler extends ChannelInboundHandlerAdapter {
             reason = describeError(error);
             // Lost connections are routine, and reported to the callers; protocol and TLS errors need an operator.
             if (error instanceof DecoderException && LOG_LIMITER.tryAcquire()) {
-                LOGGER.warn("Closing the connection with {}: {}", context.channel().remoteAddress(), reason);
+                LOGGER.warn(
+                        "Closing the connection with {}: {}", context.channel().remoteAddress(), reason);
             }
         }
         context.close();

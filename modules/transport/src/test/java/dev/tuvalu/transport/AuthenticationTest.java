@@ -23,7 +23,9 @@ class AuthenticationTest extends TransportFixture {
         NettyTransport unauthorized = startTransport(0, "other-secret", Optional.empty());
 
         assertFailure(
-                callEcho(unauthorized, startTransport().getAddress()), ErrorCode.UNAVAILABLE, "different cluster secret");
+                callEcho(unauthorized, startTransport().getAddress()),
+                ErrorCode.UNAVAILABLE,
+                "different cluster secret");
     }
 
     @Test
