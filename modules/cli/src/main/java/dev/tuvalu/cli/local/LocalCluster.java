@@ -137,14 +137,10 @@ public final class LocalCluster {
                     () -> nodes.stream().anyMatch(other -> !other.isRunning() || other.isPaused())
                             || NodeProbe.isReady(node, settings),
                     Duration.ofNanos(deadlineNanos - System.nanoTime()));
-            for (LocalNode earlier : earlierNodes) {
-                if (nodes.contains(earlier) && !earlier.isRunning()) {
-                    startNode(earlier.name());
-                    awaitReady(earlierNodes);
-                    return;
-                }
+            if (restartExitedNode(nodes, earlierNodes)) {
+                awaitReady(earlierNodes);
+                return;
             }
-            checkRunning(nodes);
             if (!settled) {
                 throw new IOException("%s is not ready after %d s; the nodes keep running, and their logs are in %s"
                         .formatted(node.name(), READY_TIMEOUT.toSeconds(), directory.getLogDirectory()));
@@ -152,14 +148,20 @@ public final class LocalCluster {
         }
     }
 
-    private void checkRunning(List<LocalNode> nodes) throws IOException {
+    /** Returns whether it restarted a node; fails if one is paused, or has exited and is not in {@code earlierNodes}. */
+    private boolean restartExitedNode(List<LocalNode> nodes, List<LocalNode> earlierNodes) throws IOException {
         for (LocalNode node : nodes) {
             if (!node.isRunning()) {
-                throw new NodeExitException(directory, node.name());
+                if (!earlierNodes.contains(node)) {
+                    throw new NodeExitException(directory, node.name());
+                }
+                startNode(node.name());
+                return true;
             }
             if (node.isPaused()) {
                 throw new IOException("%s is paused; resume it with: kill -CONT %d".formatted(node.name(), node.pid()));
             }
         }
+        return false;
     }
 }
