@@ -1,6 +1,7 @@
 package dev.tuvalu.bench;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static dev.tuvalu.core.data.Ranges.checkRange;
 
 import com.google.common.hash.Hashing;
 import dev.tuvalu.api.Limits;
@@ -72,10 +73,5 @@ public record BenchSettings(
         return Hashing.murmur3_128()
                 .hashUnencodedChars(runId + "/" + streamName)
                 .asLong();
-    }
-
-    static void checkRange(String name, long value, long minimum, long maximum) {
-        checkArgument(
-                value >= minimum && value <= maximum, "%s is %s; expected %s to %s", name, value, minimum, maximum);
     }
 }

@@ -1,6 +1,7 @@
 package dev.tuvalu.bench;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static dev.tuvalu.core.data.Ranges.checkRange;
 
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.Topology;
@@ -52,7 +53,7 @@ public final class Benchmark {
 
     public Benchmark(
             ClusterConnection connection, BenchSettings settings, int generatorIndex, Consumer<String> progress) {
-        BenchSettings.checkRange("--generator-index", generatorIndex, 0, settings.generatorCount() - 1L);
+        checkRange("--generator-index", generatorIndex, 0, settings.generatorCount() - 1L);
         this.connection = connection;
         this.settings = settings;
         this.generatorIndex = generatorIndex;

@@ -78,7 +78,7 @@ final class FingerprintCheckpointer {
     }
 
     private void writeHeader(CheckpointWriter writer) {
-        ByteString header = StoredFormats.encodeHeader(state.fingerprints(), state.backlog());
+        ByteString header = FingerprintCheckpointCodec.encodeHeader(state.fingerprints(), state.backlog());
         writeSegmentsAfter(writer.append(header), writer, state.getEndOffset(), 0);
     }
 

@@ -40,7 +40,7 @@ final class Partition {
 
     private final PartitionContext context;
     private final EventLoop loop;
-    private final EventFetcher fetcher;
+    private final EventServer eventServer;
     private long epoch;
     private @Nullable CompletableFuture<PartitionRecovery.Result> recovery;
     private @Nullable PartitionLeader leader;
@@ -51,7 +51,7 @@ final class Partition {
     Partition(PartitionContext context) {
         this.context = context;
         this.loop = context.loop();
-        this.fetcher = new EventFetcher(context);
+        this.eventServer = new EventServer(context);
     }
 
     EventLoop getLoop() {
@@ -95,7 +95,7 @@ final class Partition {
         if (leader != null) {
             leader.getState().backlog().recordTrainedOffset(request.getTrainedOffset());
         }
-        return fetcher.fetchEntries(request);
+        return eventServer.fetchEntries(request);
     }
 
     /** Runs the operation now, or when the current recovery ends. */
@@ -118,7 +118,7 @@ final class Partition {
     private void startRecovery() {
         // Repeated attempts that each read a little and then fail must not look like progress.
         boolean reportsProgress = backoffMillis <= 2 * MIN_BACKOFF_MILLIS;
-        var attempt = PartitionRecovery.recoverPartition(context, epoch, fetcher.getWindow(), () -> {
+        var attempt = PartitionRecovery.recoverPartition(context, epoch, eventServer.getWindow(), () -> {
             if (reportsProgress) {
                 publishState(State.RECOVERING, loop.getNanos());
             }
@@ -178,7 +178,7 @@ final class Partition {
             leader.stop(createNotLeaderError());
             leader = null;
         }
-        fetcher.getWindow().reset(0);
+        eventServer.getWindow().reset(0);
     }
 
     private void publishState(State state, long advancedAtNanos) {

@@ -7,6 +7,7 @@ import dev.tuvalu.api.Fingerprint;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.core.storage.EventEntryCodec;
 import dev.tuvalu.ingest.IngestMetrics.Refusal;
 import dev.tuvalu.log.LogWriter;
 import java.time.Duration;
@@ -166,7 +167,7 @@ final class PartitionLeader {
 
     private void appendEntry() {
         List<StoredBatch> batches = takeBatches();
-        ByteString entry = StoredFormats.encodeEntry(batches);
+        ByteString entry = EventEntryCodec.encodeEntry(batches);
         appendsInFlight++;
         lastAppendNanos = loop.getNanos();
         CompletableFuture<Long> append = writer.append(entry);

@@ -3,6 +3,7 @@ package dev.tuvalu.ingest;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.core.storage.EventEntryCodec;
 import dev.tuvalu.ingest.proto.PartitionHeader;
 import dev.tuvalu.log.CheckpointReader;
 import dev.tuvalu.log.EntryWindow;
@@ -56,7 +57,9 @@ final class PartitionRecovery {
         continueAfter(
                 reader.readNextChunk(),
                 chunk -> loadSegments(
-                        reader, CommittedState.restoreHeader(context, StoredFormats.decodeHeader(chunk), window), 0));
+                        reader,
+                        CommittedState.restoreHeader(context, FingerprintCheckpointCodec.decodeHeader(chunk), window),
+                        0));
     }
 
     private void loadSegments(CheckpointReader reader, CommittedState state, int firstSegment) {
@@ -66,7 +69,7 @@ final class PartitionRecovery {
         }
         continueAfter(reader.readNextChunk(), chunk -> {
             int segment = firstSegment;
-            for (ByteString records : StoredFormats.decodeSegments(chunk)) {
+            for (ByteString records : FingerprintCheckpointCodec.decodeSegments(chunk)) {
                 state.fingerprints().getSet().loadSegment(segment++, records);
             }
             loadSegments(reader, state, segment);
@@ -96,7 +99,7 @@ final class PartitionRecovery {
                     nextEntries -> replayEvents(recovered, nextEntries));
         }
         for (ByteString entry : entries) {
-            recovered.state().applyEntry(entry, StoredFormats.decodeEntry(entry));
+            recovered.state().applyEntry(entry, EventEntryCodec.decodeEntry(entry));
         }
         if (nextOffset == endOffset) {
             result.complete(recovered);

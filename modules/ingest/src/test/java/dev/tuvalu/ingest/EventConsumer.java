@@ -8,6 +8,7 @@ import dev.tuvalu.core.proto.FetchEventsRequest;
 import dev.tuvalu.core.proto.FetchEventsResponse;
 import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.core.storage.EventEntryCodec;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -64,7 +65,7 @@ final class EventConsumer {
 
     private void recordEntries(FetchEventsResponse response) {
         for (ByteString entry : response.getEntriesList()) {
-            for (StoredBatch batch : StoredFormats.decodeEntry(entry)) {
+            for (StoredBatch batch : EventEntryCodec.decodeEntry(entry)) {
                 offsetsByBatch
                         .computeIfAbsent(BatchEncoder.getFingerprint(batch), _ -> new ArrayList<>())
                         .add((long) entries.size());

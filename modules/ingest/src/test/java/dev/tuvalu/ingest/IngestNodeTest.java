@@ -13,6 +13,7 @@ import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.core.data.EventBatch;
 import dev.tuvalu.core.proto.EventEntry;
 import dev.tuvalu.core.proto.StoredBatch;
+import dev.tuvalu.core.storage.EventEntryCodec;
 import dev.tuvalu.ingest.IngestCluster.Node;
 import java.time.Duration;
 import java.util.List;
@@ -34,7 +35,7 @@ final class IngestNodeTest {
         var consumer = EventConsumer.startTraining(cluster);
         cluster.runForMillis(100);
         return consumer.getEntries().stream()
-                .map(StoredFormats::decodeEntry)
+                .map(EventEntryCodec::decodeEntry)
                 .filter(batches -> !batches.isEmpty())
                 .toList();
     }
@@ -232,7 +233,7 @@ final class IngestNodeTest {
     void refusesEntryOfNewerFormat() {
         ByteString entry = EventEntry.newBuilder().setFormatVersion(2).build().toByteString();
 
-        assertThatThrownBy(() -> StoredFormats.decodeEntry(entry)).hasMessageContaining("format_version=2");
+        assertThatThrownBy(() -> EventEntryCodec.decodeEntry(entry)).hasMessageContaining("format_version=2");
     }
 
     @Test

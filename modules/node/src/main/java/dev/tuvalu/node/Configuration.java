@@ -1,6 +1,7 @@
 package dev.tuvalu.node;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static dev.tuvalu.core.data.Ranges.checkRange;
 
 import com.google.common.collect.ImmutableSet;
 import com.typesafe.config.Config;
@@ -102,10 +103,5 @@ public final class Configuration {
         checkArgument(
                 schema.features().stream().anyMatch(feature -> feature.side() == Schema.Side.CANDIDATE),
                 "model.features has no feature with side = candidate");
-    }
-
-    private static void checkRange(String key, int value, int minimum, int maximum) {
-        checkArgument(
-                value >= minimum && value <= maximum, "%s is %s; expected %s to %s", key, value, minimum, maximum);
     }
 }

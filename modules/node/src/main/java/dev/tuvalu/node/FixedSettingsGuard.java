@@ -1,6 +1,7 @@
 package dev.tuvalu.node;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static dev.tuvalu.core.storage.StoredMessages.parseMessage;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.Empty;
@@ -14,7 +15,6 @@ import dev.tuvalu.core.storage.MetadataStore;
 import dev.tuvalu.core.storage.MetadataStore.VersionedValue;
 import dev.tuvalu.model.ModelSettings;
 import dev.tuvalu.node.proto.FixedSettings;
-import dev.tuvalu.shard.ShardFormat;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -76,7 +76,7 @@ public final class FixedSettingsGuard {
                 stored -> stored.version() == MetadataStore.ABSENT_VERSION
                         ? store.compareAndSet(PATH, stored.version(), own.toByteString())
                                 .thenApply(version -> own)
-                        : completedFuture(ShardFormat.parseMessage(FixedSettings.parser(), stored.value()));
+                        : completedFuture(parseMessage("fixed settings", FixedSettings.parser(), stored.value()));
         return checkSettings(context, attempt -> store.read(PATH).thenCompose(parseOrCreate))
                 .thenApply(settings -> {
                     context.transport().register(GET_FIXED_SETTINGS, request -> completedFuture(settings));

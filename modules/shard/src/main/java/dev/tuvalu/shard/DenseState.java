@@ -1,5 +1,7 @@
 package dev.tuvalu.shard;
 
+import static dev.tuvalu.core.storage.StoredMessages.parseMessage;
+
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.model.DenseNetwork;
@@ -33,7 +35,7 @@ public final class DenseState implements ShardState {
     }
 
     public DenseTrainingState getTrainingState() {
-        return ShardFormat.parseMessage(DenseTrainingState.parser(), trainingState);
+        return parseMessage("dense training state", DenseTrainingState.parser(), trainingState);
     }
 
     @Override
@@ -75,7 +77,7 @@ public final class DenseState implements ShardState {
 
     @Override
     public void importSegment(ByteString bytes) {
-        DenseSegment segment = ShardFormat.parseMessage(DenseSegment.parser(), bytes);
+        DenseSegment segment = parseMessage("dense segment", DenseSegment.parser(), bytes);
         replaceContents(segment.getVersion(), segment.getNetwork(), segment.getTrainingState());
     }
 

@@ -231,7 +231,7 @@ public final class ShardFollower {
         boolean hasRows = false;
         for (Step step : response.getStepsList()) {
             if (step.getVersion() == copy.getVersion() + 1) {
-                ShardFormat.checkVersion("step", step.getFormatVersion());
+                ShardFormat.checkStepVersion(step);
                 copy.addStep(step, response.getCommitEpochMillis());
                 hasRows |= !step.getRows().isEmpty();
             }

@@ -1,11 +1,9 @@
 package dev.tuvalu.shard;
 
-import static com.google.common.base.Preconditions.checkState;
+import static dev.tuvalu.core.storage.StoredMessages.checkVersion;
+import static dev.tuvalu.core.storage.StoredMessages.parseMessage;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.Parser;
 import dev.tuvalu.shard.proto.SegmentChunk;
 import dev.tuvalu.shard.proto.Step;
 
@@ -16,34 +14,18 @@ public final class ShardFormat {
     private ShardFormat() {}
 
     public static Step parseStep(ByteString entry) {
-        Step step = parseMessage(Step.parser(), entry);
-        checkVersion("step", step.getFormatVersion());
+        Step step = parseMessage("step", Step.parser(), entry);
+        checkStepVersion(step);
         return step;
     }
 
     public static SegmentChunk parseChunk(ByteString bytes) {
-        SegmentChunk chunk = parseMessage(SegmentChunk.parser(), bytes);
-        checkVersion("checkpoint chunk", chunk.getFormatVersion());
+        SegmentChunk chunk = parseMessage("checkpoint chunk", SegmentChunk.parser(), bytes);
+        checkVersion("checkpoint chunk", chunk.getFormatVersion(), VERSION);
         return chunk;
     }
 
-    /** Parses bytes that a checksum has already covered; the result shares their memory. */
-    public static <T> T parseMessage(Parser<T> parser, ByteString bytes) {
-        CodedInputStream input = bytes.newCodedInput();
-        input.enableAliasing(true);
-        try {
-            return parser.parseFrom(input);
-        } catch (InvalidProtocolBufferException error) {
-            throw new IllegalStateException("Malformed stored message: sizeBytes=" + bytes.size(), error);
-        }
-    }
-
-    public static void checkVersion(String kind, int formatVersion) {
-        checkState(
-                formatVersion == VERSION,
-                "Unsupported %s: formatVersion=%s, supportedVersion=%s",
-                kind,
-                formatVersion,
-                VERSION);
+    static void checkStepVersion(Step step) {
+        checkVersion("step", step.getFormatVersion(), VERSION);
     }
 }

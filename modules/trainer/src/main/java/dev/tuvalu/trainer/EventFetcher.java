@@ -1,14 +1,12 @@
 package dev.tuvalu.trainer;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import com.google.protobuf.ByteString;
 import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.core.cluster.IngestMethods;
-import dev.tuvalu.core.proto.EventEntry;
 import dev.tuvalu.core.proto.FetchEventsRequest;
+import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.core.runtime.EventLoop;
-import dev.tuvalu.shard.ShardFormat;
+import dev.tuvalu.core.storage.EventEntryCodec;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -19,14 +17,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads one partition's committed entries from its leader into a bounded queue. Confined to its loop. */
 final class EventFetcher {
-    private static final int EVENT_FORMAT_VERSION = 1;
     private static final int MAX_FETCH_BYTES = 1 << 20;
     private static final int MAX_QUEUED_BYTES = 4 << 20;
     private static final int MAX_WAIT_MILLIS = 300;
     private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration RETRY_DELAY = Duration.ofMillis(25);
 
-    record QueuedEntry(EventEntry entry, int sizeBytes, long arrivalNanos) {}
+    record QueuedEntry(List<StoredBatch> batches, int sizeBytes, long arrivalNanos) {}
 
     private final Cluster cluster;
     private final int partition;
@@ -111,13 +108,7 @@ final class EventFetcher {
         }
         pendingLeader = null;
         for (ByteString bytes : entries) {
-            EventEntry entry = ShardFormat.parseMessage(EventEntry.parser(), bytes);
-            checkState(
-                    entry.getFormatVersion() == EVENT_FORMAT_VERSION,
-                    "Unsupported event entry: formatVersion=%s, supportedVersion=%s",
-                    entry.getFormatVersion(),
-                    EVENT_FORMAT_VERSION);
-            queue.add(new QueuedEntry(entry, bytes.size(), loop.getNanos()));
+            queue.add(new QueuedEntry(EventEntryCodec.decodeEntry(bytes), bytes.size(), loop.getNanos()));
             queuedBytes += bytes.size();
             nextOffset++;
         }

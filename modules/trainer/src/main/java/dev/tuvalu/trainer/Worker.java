@@ -158,8 +158,8 @@ final class Worker {
                 fetcher.hasEntries() && nextOffset < nextWatermark && events.getSize() < MAX_BATCH_EVENTS;
                 nextOffset++) {
             QueuedEntry queued = fetcher.removeEntry();
-            queued.entry().getBatchesList().forEach(events::addAll);
-            if (queued.entry().getBatchesCount() > 0) {
+            queued.batches().forEach(events::addAll);
+            if (!queued.batches().isEmpty()) {
                 workerStage.record(startNanos - queued.arrivalNanos(), TimeUnit.NANOSECONDS);
             }
         }

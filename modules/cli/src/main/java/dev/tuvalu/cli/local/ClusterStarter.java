@@ -1,6 +1,7 @@
 package dev.tuvalu.cli.local;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static dev.tuvalu.core.data.Ranges.checkRange;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -109,10 +110,5 @@ final class ClusterStarter {
                 requested,
                 storedCount);
         return requested;
-    }
-
-    private static void checkRange(String option, int value, int minimum, int maximum) {
-        checkArgument(
-                value >= minimum && value <= maximum, "%s is %s; expected %s to %s", option, value, minimum, maximum);
     }
 }

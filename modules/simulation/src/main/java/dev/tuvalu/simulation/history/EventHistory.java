@@ -7,9 +7,8 @@ import dev.tuvalu.api.Fingerprint;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.core.data.EventBatch;
 import dev.tuvalu.core.data.Schema;
-import dev.tuvalu.core.proto.EventEntry;
 import dev.tuvalu.core.proto.StoredBatch;
-import dev.tuvalu.shard.ShardFormat;
+import dev.tuvalu.core.storage.EventEntryCodec;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -51,8 +50,7 @@ public final class EventHistory {
     List<CommittedBatch> addEntry(int partition, ByteString bytes) {
         List<List<CommittedBatch>> entries = entriesByPartition.get(partition);
         var entry = new ArrayList<CommittedBatch>();
-        for (StoredBatch stored :
-                ShardFormat.parseMessage(EventEntry.parser(), bytes).getBatchesList()) {
+        for (StoredBatch stored : EventEntryCodec.decodeEntry(bytes)) {
             var events = new EventBatch(schema.getFeatureCount());
             events.addAll(stored);
             var fingerprint = new Fingerprint(stored.getFingerprintHigh(), stored.getFingerprintLow());

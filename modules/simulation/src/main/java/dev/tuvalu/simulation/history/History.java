@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.typesafe.config.Config;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.core.data.Schema;
+import dev.tuvalu.core.storage.StoredMessages;
 import dev.tuvalu.shard.ShardFormat;
 import dev.tuvalu.shard.proto.DenseTrainingState;
 import dev.tuvalu.shard.proto.Step;
@@ -75,7 +76,7 @@ public final class History {
     /** Returns the number of events that the latest dense network has been trained on. */
     public long getDenseEventCount() {
         Step step = getShard(schema.getDenseShard()).getDenseStep(Long.MAX_VALUE);
-        return ShardFormat.parseMessage(DenseTrainingState.parser(), step.getOptimizer())
+        return StoredMessages.parseMessage("dense training state", DenseTrainingState.parser(), step.getOptimizer())
                 .getEventCount();
     }
 

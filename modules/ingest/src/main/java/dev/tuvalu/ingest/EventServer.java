@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Serves a partition's committed entries to workers: recent ones from memory, older ones from the ledgers. */
-final class EventFetcher {
+final class EventServer {
     private static final long WINDOW_BYTES = 16 << 20;
     private static final int WINDOW_ENTRIES = 8192;
     private static final int MAX_CONCURRENT_FETCHES = 32;
@@ -21,7 +21,7 @@ final class EventFetcher {
     private final EntryWindow<ByteString> window;
     private int fetchCount;
 
-    EventFetcher(PartitionContext context) {
+    EventServer(PartitionContext context) {
         this.context = context;
         this.window = new EntryWindow<>(context.loop(), WINDOW_BYTES, WINDOW_ENTRIES, ByteString::size);
     }

@@ -1,0 +1,28 @@
+package dev.tuvalu.core.storage;
+
+import com.google.protobuf.ByteString;
+import dev.tuvalu.core.proto.EventEntry;
+import dev.tuvalu.core.proto.StoredBatch;
+import java.util.List;
+
+/** Encodes and decodes the entries of an event log, which {@code events.proto} specifies. */
+public final class EventEntryCodec {
+    private static final String FORMAT = "event log entry";
+    private static final int FORMAT_VERSION = 1;
+
+    private EventEntryCodec() {}
+
+    public static ByteString encodeEntry(List<StoredBatch> batches) {
+        return EventEntry.newBuilder()
+                .setFormatVersion(FORMAT_VERSION)
+                .addAllBatches(batches)
+                .build()
+                .toByteString();
+    }
+
+    public static List<StoredBatch> decodeEntry(ByteString bytes) {
+        EventEntry entry = StoredMessages.parseMessage(FORMAT, EventEntry.parser(), bytes);
+        StoredMessages.checkVersion(FORMAT, entry.getFormatVersion(), FORMAT_VERSION);
+        return entry.getBatchesList();
+    }
+}

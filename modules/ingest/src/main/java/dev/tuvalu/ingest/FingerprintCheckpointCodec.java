@@ -1,0 +1,34 @@
+package dev.tuvalu.ingest;
+
+import static dev.tuvalu.core.storage.StoredMessages.checkVersion;
+import static dev.tuvalu.core.storage.StoredMessages.parseMessage;
+
+import com.google.protobuf.ByteString;
+import dev.tuvalu.ingest.proto.FingerprintChunk;
+import dev.tuvalu.ingest.proto.PartitionHeader;
+import java.util.List;
+
+/** Encodes and decodes the chunks of a fingerprint checkpoint, which {@code ingest.proto} specifies. */
+final class FingerprintCheckpointCodec {
+    private static final String FORMAT = "fingerprint checkpoint";
+    private static final int FORMAT_VERSION = 1;
+
+    private FingerprintCheckpointCodec() {}
+
+    static ByteString encodeHeader(FingerprintIndex fingerprints, Backlog backlog) {
+        var header = PartitionHeader.newBuilder().setFormatVersion(FORMAT_VERSION);
+        fingerprints.writeHeader(header);
+        backlog.writeHeader(header);
+        return header.build().toByteString();
+    }
+
+    static PartitionHeader decodeHeader(ByteString bytes) {
+        PartitionHeader header = parseMessage(FORMAT, PartitionHeader.parser(), bytes);
+        checkVersion(FORMAT, header.getFormatVersion(), FORMAT_VERSION);
+        return header;
+    }
+
+    static List<ByteString> decodeSegments(ByteString bytes) {
+        return parseMessage(FORMAT, FingerprintChunk.parser(), bytes).getSegmentsList();
+    }
+}
