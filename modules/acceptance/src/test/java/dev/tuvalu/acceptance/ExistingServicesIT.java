@@ -24,7 +24,9 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Nodes started one by one, as in a deployment, on a stock ZooKeeper server and stock bookies in the test's process. */
+/**
+ * Nodes started one by one, as in a deployment, on a stock ZooKeeper server and stock bookies in the test's process.
+ */
 @Timeout(600)
 class ExistingServicesIT {
     private static final String HOST = "127.0.0.1";

@@ -25,8 +25,8 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * A real local cluster, managed through {@code bin/tuvalu}, whose processes a test can kill, pause and resume. Put it in
- * a {@code @TempDir(cleanup = CleanupMode.ON_SUCCESS)} to keep the logs of a failed test.
+ * A real local cluster, managed through {@code bin/tuvalu}, whose processes a test can kill, pause and resume. Put it
+ * in a {@code @TempDir(cleanup = CleanupMode.ON_SUCCESS)} to keep the logs of a failed test.
  */
 public final class TestCluster implements AutoCloseable {
     /** The last port of a cluster's range, which only its sixtieth replica would use. */

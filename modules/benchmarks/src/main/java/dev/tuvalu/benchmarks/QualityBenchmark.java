@@ -17,9 +17,9 @@ import java.util.function.Supplier;
 /**
  * Prints predict-then-learn quality for each interval of the traffic that {@code tuvalu bench} sends with seed 1.
  *
- * <p>Arguments: {@code sequential} for the fp32 reference or {@code steps} for a cluster's batching, delay and encoding;
- * {@code preloaded} or {@code empty}; the row count; the event rate; the traffic's duration in seconds; and an
- * interval's duration in seconds. System properties override configuration keys.
+ * <p>Arguments: {@code sequential} for the fp32 reference or {@code steps} for a cluster's batching, delay and
+ * encoding; {@code preloaded} or {@code empty}; the row count; the event rate; the traffic's duration in seconds; and
+ * an interval's duration in seconds. System properties override configuration keys.
  */
 public final class QualityBenchmark {
     private static final int BATCH_EVENTS = 1_000;

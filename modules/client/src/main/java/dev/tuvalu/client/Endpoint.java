@@ -8,7 +8,8 @@ import java.util.function.Function;
 /**
  * One node, with this client's observations of its load and health. Thread-safe.
  *
- * <p>An endpoint becomes suspected when a call finds it unavailable, or is late while no other call is answered. It stops being suspected when any call succeeds, or when a probe finds it ready.
+ * <p>An endpoint becomes suspected when a call finds it unavailable, or is late while no other call is answered. It
+ * stops being suspected when any call succeeds, or when a probe finds it ready.
  */
 final class Endpoint implements AutoCloseable {
     private final NodeClient client;

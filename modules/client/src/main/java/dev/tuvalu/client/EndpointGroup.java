@@ -43,7 +43,10 @@ record EndpointGroup(List<Endpoint> readyEndpoints, List<Endpoint> allEndpoints)
                 .orElse(null);
     }
 
-    /** Compares two random members, which balances nearly as well as a full scan and does not send all clients to one node. */
+    /**
+     * Compares two random members, which balances nearly as well as a full scan and does not send all clients to one
+     * node.
+     */
     private static @Nullable Endpoint selectLessLoaded(List<Endpoint> endpoints, Predicate<Endpoint> filter) {
         Endpoint first = selectRandom(endpoints, filter);
         Endpoint second = selectRandom(endpoints, filter);

@@ -13,8 +13,8 @@ import java.util.TreeMap;
  * One controller's view of which nodes are alive.
  *
  * <p>Silence counts only while the controller can observe: not while it is paused, and not while heartbeats arrive
- * from at most half of the voters, which are the nodes other than replicas. If that lasts for the startup grace although
- * heartbeats arrive from most controllers and from some other node, the silent nodes have really failed.
+ * from at most half of the voters, which are the nodes other than replicas. If that lasts for the startup grace
+ * although heartbeats arrive from most controllers and from some other node, the silent nodes have really failed.
  *
  * <p>Nodes return one by one after an outage. So after its start, and after heartbeats from only a minority for a
  * failure timeout, the view is unreliable until every member is back or a majority has been back for the startup grace.

@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 record NodePool(
         Map<String, LiveNode> usable, Map<String, LiveNode> eligible, List<LiveNode> targets, List<LiveNode> stable) {
     /**
-     * Classifies {@code nodes}, of which the {@code assigned} ones have work. While none has, the pool is empty as long as
-     * nodes are joining, so that the first node does not receive everything.
+     * Classifies {@code nodes}, of which the {@code assigned} ones have work. While none has, the pool is empty as long
+     * as nodes are joining, so that the first node does not receive everything.
      */
     static NodePool classifyNodes(
             List<LiveNode> nodes, Set<String> quarantined, Set<String> assigned, ControllerSettings settings) {

@@ -13,8 +13,9 @@ import java.util.Queue;
 import java.util.Set;
 
 /**
- * Evens out ownership by exchanging owners with their loaded standbys, which copies no data. Single exchanges can stop at
- * counts such as 3, 2 and 1, so it searches for the shortest chain of exchanges that ends at a trainer with fewer shards.
+ * Evens out ownership by exchanging owners with their loaded standbys, which copies no data. Single exchanges can stop
+ * at counts such as 3, 2 and 1, so it searches for the shortest chain of exchanges that ends at a trainer with fewer
+ * shards.
  */
 final class OwnerBalancer {
     private static final int TRAINERS_PER_CHAIN = 4;

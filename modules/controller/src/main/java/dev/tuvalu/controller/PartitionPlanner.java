@@ -8,7 +8,9 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 
-/** Spreads the partitions' leaders, or their workers, evenly over a pool. Neither has state to prepare before a move. */
+/**
+ * Spreads the partitions' leaders, or their workers, evenly over a pool. Neither has state to prepare before a move.
+ */
 final class PartitionPlanner {
     private PartitionPlanner() {}
 

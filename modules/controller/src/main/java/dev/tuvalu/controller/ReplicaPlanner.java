@@ -21,9 +21,9 @@ import java.util.function.Predicate;
 /**
  * Decides which replicas hold each shard, and which of them their peers may read.
  *
- * <p>A replica that loses a shard from its share keeps its loaded copy until every share's replica has loaded that shard.
- * A draining replica keeps the shards that every replica holds, so that it can answer its last requests, but is no
- * longer offered to its peers.
+ * <p>A replica that loses a shard from its share keeps its loaded copy until every share's replica has loaded that
+ * shard. A draining replica keeps the shards that every replica holds, so that it can answer its last requests, but is
+ * no longer offered to its peers.
  */
 final class ReplicaPlanner {
     /** The replicas that hold a shard, in order of name, and those of them that are offered to peers once loaded. */

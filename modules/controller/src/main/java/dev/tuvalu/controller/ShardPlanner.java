@@ -13,8 +13,8 @@ import java.util.stream.Stream;
 /**
  * Gives each shard an owner and one standby on another machine, and evens out the copies per trainer.
  *
- * <p>A move needs no state of its own. It starts by appending a second standby; while a shard has three trainers, one of
- * the first two is leaving, and it is removed once the other two have loaded the shard.
+ * <p>A move needs no state of its own. It starts by appending a second standby; while a shard has three trainers, one
+ * of the first two is leaving, and it is removed once the other two have loaded the shard.
  */
 final class ShardPlanner {
     private static final int COPY_COUNT = 2;

@@ -41,7 +41,9 @@ final class WriterQuarantine {
     private final Map<String, Term> terms = new HashMap<>();
     private final Map<String, Long> suspectedAtNanos = new HashMap<>();
 
-    /** Several heartbeat intervals, which exceeds the spread of the reports about an outage that affects every writer. */
+    /**
+     * Several heartbeat intervals, which exceeds the spread of the reports about an outage that affects every writer.
+     */
     private final Duration confirmationDelay;
 
     WriterQuarantine(Duration failureTimeout) {

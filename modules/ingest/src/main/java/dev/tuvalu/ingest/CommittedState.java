@@ -6,7 +6,9 @@ import dev.tuvalu.ingest.proto.PartitionHeader;
 import dev.tuvalu.log.EntryWindow;
 import java.util.List;
 
-/** What a leader derives from the committed entries of its log. Recovery and live commits change it by the same code. */
+/**
+ * What a leader derives from the committed entries of its log. Recovery and live commits change it by the same code.
+ */
 record CommittedState(FingerprintIndex fingerprints, Backlog backlog, EntryWindow<ByteString> window) {
     /** Restores the state at the header's offset, except for the segments of the fingerprint set. */
     static CommittedState restoreHeader(

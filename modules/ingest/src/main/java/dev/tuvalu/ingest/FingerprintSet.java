@@ -92,7 +92,9 @@ final class FingerprintSet {
         return UnsafeByteOperations.unsafeWrap(records.array(), 0, records.position());
     }
 
-    /** Replaces one segment. The records are in slot order, which would form one long probe chain in a growing table. */
+    /**
+     * Replaces one segment. The records are in slot order, which would form one long probe chain in a growing table.
+     */
     void loadSegment(int index, ByteString encoded) {
         var segment = new Segment(encoded.size() / RECORD_BYTES);
         ByteBuffer records = encoded.asReadOnlyByteBuffer().order(ByteOrder.LITTLE_ENDIAN);

@@ -10,7 +10,9 @@ import java.util.function.Supplier;
 final class Futures {
     private Futures() {}
 
-    /** Runs {@code operation} and then {@code convert} on {@code loop}, which receives any exception that they throw. */
+    /**
+     * Runs {@code operation} and then {@code convert} on {@code loop}, which receives any exception that they throw.
+     */
     static <T, R> CompletableFuture<R> callOnLoop(
             EventLoop loop, Supplier<CompletableFuture<T>> operation, Function<T, R> convert) {
         var result = new CompletableFuture<R>();

@@ -13,9 +13,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
- * One attempt to become a partition's leader. It loads the fingerprint checkpoint while it takes over the event log, and
- * then replays the events from exactly the checkpoint's offset. If the log does not contain that offset, another leader
- * has acted in between, and the attempt fails: skipping an entry would forget its batches.
+ * One attempt to become a partition's leader. It loads the fingerprint checkpoint while it takes over the event log,
+ * and then replays the events from exactly the checkpoint's offset. If the log does not contain that offset, another
+ * leader has acted in between, and the attempt fails: skipping an entry would forget its batches.
  */
 final class PartitionRecovery {
     private static final int READ_BYTES = 4 << 20;

@@ -14,8 +14,8 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Reads a checkpoint's chunks in order, with read-ahead. A read fails when a newer checkpoint has replaced this one; the
- * caller then starts again from {@link CheckpointStore#readLatest}.
+ * Reads a checkpoint's chunks in order, with read-ahead. A read fails when a newer checkpoint has replaced this one;
+ * the caller then starts again from {@link CheckpointStore#readLatest}.
  */
 public final class CheckpointReader {
     private static final int READ_AHEAD_FRAGMENTS = 8;

@@ -9,8 +9,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * The latest committed checkpoint of one shard: a sequence of opaque chunks and the range of versions at which they were
- * copied. The oldest version of the committed checkpoint never decreases, so the log may be truncated below it.
+ * The latest committed checkpoint of one shard: a sequence of opaque chunks and the range of versions at which they
+ * were copied. The oldest version of the committed checkpoint never decreases, so the log may be truncated below it.
  */
 public final class CheckpointStore {
     static final String PATH_PREFIX = "/checkpoints/";

@@ -18,8 +18,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes one checkpoint. Operations run in call order, one fragment at a time, and after a failure every later operation
- * fails. The caller paces the appends and ends with {@link #commit} or {@link #abort}.
+ * Writes one checkpoint. Operations run in call order, one fragment at a time, and after a failure every later
+ * operation fails. The caller paces the appends and ends with {@link #commit} or {@link #abort}.
  *
  * <p>Once a commit has been sent, its outcome may be unknown, so only {@link LedgerCollector} may delete the ledgers.
  */

@@ -76,8 +76,8 @@ public final class EntryWindow<T> {
     }
 
     /**
-     * Returns the entries from {@code fromOffset} that fit in {@code maxBytes}, but at least one. The list is empty when
-     * {@code fromOffset} is outside the window, on either side.
+     * Returns the entries from {@code fromOffset} that fit in {@code maxBytes}, but at least one. The list is empty
+     * when {@code fromOffset} is outside the window, on either side.
      */
     public List<T> readEntries(long fromOffset, int maxBytes) {
         if (fromOffset < startOffset) {

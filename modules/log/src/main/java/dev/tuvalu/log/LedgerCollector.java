@@ -20,8 +20,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Deletes orphans: ledgers that a metadata version later than their label omits. An orphan can never be listed again, so
- * stale reads and concurrent collectors are harmless. It is deleted only after this collector has known it for the
+ * Deletes orphans: ledgers that a metadata version later than their label omits. An orphan can never be listed again,
+ * so stale reads and concurrent collectors are harmless. It is deleted only after this collector has known it for the
  * orphan delay, because deleting a ledger lets the storage nodes forget its fence.
  */
 public final class LedgerCollector {

@@ -44,8 +44,8 @@ record MetadataCell<M extends MessageLite>(
     }
 
     /**
-     * Replaces the value at {@code expectedVersion}. Any failure other than {@link ConflictException} leaves the outcome
-     * unknown; repeating the call with equal arguments is safe and resolves it.
+     * Replaces the value at {@code expectedVersion}. Any failure other than {@link ConflictException} leaves the
+     * outcome unknown; repeating the call with equal arguments is safe and resolves it.
      */
     CompletableFuture<Versioned<M>> compareAndSet(long expectedVersion, M value) {
         ByteString bytes = value.toByteString();

@@ -11,8 +11,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs the storage operations of a takeover on a scratch ledger, until they succeed once. This proves that a new process
- * can write logs, and loads the storage client's classes before a log is waiting for them.
+ * Runs the storage operations of a takeover on a scratch ledger, until they succeed once. This proves that a new
+ * process can write logs, and loads the storage client's classes before a log is waiting for them.
  */
 public final class StorageProbe {
     private static final Logger LOGGER = LoggerFactory.getLogger(StorageProbe.class);

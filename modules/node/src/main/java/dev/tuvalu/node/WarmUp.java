@@ -16,8 +16,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs a role's vector code on synthetic rows until the JIT has compiled it, because it is several hundred times slower
- * before. Uncompiled vector code allocates an object per operation, so consecutive rounds that allocate little end the warm-up.
- * See journal/warm-up.md.
+ * before. Uncompiled vector code allocates an object per operation, so consecutive rounds that allocate little end the
+ * warm-up. See journal/warm-up.md.
  */
 final class WarmUp {
     private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);

@@ -36,7 +36,9 @@ final class Routes {
                 List.of(peers, assignment.getStandbysList(), List.of(assignment.getOwner())));
     }
 
-    /** Lists the other replicas with a complete copy: ready ones first, and those of the nearest serving group first. */
+    /**
+     * Lists the other replicas with a complete copy: ready ones first, and those of the nearest serving group first.
+     */
     List<String> listPeers(int shard) {
         Member member = view.findMember(self);
         int ownGroup = member == null ? 0 : member.getServingGroup();

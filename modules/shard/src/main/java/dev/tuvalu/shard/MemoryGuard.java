@@ -7,8 +7,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps one copy within its node's {@code table.max_memory}. A committed step cannot be refused halfway, so the limit is
- * checked between steps and chunks, at three levels:
+ * Keeps one copy within its node's {@code table.max_memory}. A committed step cannot be refused halfway, so the limit
+ * is checked between steps and chunks, at three levels:
  *
  * <ol>
  *   <li>At 90%, an owner accepts no gradients. Events wait in the log, and every committed step still fits on a restart.

@@ -27,7 +27,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>An unset copy joins the live stream first and loads its segments afterwards. A source that fails, stalls or is
  * reported slow is penalized, and the next source of the route takes over. Steps that no source holds in memory are
- * read from the delta log through the owner; when they are too old for that, or the owner is too busy, the copy is loaded again.
+ * read from the delta log through the owner; when they are too old for that, or the owner is too busy, the copy is
+ * loaded again.
  *
  * <p>Only the latest request drives the next one, but steps from any response are used, so a slow link still makes
  * progress. Confined to the copy's loop.
@@ -41,7 +42,9 @@ public final class ShardFollower {
     private static final Duration MAX_REPLAY_WAIT = Duration.ofSeconds(5);
     private static final Duration RETRY_DELAY = Duration.ofMillis(50);
 
-    /** The preferred source may be starting too; if every unset copy left it at once, they would flood the fallbacks. */
+    /**
+     * The preferred source may be starting too; if every unset copy left it at once, they would flood the fallbacks.
+     */
     private static final int MAX_JOIN_ATTEMPTS = 40;
 
     private final NodeContext context;
@@ -92,8 +95,8 @@ public final class ShardFollower {
     }
 
     /**
-     * Leaves the current source, which delivers steps late, unless it is the owner. While changing sources does not help,
-     * the cause is overload, which each change makes worse, so the changes become rarer.
+     * Leaves the current source, which delivers steps late, unless it is the owner. While changing sources does not
+     * help, the cause is overload, which each change makes worse, so the changes become rarer.
      */
     public void reportSlowSource() {
         long sinceChangeNanos = loop.getNanos() - slowChangeNanos;
@@ -202,7 +205,9 @@ public final class ShardFollower {
         }
     }
 
-    /** When many followers have a gap, most would wait long for the owner's few replays, while peers can donate at once. */
+    /**
+     * When many followers have a gap, most would wait long for the owner's few replays, while peers can donate at once.
+     */
     private void handleFailure(Throwable error) {
         boolean isRefused = error instanceof TuvaluException failure && failure.getCode() == ErrorCode.OVERLOADED;
         if (isRefused

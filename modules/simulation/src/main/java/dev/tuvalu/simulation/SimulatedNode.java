@@ -73,7 +73,9 @@ public final class SimulatedNode {
         return process.isAlive() && (services == null || services.admin().isReady());
     }
 
-    /** Returns whether all of the node's copies are complete and within {@code maxLag}, which readiness does not imply. */
+    /**
+     * Returns whether all of the node's copies are complete and within {@code maxLag}, which readiness does not imply.
+     */
     public boolean isCurrent(Duration maxLag) {
         StatusResponse status = services == null
                 ? StatusResponse.getDefaultInstance()

@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A node that is running, paused or crashed. Each restart creates a new context with an unrelated clock origin, which
- * may be negative. After a crash no task, timer or callback of the old context runs, but the messages and storage writes
- * that it has sent may still take effect.
+ * may be negative. After a crash no task, timer or callback of the old context runs, but the messages and storage
+ * writes that it has sent may still take effect.
  */
 public final class SimulatedProcess {
     private static final long MAX_CLOCK_ORIGIN_NANOS = 1L << 55;

@@ -12,7 +12,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The one pending request for a storage node to stop taking writes. It is stored as the node's bookie ID, and the node
- * empties it once it is registered as read-only. Having only one keeps two drains from each counting on the other's node.
+ * empties it once it is registered as read-only. Having only one keeps two drains from each counting on the other's
+ * node.
  */
 record DrainRequests(MetadataStore metadata) {
     static final Duration POLL_INTERVAL = Duration.ofSeconds(1);

@@ -120,7 +120,9 @@ final class FailoverZooKeeper extends ZooKeeperClient {
         probeTimeout.recordLatency(System.nanoTime() - startNanos);
     }
 
-    /** The call is blocking because a callback would queue behind every other callback on the session's event thread. */
+    /**
+     * The call is blocking because a callback would queue behind every other callback on the session's event thread.
+     */
     private void probeSession(DisposableSession probedSession, CompletableFuture<Void> answered) {
         try {
             probedSession.exists("/", false);

@@ -82,7 +82,9 @@ public final class StorageClient implements AutoCloseable {
         registerNodeGauge(registry, "read_only", MachineAwarePlacement::getReadOnlyBookies);
     }
 
-    /** Blocks until the storage node at {@code address} is read-only and every ledger has all of its copies elsewhere. */
+    /**
+     * Blocks until the storage node at {@code address} is read-only and every ledger has all of its copies elsewhere.
+     */
     public void drainStorageNode(HostAndPort address, Duration timeout) throws Exception {
         BookKeeperConnection bookKeeper =
                 await(BlockingCalls.startCall("connect to the coordinators", () -> await(connection)));

@@ -27,8 +27,8 @@ import org.apache.zookeeper.KeeperException;
 
 /**
  * Empties one storage node: makes it read-only, which also makes writers leave its open ledgers, and copies its ledgers
- * to other nodes. A ledger's metadata changes only after the new copy is complete, so an interrupted drain loses nothing
- * and can be repeated. Methods block.
+ * to other nodes. A ledger's metadata changes only after the new copy is complete, so an interrupted drain loses
+ * nothing and can be repeated. Methods block.
  */
 final class StorageDrain {
     private static final Duration ROUND_DELAY = Duration.ofMillis(500);

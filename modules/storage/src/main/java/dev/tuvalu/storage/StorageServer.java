@@ -29,7 +29,8 @@ import org.slf4j.LoggerFactory;
  * BookieDisk}), and then listens. A failure after {@link #start} has returned ends the process.
  *
  * <p>The JVM needs {@code -Xmx256m}, and {@code -XX:MaxDirectMemorySize} of {@code storage.write_cache} plus 640 MiB.
- * {@code --add-opens=java.base/java.io=ALL-UNNAMED} is required too, because BookKeeper reads file descriptors by reflection.
+ * {@code --add-opens=java.base/java.io=ALL-UNNAMED} is required too, because BookKeeper reads file descriptors by
+ * reflection.
  */
 public final class StorageServer implements AutoCloseable {
     /**

@@ -15,8 +15,8 @@ import java.lang.invoke.VarHandle;
  * <p>The first 8 bytes are the bucket's header. Entries never move and removal leaves no tombstone, so a concurrent
  * reader finds every entry that is not itself being added or removed.
  *
- * <p>A <i>descriptor</i> packs the block's address and its bucket count into 64 bits, so that a reader gets both with one
- * atomic load and the descriptors of all tables fit in the L2 cache.
+ * <p>A <i>descriptor</i> packs the block's address and its bucket count into 64 bits, so that a reader gets both with
+ * one atomic load and the descriptors of all tables fit in the L2 cache.
  */
 final class KeyIndex {
     /** The lowest hash bits select the segment, the next 32 the bucket, and the highest the shard. */

@@ -4,10 +4,10 @@ import dev.tuvalu.core.data.KeyBatch;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the rows of a block of keys, possibly in different tables. Each dependent memory access is a separate short loop
- * over the block, without branches on the loaded data, so the processor overlaps the cache misses of many keys. Java
- * has no prefetch instruction, and a load that misses stays in the reorder buffer, so the loops that miss do nothing
- * else. Not thread-safe.
+ * Finds the rows of a block of keys, possibly in different tables. Each dependent memory access is a separate short
+ * loop over the block, without branches on the loaded data, so the processor overlaps the cache misses of many keys.
+ * Java has no prefetch instruction, and a load that misses stays in the reorder buffer, so the loops that miss do
+ * nothing else. Not thread-safe.
  */
 final class KeyLookup {
     interface BlockAction {

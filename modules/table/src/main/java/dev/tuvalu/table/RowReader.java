@@ -14,9 +14,9 @@ import org.jspecify.annotations.Nullable;
  * Reads batches of rows from the tables of several shards, each at exactly one version. Reusable; one per thread.
  *
  * <p>A read notes each table's snapshot, copies the rows without synchronization, and then checks the undo logs. If a
- * writer has changed a table meanwhile, the reader looks that shard's keys up again and overwrites the changed ones with
- * their logged values. It takes a newer snapshot only when the log no longer reaches back to its own, which requires the
- * writer to have made progress. Neither side ever waits for the other.
+ * writer has changed a table meanwhile, the reader looks that shard's keys up again and overwrites the changed ones
+ * with their logged values. It takes a newer snapshot only when the log no longer reaches back to its own, which
+ * requires the writer to have made progress. Neither side ever waits for the other.
  */
 public final class RowReader {
     private static final int NO_KEY = -1;

@@ -13,12 +13,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * One copy of a shard's rows, as a fixed number of segments that each have their own version.
  *
- * <p>States: <i>loading</i> while a segment is absent or the segments' versions differ; <i>readable</i> while all are at
- * one version; <i>closed</i> after {@link #close}, or after a change failed midway. A {@link RowReader} gets
- * rows only from a readable table.
+ * <p>States: <i>loading</i> while a segment is absent or the segments' versions differ; <i>readable</i> while all are
+ * at one version; <i>closed</i> after {@link #close}, or after a change failed midway. A {@link RowReader} gets rows
+ * only from a readable table.
  *
- * <p>All methods belong to one writer thread, except those marked as safe on any thread. Corrupt input is refused with a
- * {@link TuvaluException} before anything changes.
+ * <p>All methods belong to one writer thread, except those marked as safe on any thread. Corrupt input is refused with
+ * a {@link TuvaluException} before anything changes.
  */
 public final class ShardTable implements AutoCloseable {
     /** The version of an absent segment, and of a read that got no rows. */

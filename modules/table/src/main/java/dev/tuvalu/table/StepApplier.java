@@ -70,7 +70,9 @@ final class StepApplier {
         }
     }
 
-    /** Lists the rows of a block of positions whose segments are at the step's base version, and returns their number. */
+    /**
+     * Lists the rows of a block of positions whose segments are at the step's base version, and returns their number.
+     */
     private int selectRows(IntList positions, int start, int count) {
         lookup.findRowsAtPositions(store, positions, start, count);
         int selectedCount = 0;

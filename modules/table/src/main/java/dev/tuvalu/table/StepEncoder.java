@@ -12,7 +12,8 @@ import java.util.random.RandomGenerator;
 
 /**
  * Computes the next step of a shard from its table, without changing the table. Use one encoder per shard, on the
- * table's writer thread. Expiry advances only through {@link #encodeStep}, so an idle owner calls it for heartbeats too.
+ * table's writer thread. Expiry advances only through {@link #encodeStep}, so an idle owner calls it for heartbeats
+ * too.
  */
 public final class StepEncoder {
     private static final EncodedStep EMPTY_STEP = new EncodedStep(ByteString.EMPTY, ByteString.EMPTY, 0, 0, 0, 0);

@@ -86,7 +86,9 @@ final class TombstoneSelector {
         return tombstones.getSize();
     }
 
-    /** Evicts enough rows for {@code insertedCount} new ones to fit in {@code maxRowCount}, and returns their number. */
+    /**
+     * Evicts enough rows for {@code insertedCount} new ones to fit in {@code maxRowCount}, and returns their number.
+     */
     int selectEvictedRows(RowStore store, int insertedCount, long maxRowCount, RandomGenerator random) {
         long remainingCount = store.getRowCount() - tombstones.getSize();
         long excessCount =

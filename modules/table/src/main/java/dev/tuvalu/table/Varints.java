@@ -22,7 +22,9 @@ final class Varints {
         return offset + lastIndex + 1;
     }
 
-    /** Returns the length of the value that starts {@code word}, which exceeds {@link #MAX_BYTES} if it is malformed. */
+    /**
+     * Returns the length of the value that starts {@code word}, which exceeds {@link #MAX_BYTES} if it is malformed.
+     */
     static int getLength(long word) {
         return (Long.numberOfTrailingZeros(~word & CONTINUATION_BITS) >>> 3) + 1;
     }

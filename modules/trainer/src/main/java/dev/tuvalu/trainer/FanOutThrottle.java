@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Trainers work off a backlog faster than the relay trees can deliver it. Without throttling, every replica would
  * leave the windows at once, pass the lag limit and refuse requests; with it, the backlog waits in the event log. One
- * slow replica among several never throttles, so it delays no other. A replica that makes no progress for seconds does not count,
- * because waiting cannot help it. Confined to the owner's loop.
+ * slow replica among several never throttles, so it delays no other. A replica that makes no progress for seconds does
+ * not count, because waiting cannot help it. Confined to the owner's loop.
  */
 final class FanOutThrottle {
     private static final long MIN_LIMIT_BYTES = 4 << 20;

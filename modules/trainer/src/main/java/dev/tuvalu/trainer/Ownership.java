@@ -15,9 +15,9 @@ import org.slf4j.LoggerFactory;
 /**
  * One assignment of a shard to this trainer, for one epoch.
  *
- * <p>A complete copy takes the log over, replays the steps that it lacks and starts a {@link ShardOwner}. Any other copy
- * first seals the log, so that replicas can prove their lag meanwhile, and restores itself from the checkpoint. After a
- * failure the sequence starts again. Confined to the copy's loop, except for the two state queries.
+ * <p>A complete copy takes the log over, replays the steps that it lacks and starts a {@link ShardOwner}. Any other
+ * copy first seals the log, so that replicas can prove their lag meanwhile, and restores itself from the checkpoint.
+ * After a failure the sequence starts again. Confined to the copy's loop, except for the two state queries.
  */
 final class Ownership {
     private static final Logger LOGGER = LoggerFactory.getLogger(Ownership.class);

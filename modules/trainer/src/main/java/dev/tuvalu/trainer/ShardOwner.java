@@ -138,8 +138,8 @@ final class ShardOwner {
     }
 
     /**
-     * Returns the current version once an append that starts after this call has succeeded. Memory alone proves nothing,
-     * because another owner may have fenced this one and committed more steps.
+     * Returns the current version once an append that starts after this call has succeeded. Memory alone proves
+     * nothing, because another owner may have fenced this one and committed more steps.
      */
     CompletableFuture<Long> readHead() {
         var read = new HeadRead(copy.getVersion(), new CompletableFuture<>());

@@ -63,7 +63,10 @@ final class SparseStepBuilder implements StepBuilder {
         rowBytes.increment(encoded.rows().size());
     }
 
-    /** A row's update time is the clock's last value, which may be one advance behind; this keeps expiry from being early. */
+    /**
+     * A row's update time is the clock's last value, which may be one advance behind; this keeps expiry from being
+     * early.
+     */
     private static Schema extendTtls(Schema schema) {
         ImmutableList<Schema.Feature> features = schema.features().stream()
                 .map(feature -> new Schema.Feature(

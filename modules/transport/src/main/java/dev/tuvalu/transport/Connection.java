@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * queues frames until then.
  *
  * <p>A queued frame refers to its message, and is serialized only when the socket can take it. A peer that does not
- * read therefore pins at most {@link #MAX_QUEUED_BYTES} of messages, or one larger message, and one socket write buffer.
+ * read therefore pins at most {@link #MAX_QUEUED_BYTES} of messages, or one larger message, and one socket write
+ * buffer.
  */
 abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     static final int MAX_QUEUED_BYTES = 64 << 20;

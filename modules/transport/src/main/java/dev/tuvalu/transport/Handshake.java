@@ -33,7 +33,8 @@ import org.jspecify.annotations.Nullable;
  * server to client  HMAC-SHA256(secret, "server" + client's greeting + server's greeting), or zeros as a refusal
  * </pre>
  *
- * The server proves itself last, so that an unauthenticated client obtains nothing to test guesses of the secret against.
+ * The server proves itself last, so that an unauthenticated client obtains nothing to test guesses of the secret
+ * against.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // The void promise reports a failed write to the pipeline.
 final class Handshake extends ByteToMessageDecoder {

@@ -44,8 +44,8 @@ final class Sockets implements AutoCloseable {
     private static final int CONNECT_TIMEOUT_MILLIS = 1000;
 
     /**
-     * Closes a connection whose data stays unacknowledged. Otherwise the retransmission interval grows to 120 s during a
-     * partition, and the connection stays silent for that long after the partition has healed.
+     * Closes a connection whose data stays unacknowledged. Otherwise the retransmission interval grows to 120 s during
+     * a partition, and the connection stays silent for that long after the partition has healed.
      */
     private static final int UNACKNOWLEDGED_TIMEOUT_MILLIS = 2000;
 

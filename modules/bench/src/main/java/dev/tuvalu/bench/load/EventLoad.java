@@ -11,7 +11,9 @@ import dev.tuvalu.workload.Population;
 import dev.tuvalu.workload.TrafficGenerator;
 import java.util.function.Consumer;
 
-/** Sends the event batches. A batch that fails has an infinite latency, and is then resent so that it can be audited. */
+/**
+ * Sends the event batches. A batch that fails has an infinite latency, and is then resent so that it can be audited.
+ */
 final class EventLoad {
     private static final double MAX_THREAD_EVENT_RATE = 500_000;
     private static final double MAX_THREAD_BATCH_RATE = 4_000;

@@ -23,7 +23,10 @@ final class Pacer {
         void startOperation(long index, long dueNanos);
     }
 
-    /** The rate rises from zero over this share of the warm-up, so that code which is not compiled yet builds no backlog. */
+    /**
+     * The rate rises from zero over this share of the warm-up, so that code which is not compiled yet builds no
+     * backlog.
+     */
     private static final double RAMP_SHARE = 0.6;
 
     private final LoadContext context;

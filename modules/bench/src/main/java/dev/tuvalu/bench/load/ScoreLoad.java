@@ -22,7 +22,9 @@ import java.util.stream.IntStream;
 
 /** Sends the scoring requests, each with newly drawn candidates, to the healthy replicas in turn. */
 final class ScoreLoad {
-    /** Starting a call can take 80 us on a busy machine, and a thread needs headroom to recover from being descheduled. */
+    /**
+     * Starting a call can take 80 us on a busy machine, and a thread needs headroom to recover from being descheduled.
+     */
     private static final double MAX_THREAD_REQUEST_RATE = 4_000;
 
     private static final double MAX_THREAD_CANDIDATE_RATE = 1_000_000;

@@ -148,7 +148,9 @@ public final class LocalCluster {
         }
     }
 
-    /** Returns whether it restarted a node; fails if one is paused, or has exited and is not in {@code earlierNodes}. */
+    /**
+     * Returns whether it restarted a node; fails if one is paused, or has exited and is not in {@code earlierNodes}.
+     */
     private boolean restartExitedNode(List<LocalNode> nodes, List<LocalNode> earlierNodes) throws IOException {
         for (LocalNode node : nodes) {
             if (!node.isRunning()) {

@@ -10,8 +10,8 @@ public interface Transport {
     /**
      * Sends a request to {@code address}, which may be this node's own. The future completes on any thread. It fails
      * with a {@link dev.tuvalu.api.TuvaluException}: the handler's code and message, {@code OVERLOADED} when the send
-     * queue is full, or {@code UNAVAILABLE} after a timeout or a lost connection, in which case the handler may have run
-     * or may still run.
+     * queue is full, or {@code UNAVAILABLE} after a timeout or a lost connection, in which case the handler may have
+     * run or may still run.
      */
     <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
             String address, RpcMethod<Q, R> method, Q request, Duration timeout);

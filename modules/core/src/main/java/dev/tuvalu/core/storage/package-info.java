@@ -1,2 +1,5 @@
-/** Durable storage as protocols see it, and the codecs that they share. Implementations are thread-safe and complete futures on any thread. */
+/**
+ * Durable storage as protocols see it, and the codecs that they share. Implementations are thread-safe and complete
+ * futures on any thread.
+ */
 package dev.tuvalu.core.storage;

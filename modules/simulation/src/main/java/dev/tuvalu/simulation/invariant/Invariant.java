@@ -11,7 +11,10 @@ import dev.tuvalu.simulation.history.CommittedStep;
 import dev.tuvalu.simulation.history.History;
 import java.util.List;
 
-/** A guarantee. Each method receives one kind of observation after the history has recorded it, and throws on a violation. */
+/**
+ * A guarantee. Each method receives one kind of observation after the history has recorded it, and throws on a
+ * violation.
+ */
 public interface Invariant {
     /** Creates one instance of every invariant. */
     static List<Invariant> createInvariants(History history) {

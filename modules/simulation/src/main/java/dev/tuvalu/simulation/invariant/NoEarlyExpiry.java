@@ -17,7 +17,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Without a row capacity, a step removes a row only when more than its TTL has passed since its last event was logged. */
+/**
+ * Without a row capacity, a step removes a row only when more than its TTL has passed since its last event was logged.
+ */
 final class NoEarlyExpiry implements Invariant {
     private final History history;
     private final boolean hasRowCapacity;

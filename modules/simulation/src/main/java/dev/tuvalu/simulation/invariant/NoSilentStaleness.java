@@ -8,9 +8,9 @@ import dev.tuvalu.simulation.history.History;
 import java.time.Duration;
 
 /**
- * Measured from a request's arrival at a replica, its response reflects every event acknowledged more than {@code age_ms}
- * earlier, and unless it is flagged stale, more than {@code serving.max_lag} earlier. Without {@code allow_stale}, a
- * shard that lacks such an event has at least the steps that were published by then.
+ * Measured from a request's arrival at a replica, its response reflects every event acknowledged more than
+ * {@code age_ms} earlier, and unless it is flagged stale, more than {@code serving.max_lag} earlier. Without
+ * {@code allow_stale}, a shard that lacks such an event has at least the steps that were published by then.
  */
 final class NoSilentStaleness implements Invariant {
     private final History history;
