@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Groups single events into batches. A batch is sent when it is full, or when its first event is as old as linger. */
 public final class EventSender implements AutoCloseable {
-    private record Batch(EventBatchBuilder events, CompletableFuture<Token> token) {}
+    /** Flushes wait for {@code reported}, which completes only after every caller's copy of {@code token}. */
+    private record Batch(EventBatchBuilder events, CompletableFuture<Token> token, CompletableFuture<Token> reported) {}
 
     private final TuvaluClient client;
     private final List<String> features;
@@ -83,7 +84,7 @@ public final class EventSender implements AutoCloseable {
         Batch batch;
         synchronized (this) {
             result = CompletableFuture.allOf(
-                    unacknowledged.stream().map(Batch::token).toArray(CompletableFuture[]::new));
+                    unacknowledged.stream().map(Batch::reported).toArray(CompletableFuture[]::new));
             batch = openBatch;
             openBatch = null;
         }
@@ -103,7 +104,7 @@ public final class EventSender implements AutoCloseable {
     }
 
     private Batch createBatch(EventBatchBuilder events) {
-        var batch = new Batch(events, new CompletableFuture<>());
+        var batch = new Batch(events, new CompletableFuture<>(), new CompletableFuture<>());
         client.getScheduler().scheduleTask(lingerNanos, () -> {
             if (detachBatch(batch)) {
                 sendBatch(batch);
@@ -128,8 +129,10 @@ public final class EventSender implements AutoCloseable {
                 .whenComplete((token, error) -> {
                     if (error == null) {
                         batch.token().complete(token);
+                        batch.reported().complete(token);
                     } else {
                         batch.token().completeExceptionally(error);
+                        batch.reported().completeExceptionally(error);
                     }
                     unacknowledged.remove(batch);
                 });

@@ -72,6 +72,17 @@ class EventSenderTest {
     }
 
     @Test
+    void flushCompletesOnlyAfterTheFuturesOfItsEvents() {
+        try (var sender = new EventSender(client, FEATURES, 100, LONG_LINGER)) {
+            var event = sender.sendEvent("view", 1, 10);
+
+            assertThat(sender.flushEvents().thenApply(_ -> event.isDone()))
+                    .succeedsWithin(TIMEOUT)
+                    .isEqualTo(true);
+        }
+    }
+
+    @Test
     void reportsFailedBatchToItsCallers() {
         ingest.errorCode = ErrorCode.INTERNAL;
         try (var sender = new EventSender(client, FEATURES, 1, LONG_LINGER)) {
