@@ -2,7 +2,10 @@
 
 from checker import workload
 from checker.checks.index import HistoryIndex, Outcomes, describe_call
-from checker.history import NO_RESPONSE, Read, Send
+from checker.history import NO_RESPONSE, SECOND_US, Read, Send
+
+# A fault's record starts before its signals are sent.
+_INJECTION_DELAY_US = SECOND_US
 
 
 def check_explicit_refusals(index: HistoryIndex) -> Outcomes:
@@ -20,18 +23,29 @@ def check_explicit_refusals(index: HistoryIndex) -> Outcomes:
 
 
 def check_serving_during_training_outages(index: HistoryIndex) -> Outcomes:
-    """Replicas flag their responses, and refuse none as STALE, while a fault affects only trainers."""
-    trainers = {read.node for read in index.reads if read.role == "trainer"}
+    """Replicas refuse no read as STALE from the start of a fault of only the trainers, until a trainer answers again.
+
+    A trainer that runs can be too slow to confirm its head, and STALE is then the correct response.
+    """
+    reads = [call for call in index.calls if isinstance(call, Read)]
+    trainer_reads = [read for read in reads if read.role == "trainer"]
     for fault in index.faults:
         is_isolated = not any(
             other is not fault and other.start_us <= fault.end_us and fault.start_us <= other.end_us
             for other in index.faults
         )
-        if is_isolated and fault.nodes and trainers.issuperset(fault.nodes):
-            for call in index.calls:
-                if isinstance(call, Read) and fault.start_us <= call.invoked_us <= fault.end_us:
-                    is_refused = call.role == "replica" and call.error.startswith("STALE")
-                    yield f"{describe_call(call)} failed with STALE during {fault.description}" if is_refused else None
+        if not is_isolated or not fault.nodes or not {read.node for read in trainer_reads}.issuperset(fault.nodes):
+            continue
+        answers_us = [
+            read.completed_us
+            for read in trainer_reads
+            if read.status != NO_RESPONSE and read.invoked_us > fault.start_us + _INJECTION_DELAY_US
+        ]
+        end_us = min([fault.end_us, *answers_us])
+        for read in reads:
+            if read.role == "replica" and fault.start_us + _INJECTION_DELAY_US < read.invoked_us < end_us:
+                is_refused = read.error.startswith("STALE")
+                yield f"{describe_call(read)} failed with STALE during {fault.description}" if is_refused else None
 
 
 def check_recovery(index: HistoryIndex) -> Outcomes:

@@ -17,7 +17,9 @@ class SafetyTest(unittest.TestCase):
     def setUp(self) -> None:
         self.history = ReferenceHistory()
         self.history.records.append(
-            Fault(description="pause-trainer", start_us=2 * SECOND_US, end_us=4 * SECOND_US, nodes=["trainer-0"])
+            Fault(
+                description="pause-trainer", start_us=round(2.4 * SECOND_US), end_us=4 * SECOND_US, nodes=["trainer-0"]
+            )
         )
 
     def assert_violates(self, check: Callable[[HistoryIndex], Outcomes], expected_evidence: str) -> None:
@@ -169,7 +171,9 @@ class SafetyTest(unittest.TestCase):
         read = self.add_delayed_read(3)
         read.status, read.error = 503, "STALE: shard 0"
         self.assert_passes()
-        read.invoked_us = 3 * SECOND_US
+        read.invoked_us = round(3.6 * SECOND_US)
+        self.assert_passes()
+        read.invoked_us = round(3.45 * SECOND_US)
         self.assert_violates(availability.check_serving_during_training_outages, "STALE during pause-trainer")
 
     def test_detects_node_that_never_recovers(self) -> None:
