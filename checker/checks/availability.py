@@ -23,7 +23,7 @@ def check_explicit_refusals(index: HistoryIndex) -> Outcomes:
 
 
 def check_serving_during_training_outages(index: HistoryIndex) -> Outcomes:
-    """Replicas refuse no read as STALE from the start of a fault of only the trainers, until a trainer answers again.
+    """No replica answers STALE from max_lag after a fault of only the trainers began, until a trainer answers again.
 
     A trainer that runs can be too slow to confirm its head, and STALE is then the correct response.
     """
@@ -41,9 +41,10 @@ def check_serving_during_training_outages(index: HistoryIndex) -> Outcomes:
             for read in trainer_reads
             if read.status != NO_RESPONSE and read.invoked_us > fault.start_us + _INJECTION_DELAY_US
         ]
+        start_us = fault.start_us + index.header.max_lag_s * SECOND_US
         end_us = min([fault.end_us, *answers_us])
         for read in reads:
-            if read.role == "replica" and fault.start_us + _INJECTION_DELAY_US < read.invoked_us < end_us:
+            if read.role == "replica" and start_us < read.invoked_us < end_us:
                 is_refused = read.error.startswith("STALE")
                 yield f"{describe_call(read)} failed with STALE during {fault.description}" if is_refused else None
 

@@ -7,7 +7,7 @@ from checker import workload
 from checker.checks import availability, durability, expiry, freshness, versions
 from checker.checks.index import HistoryIndex, Outcomes
 from checker.checks.safety import run_checks
-from checker.history import SECOND_US, Fault, RowsRead
+from checker.history import NO_RESPONSE, SECOND_US, Fault, RowsRead
 from checker.tests.reference_history import FINAL_VERSION, MAX_LAG_S, TTL_S, UNACKNOWLEDGED_BATCH, ReferenceHistory
 
 FIRST_OWN_CATEGORY = workload.get_category_indexes(0)[2]
@@ -17,10 +17,11 @@ class SafetyTest(unittest.TestCase):
     def setUp(self) -> None:
         self.history = ReferenceHistory()
         self.history.records.append(
-            Fault(
-                description="pause-trainer", start_us=round(2.4 * SECOND_US), end_us=4 * SECOND_US, nodes=["trainer-0"]
-            )
+            Fault(description="pause-trainer", start_us=0, end_us=4 * SECOND_US, nodes=["trainer-0"])
         )
+        for read in self.history.records:
+            if isinstance(read, RowsRead) and read.role == "trainer" and read.invoked_us < 3 * SECOND_US:
+                read.status = NO_RESPONSE
 
     def assert_violates(self, check: Callable[[HistoryIndex], Outcomes], expected_evidence: str) -> None:
         self.assertRegex("\n".join(filter(None, check(HistoryIndex(self.history.records)))), expected_evidence)
