@@ -52,3 +52,9 @@ cluster had not recovered from the first fault after a minute. Three changes fol
 - The stall probe's timeout follows the latest slow probe, from 200 ms up to 2 s.
 - The confirmation of a quarantine scales with `controller.failure_timeout`.
 - A local cluster that is created on at most two cores stores longer failure timeouts and step intervals.
+
+The full topology then started with one election and no quarantine, but at the checker's default rates the two cores never
+worked off their backlog: a restarted trainer's shard loop received 2.6 s of CPU in 64 s, and the JIT compilers took a
+quarter of both cores. `scripts/test-history` therefore sends an eighth of the load on two cores, with a `serving.max_lag` of
+15 s. Its first schedule then passed in 7 min 39 s, on two cores of the machine at a load of 80 to 100. Visibility reached
+23 s after a trainer's pause, so two cores show safety, but none of the time limits.
