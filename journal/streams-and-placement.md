@@ -24,6 +24,13 @@ without a second mechanism. The price is `LogSealer`: with no trainer alive, a c
 **Entries may be 60 MiB.** A legal batch of 50,000 events can put 200,000 new rows on one shard, which no 4 MB step
 holds. Splitting a batch over steps would need watermarks inside an entry. Raising the bookies' frame size is one setting.
 
+That setting was not enough. On a loaded machine the recovery of a ledger that ends in such an entry exceeded the 5 s
+read timeout in one of two runs, because fencing returns the last entry from all three bookies. A flight recording put
+the time in zeroing direct memory, not in the bookies: Netty grows a receive buffer in steps of 4 MiB, which allocates
+about 500 MiB per response. `DoublingAllocator` allocates 128 MiB. Appending, recovering and reading one entry of 60 MiB
+(`StoreContractIT`, alternating runs, load 73 to 105 on 32 cores) took 8.1, 4.8 and 11.2 s before, and 3.1, 5.0 and
+10.2 s after; the load dominates the spread.
+
 **A worker restarts rather than repairs.** When a shard's watermark falls inside one of its ranges, the worker could
 recompute that shard's part. Discarding everything and starting from the watermarks is the path that it needs anyway.
 

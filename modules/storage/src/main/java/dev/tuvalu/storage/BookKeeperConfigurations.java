@@ -34,8 +34,6 @@ final class BookKeeperConfigurations {
         client.setNumIOThreads(2);
         client.setNumWorkerThreads(2);
         client.setThrottleValue(0);
-        // Pooled buffers would leak when a connection closes during its handshake.
-        client.setAllocatorPoolingPolicy(PoolingPolicy.UnpooledHeap);
 
         // Appends and recovery continue on two bookies, without ZooKeeper or a spare bookie.
         client.setDelayEnsembleChange(true);

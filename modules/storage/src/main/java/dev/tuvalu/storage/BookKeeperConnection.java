@@ -22,7 +22,10 @@ record BookKeeperConnection(
         BookKeeper client, MachineAwarePlacement placement, BookieHealthMonitor health, boolean supportsBatchReads) {
     static BookKeeperConnection open(ClientConfiguration configuration, ZooKeeper zooKeeper)
             throws BKException, IOException, InterruptedException {
-        BookKeeper client = new BookKeeper(configuration, zooKeeper);
+        BookKeeper client = BookKeeper.forConfig(configuration)
+                .zk(zooKeeper)
+                .allocator(new DoublingAllocator())
+                .build();
         var placement = (MachineAwarePlacement) client.getClientCtx().getPlacementPolicy();
         BookieClient bookieClient = client.getClientCtx().getBookieClient();
         return new BookKeeperConnection(
