@@ -57,7 +57,8 @@ So the length is set per feature: 1.5 for categories and 0.15 otherwise. Users s
 reorder a new user's feed. A worker predicts from zeros for an absent row, as a replica does, but differentiates at the
 row's initial values; otherwise a user's first event on a new category would move neither embedding.
 
-On KuaiRand the final defaults give 0.6989, and 0.6995 with embeddings disabled. That 0.0006 buys the reaction to skips.
+On KuaiRand these lengths give 0.6989, and 0.6995 with embeddings disabled. That 0.0006 buys the reaction to skips.
+The categories' length later rose to 2, with a decay toward the initial embedding, for 0.6982; see `optimizer.md`.
 
 ## Kernels
 

@@ -117,4 +117,48 @@ did not fall, with the damping's half at 16 events:
 | Default, with the half at 6 | 26 | 12 | 12 | 21 | 0.7725 | 0.6989 |
 
 A larger step was expected to fix this, and does not. The likely cause is that a skip moves the user's embedding, so similar
-categories fall together. No setting was changed; a reliable fix needs state per user and category.
+categories fall together. No setting was changed at that point.
+
+### Why the trials failed
+
+The measurement itself accounted for much of it. The trials ran one after another without other traffic, and hundreds of
+steps of only skips lowered every prediction. A skip's gradient is the predicted probability, so the last trials, at rank 40,
+moved the logit by 0.03. In a new harness 65 of 200 trials failed that way, and 24 of 200 with 20 steps of traffic between
+trials. With 600 users and the skips inside steps of traffic, 93 of 600 failed, for two reasons:
+
+- At rank 0, the favorite fell by 0.71 against the mean, but the runner-up fell by 0.42, and the mean gap was 0.24. The
+  categories' embeddings converge to the rank-4 subspace of the hidden model, where neighbors in a ranking are nearly parallel.
+- At rank 40, a skip is expected (probability 0.26), so the logit fell by only 0.15. In a third of those trials another
+  category fell more than the skipped one.
+
+### Options
+
+200 trials with traffic between them, so differences of a few failures are noise:
+
+| Change | Failures | dense synthetic | KuaiRand |
+|---|---|---|---|
+| None | 24 | 0.7724 | 0.6989 |
+| Request `bias_variance` 0.1; a bias cannot change a rank | 25 | 0.7723 | 0.6957 |
+| Request `memory_events` 128 | 19 | 0.7707 | 0.6990 |
+| A surprising event discounts the user's evidence | 17 | 0.7676 | 0.6989 |
+| Category embeddings projected to their initial length | 22 | 0.7709 | 0.6972 |
+| L2 penalty of 0.004 per event toward the initial embedding | 21 | 0.7718 | 0.6986 |
+| The same with `initial_norm` 2 | 11 | 0.7713 | 0.6973 |
+| Decay of 0.0002 per event toward the initial embedding | 13 | 0.7701 | 0.6988 |
+| Decay of 0.0001 with `initial_norm` 2 | 10 | 0.7708 | 0.6980 |
+
+A larger step for the user also widens the gaps, through noise. Keeping a pseudorandom component in each category's embedding
+works, because that component acts as state per user and category. The L2 penalty is strongest on new rows, and costs the most
+on KuaiRand. A plain decay per event would outweigh the damped gradient in large steps. The final form multiplies the decay by
+the evidence and the learning rate, which avoids both. 600 trials, 150 per rank, with the skips inside steps of traffic:
+
+| `embedding_decay` | `initial_norm` | 0th | 5th | 15th | 40th | dense synthetic | KuaiRand |
+|---|---|---|---|---|---|---|---|
+| 0 | 1.5 | 52 | 5 | 5 | 31 | 0.7724 | 0.6989 |
+| **0.00025** | **2** | 17 | 0 | 1 | 5 | 0.7708 | 0.6982 |
+| 0.0004 | 2 | 12 | 0 | 0 | 1 | 0.7698 | 0.6981 |
+| 0.0003, with `memory_events` 192 | 2 | 11 | 0 | 0 | 1 | 0.7699 | 0.6982 |
+
+The skipped category now falls the most of all 64 in 599 of 600 trials, instead of 508. The budget was 0.003 of synthetic AUC.
+The chosen row already costs 0.0027 after 35 s at 2M events/s on 2M rows, so the stronger settings were not taken. All hot at a
+delay of 10, no seed of 30 oscillates at 3 to 100 events a step (worst excess loss 0.013).

@@ -2,6 +2,7 @@ package dev.tuvalu.learning;
 
 import com.google.protobuf.ByteString;
 import dev.tuvalu.core.data.KeyBatch;
+import dev.tuvalu.core.data.RowBatch;
 import dev.tuvalu.core.data.RowUpdates;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.model.ModelSettings;
@@ -15,11 +16,13 @@ public final class GradientAccumulator implements RowUpdates {
     private final int dimension;
     private final RowGradients sums;
     private final RowOptimizer optimizer;
+    private final float[] embedding;
 
     public GradientAccumulator(Schema schema, ModelSettings settings) {
         dimension = schema.dimension();
         sums = new RowGradients(dimension);
         optimizer = new RowOptimizer(schema, settings);
+        embedding = new float[dimension];
     }
 
     /**
@@ -59,6 +62,15 @@ public final class GradientAccumulator implements RowUpdates {
     public int computeUpdate(
             int index, short[] weights, int offset, long previousEventCount, int optimizerState, float[] update) {
         float biasDrift = sums.getBiasDrift(index, weights[offset + dimension]);
-        return optimizer.computeUpdate(getKeys().getFeature(index), sums, index, biasDrift, optimizerState, update);
+        int feature = getKeys().getFeature(index);
+        int nextState = optimizer.computeUpdate(feature, sums, index, biasDrift, optimizerState, update);
+        if (optimizer.hasEmbeddingDecay(feature)) {
+            for (int column = 0; column < dimension; column++) {
+                embedding[column] = weights[offset + column] * RowBatch.WEIGHT_UNIT;
+            }
+            long id = getKeys().getId(index);
+            optimizer.addEmbeddingDecay(feature, id, sums, index, biasDrift, optimizerState, embedding, 0, update);
+        }
+        return nextState;
     }
 }

@@ -85,7 +85,7 @@ public final class SequentialEvaluator {
         denseGradient.clear();
         backward.propagateErrors(network, probability, label, 0, 1);
         for (int feature = 0; feature < eventRows.length; feature++) {
-            updateRow(feature);
+            updateRow(feature, ids[feature]);
         }
         var result = denseOptimizer.applyGradient(network, denseState, denseGradient);
         network = result.network();
@@ -110,14 +110,18 @@ public final class SequentialEvaluator {
         forward.setRow(0, feature, getPage(row).weights, getWeightOffset(row));
     }
 
-    private void updateRow(int feature) {
+    private void updateRow(int feature, long id) {
         int row = eventRows[feature];
         Page page = getPage(row);
         rowGradients.clear();
         rowGradients.growTo(1);
         backward.addRowGradients(feature, ROW_INDEXES, 0, rowGradients);
-        page.optimizerStates[row % PAGE_ROWS] =
-                rowOptimizer.computeUpdate(feature, rowGradients, 0, 0, page.optimizerStates[row % PAGE_ROWS], update);
+        int state = page.optimizerStates[row % PAGE_ROWS];
+        page.optimizerStates[row % PAGE_ROWS] = rowOptimizer.computeUpdate(feature, rowGradients, 0, 0, state, update);
+        if (rowOptimizer.hasEmbeddingDecay(feature)) {
+            rowOptimizer.addEmbeddingDecay(
+                    feature, id, rowGradients, 0, 0, state, page.weights, getWeightOffset(row), update);
+        }
         for (int index = 0; index < update.length; index++) {
             page.weights[getWeightOffset(row) + index] += update[index];
         }

@@ -14,12 +14,16 @@ import dev.tuvalu.core.data.Schema;
 public record ModelSettings(
         int hiddenUnitCount,
         float denseVariance,
+        float embeddingDecay,
         RowSettings request,
         RowSettings candidate,
         float defaultInitialNorm,
         ImmutableMap<String, Float> initialNorms) {
     /** The keys of this module that stored data depends on. The others may change at any restart. */
     public static final ImmutableList<String> FIXED_KEYS = ImmutableList.of("model.hidden_units");
+
+    /** A shorter initial embedding is too small to keep a feature's IDs distinct, so decay would only add bias. */
+    private static final float MIN_DECAYING_NORM = 1;
 
     /** How the rows of one side's features learn. */
     public record RowSettings(float biasVariance, float embeddingVariance, float memoryEvents) {
@@ -47,6 +51,7 @@ public record ModelSettings(
         return new ModelSettings(
                 hiddenUnitCount,
                 readFloat(config, "model.dense_variance", 0, 10),
+                readFloat(config, "model.embedding_decay", 0, 0.01),
                 RowSettings.fromConfig(config, "model.request"),
                 RowSettings.fromConfig(config, "model.candidate"),
                 readInitialNorm(config, "feature_defaults.initial_norm"),
@@ -59,6 +64,10 @@ public record ModelSettings(
 
     float getInitialNorm(Schema.Feature feature) {
         return initialNorms.getOrDefault(feature.name(), defaultInitialNorm);
+    }
+
+    float getEmbeddingDecay(Schema.Feature feature) {
+        return getInitialNorm(feature) >= MIN_DECAYING_NORM ? embeddingDecay : 0;
     }
 
     private static float readInitialNorm(Config config, String key) {

@@ -10,6 +10,8 @@ import dev.tuvalu.core.data.Schema;
  * <p>A row's 32 bits of state hold the evidence (see {@link LearningRate}) of its bias in the upper half and of its
  * embedding in the lower half. Each is an unsigned float with 5 exponent bits and 11 mantissa bits that encodes the
  * evidence plus 2^-7, so that a state of 0 means no evidence.
+ *
+ * <p>An instance is not thread-safe.
  */
 public final class RowOptimizer {
     private static final float EVIDENCE_OFFSET = 0x1p-7f;
@@ -20,6 +22,8 @@ public final class RowOptimizer {
 
     private final int dimension;
     private final short[] initialMagnitudes;
+    private final float[] embeddingDecays;
+    private final short[] initialRow;
     private final LearningRate[] biasRates;
     private final LearningRate[] embeddingRates;
     private final Damping currentDamping;
@@ -29,6 +33,8 @@ public final class RowOptimizer {
         dimension = schema.dimension();
         int featureCount = schema.getFeatureCount();
         initialMagnitudes = new short[featureCount];
+        embeddingDecays = new float[featureCount];
+        initialRow = new short[dimension + 1];
         biasRates = new LearningRate[featureCount];
         embeddingRates = new LearningRate[featureCount];
         currentDamping = Damping.createForCurrentGradients(featureCount);
@@ -38,6 +44,7 @@ public final class RowOptimizer {
             ModelSettings.RowSettings row = settings.getRowSettings(feature);
             initialMagnitudes[index] =
                     (short) (settings.getInitialNorm(feature) / Math.sqrt(dimension) / RowBatch.WEIGHT_UNIT);
+            embeddingDecays[index] = settings.getEmbeddingDecay(feature);
             biasRates[index] = new LearningRate(row.biasVariance(), row.memoryEvents(), 1);
             embeddingRates[index] = new LearningRate(row.embeddingVariance(), row.memoryEvents(), dimension);
         }
@@ -68,7 +75,7 @@ public final class RowOptimizer {
         float eventCount = gradients.getEventCount(row);
         float biasEvidence = decodeEvidence(state >>> Short.SIZE);
         float biasCurvature = gradients.getBiasCurvature(row);
-        float embeddingEvidence = decodeEvidence(state & 0xFFFF);
+        float embeddingEvidence = decodeEmbeddingEvidence(state);
         float embeddingCurvature = gradients.getTotalCurvature(row);
         float[] values = gradients.getValues();
         int offset = gradients.getRowOffset(row);
@@ -79,16 +86,59 @@ public final class RowOptimizer {
         float biasRate = biasRates[feature].computeRate(biasEvidence, biasCurvature, biasDamping);
         update[dimension] = VectorMath.clipValue(-biasRate * biasGradient, LearningRate.MAX_UPDATE);
 
-        // A push does not carry the pulled embedding, but an unchanged bias shows that no update was in flight.
-        float embeddingDamping =
-                Math.abs(biasDrift) < MIN_BIAS_DRIFT ? biasDamping : delayedDamping.computeFactor(eventCount);
-        float embeddingRate = embeddingRates[feature].computeRate(
-                embeddingEvidence, gradients.getDirectionalCurvature(row), embeddingDamping);
+        float embeddingRate = computeEmbeddingRate(feature, gradients, row, biasDrift, embeddingEvidence);
         VectorMath.scaleAndClip(-embeddingRate, LearningRate.MAX_UPDATE, values, offset, update, 0, dimension);
 
         return encodeEvidence(biasRates[feature].updateEvidence(biasEvidence, biasCurvature, eventCount)) << Short.SIZE
                 | encodeEvidence(
                         embeddingRates[feature].updateEvidence(embeddingEvidence, embeddingCurvature, eventCount));
+    }
+
+    public boolean hasEmbeddingDecay(int feature) {
+        return embeddingDecays[feature] > 0;
+    }
+
+    /**
+     * Adds weight decay toward the row's initial embedding to a result of {@link #computeUpdate}, given the same
+     * arguments. The update stays finite and bounded.
+     *
+     * <p>Without decay, categories with similar audiences converge to nearly parallel embeddings, and a user's update
+     * lowers their scores together. The decay is proportional to the evidence, so it does not slow a new row, and to
+     * the learning rate, so its strength relative to the gradient does not depend on the step's event count.
+     *
+     * @param weights holds the row's current embedding at {@code offset}
+     */
+    public void addEmbeddingDecay(
+            int feature,
+            long id,
+            RowGradients gradients,
+            int row,
+            float biasDrift,
+            int state,
+            float[] weights,
+            int offset,
+            float[] update) {
+        float evidence = decodeEmbeddingEvidence(state);
+        float rate = computeEmbeddingRate(feature, gradients, row, biasDrift, evidence);
+        float strength = embeddingDecays[feature] * gradients.getEventCount(row) * evidence * rate;
+        // An implicit step, which cannot overshoot the initial embedding at any strength.
+        float fraction = strength > 0 ? 1 - 1 / (1 + strength) : 0;
+        initializeRow(feature, id, initialRow, 0);
+        for (int index = 0; index < dimension; index++) {
+            float difference = initialRow[index] * RowBatch.WEIGHT_UNIT - weights[offset + index] - update[index];
+            update[index] = VectorMath.clipValue(update[index] + fraction * difference, LearningRate.MAX_UPDATE);
+        }
+    }
+
+    private float computeEmbeddingRate(int feature, RowGradients gradients, int row, float biasDrift, float evidence) {
+        // A push does not carry the pulled embedding, but an unchanged bias shows that no update was in flight.
+        Damping damping = Math.abs(biasDrift) < MIN_BIAS_DRIFT ? currentDamping : delayedDamping;
+        return embeddingRates[feature].computeRate(
+                evidence, gradients.getDirectionalCurvature(row), damping.computeFactor(gradients.getEventCount(row)));
+    }
+
+    private static float decodeEmbeddingEvidence(int state) {
+        return decodeEvidence(state & 0xFFFF);
     }
 
     private static float decodeEvidence(int code) {

@@ -3,6 +3,7 @@ package dev.tuvalu.model;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.tuvalu.core.data.RowBatch;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -70,6 +71,27 @@ class OptimizerTest {
                 assertThat(value).isBetween(-LearningRate.MAX_UPDATE, LearningRate.MAX_UPDATE);
             }
         }
+    }
+
+    @Test
+    void embeddingDecayMovesTowardInitialEmbeddingWithoutOvershoot() {
+        int dimension = MODEL.schema().dimension();
+        var gradients = new RowGradients(dimension);
+        gradients.growTo(1);
+        for (int event = 0; event < 100_000; event++) {
+            gradients.addEvent(0, 0, 0, new float[dimension], 0, 0);
+        }
+        int stateWithEvidence = 0x8000;
+        var update = new float[dimension + 1];
+
+        rowOptimizer.addEmbeddingDecay(3, 7, gradients, 0, 0, stateWithEvidence, new float[dimension], 0, update);
+
+        short[] initialRow = createInitialRow(3, 7);
+        for (int index = 0; index < dimension; index++) {
+            assertThat(update[index] / (initialRow[index] * RowBatch.WEIGHT_UNIT))
+                    .isBetween(0.9f, 1f);
+        }
+        assertThat(update[dimension]).isZero();
     }
 
     @Test
