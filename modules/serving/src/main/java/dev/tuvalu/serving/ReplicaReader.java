@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -28,6 +29,12 @@ import java.util.function.Supplier;
 final class ReplicaReader {
     private static final Duration PEER_TIMEOUT = Duration.ofMillis(500);
 
+    /** Beyond this, a read would only wait for the loop, and the waiting reads would exhaust the heap. */
+    private static final int MAX_PEER_READS_PER_LOOP = 64;
+
+    /** Reads that may wait for a token are open for longer without using the loop. */
+    private static final int MAX_WAITING_PEER_READS = 1024;
+
     private record PeerLoop(EventLoop loop, PeerRowReader reader) {}
 
     private final NodeContext context;
@@ -36,6 +43,8 @@ final class ReplicaReader {
     private final Duration maxLag;
     private final List<PeerLoop> peerLoops;
     private final Counter peerReads;
+    private final Semaphore peerReadPermits;
+    private final Semaphore waitingPeerReadPermits = new Semaphore(MAX_WAITING_PEER_READS);
 
     ReplicaReader(
             NodeContext context,
@@ -52,6 +61,7 @@ final class ReplicaReader {
                 .map(loop -> new PeerLoop(
                         loop, new PeerRowReader(loop, cluster, peersByShard, settings.hedgeDelay(), PEER_TIMEOUT)))
                 .toList();
+        this.peerReadPermits = new Semaphore(MAX_PEER_READS_PER_LOOP * peerLoops.size());
         this.peerReads = Counter.builder("tuvalu.serving.peer.reads")
                 .description("Requests that needed rows from other replicas")
                 .register(context.metrics());
@@ -83,8 +93,7 @@ final class ReplicaReader {
             if (read.isComplete()) {
                 respond.run();
             } else {
-                peerReads.increment();
-                peers.loop().execute(() -> readFromPeers(peers.reader(), read, respond, result));
+                admitPeerRead(peers, read, respond, result);
             }
         });
         return result;
@@ -94,14 +103,27 @@ final class ReplicaReader {
         return read.getAgeNanos() > maxLag.toNanos();
     }
 
-    private void readFromPeers(PeerRowReader peers, RowRead read, Runnable respond, CompletableFuture<?> result) {
-        Consumer<Boolean> finishRead = sawLaggingCopy -> {
-            if (read.isComplete()) {
-                respond.run();
-            } else {
-                result.completeExceptionally(createFailure(read, sawLaggingCopy));
-            }
-        };
+    private void admitPeerRead(PeerLoop peers, RowRead read, Runnable respond, CompletableFuture<?> result) {
+        Semaphore permits = read.getOptions().maxWait().isZero() ? peerReadPermits : waitingPeerReadPermits;
+        if (!permits.tryAcquire()) {
+            result.completeExceptionally(new TuvaluException(
+                    ErrorCode.OVERLOADED,
+                    "Replica %s has too many requests waiting for its peers".formatted(context.name())));
+            return;
+        }
+        peerReads.increment();
+        peers.loop()
+                .execute(() -> readFromPeers(peers.reader(), read, sawLaggingCopy -> {
+                    permits.release();
+                    if (read.isComplete()) {
+                        respond.run();
+                    } else {
+                        result.completeExceptionally(createFailure(read, sawLaggingCopy));
+                    }
+                }));
+    }
+
+    private void readFromPeers(PeerRowReader peers, RowRead read, Consumer<Boolean> finishRead) {
         if (!read.getOptions().allowStale()) {
             peers.readShards(read, Mode.FRESH, finishRead);
             return;

@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads the pending shards of a {@link RowRead} from other nodes, with one call per peer.
  *
- * <p>When a call fails or outlasts the hedge delay, its shards are requested from their next peers as well, and the
- * first response supplies each shard. Peers that failed recently are tried last. Confined to its loop.
+ * <p>When a call fails or outlasts the hedge delay within the {@link HedgeBudget}, its shards are requested from their next peers as well, and the
+ * first response supplies each shard. Peers that failed recently or have a late call are tried last. Confined to its loop.
  */
 public final class PeerRowReader {
     private static final int MAX_ATTEMPTS_PER_SHARD = 4;
@@ -41,6 +41,7 @@ public final class PeerRowReader {
     private final Duration hedgeDelay;
     private final Duration callTimeout;
     private final PeerPenalties penalties;
+    private final HedgeBudget hedgeBudget;
 
     /** Creates a reader; {@code peersByShard} lists the holders of a shard, the preferred one first. */
     public PeerRowReader(
@@ -55,6 +56,7 @@ public final class PeerRowReader {
         this.hedgeDelay = hedgeDelay;
         this.callTimeout = callTimeout;
         this.penalties = new PeerPenalties(loop::getNanos, Duration.ofSeconds(1));
+        this.hedgeBudget = new HedgeBudget(loop.getNanos());
     }
 
     /**
@@ -117,13 +119,21 @@ public final class PeerRowReader {
                                     .build());
                 }
             };
-            EventLoop.Timer hedgeTimer = loop.schedule(wait.plus(hedgeDelay), askNextPeers);
+            EventLoop.Timer hedgeTimer = loop.schedule(wait.plus(hedgeDelay), () -> {
+                if (!finished && hedgeBudget.tryAcquireHedge(loop.getNanos())) {
+                    // Later reads avoid the peer until it answers, so a paused peer needs few hedges.
+                    penalties.penalizePeer(peer);
+                    askNextPeers.run();
+                }
+            });
+            hedgeBudget.recordCall(loop.getNanos());
             openCallCount++;
             loop.onComplete(
                     cluster.call(peer, ShardMethods.READ_ROWS, request, wait.plus(callTimeout)),
                     response -> {
                         hedgeTimer.cancel();
                         openCallCount--;
+                        penalties.clearPenalty(peer);
                         if (!finished) {
                             ReadRowsCodec.decodeResponse(response, read, shards, keyIndexes);
                         }
