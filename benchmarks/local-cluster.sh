@@ -28,4 +28,30 @@ run_bench() {
   else
     tail -n 2 "$work_directory/bench.log"
   fi
+  rm "$work_directory/bench.log"
+}
+
+# Usage: get_node_field NODE FIELD, where the fields are those of cluster.json.
+get_node_field() {
+  jq --raw-output --arg name "$1" ".nodes[] | select(.name == \$name).$2" "$cluster_directory/cluster.json"
+}
+
+# Usage: call_node NODE PATH [CURL_OPTION]...
+call_node() {
+  curl --silent --fail --header @<(echo "Authorization: Bearer $(<"$cluster_directory/api-token")") \
+    "${@:3}" "$(get_node_field "$1" url)$2"
+}
+
+# Usage: sum_metric NAME NODE...
+sum_metric() {
+  local node
+  for node in "${@:2}"; do
+    call_node "$node" /metrics
+  done | awk -v pattern="^$1[{ ]" '$0 ~ pattern { sum += $NF } END { printf "%.0f\n", sum }'
+}
+
+wait_for_bench_load() {
+  until grep --quiet --no-messages 'Warming up' "$work_directory/bench.log"; do
+    sleep 0.2
+  done
 }

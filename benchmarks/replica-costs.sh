@@ -1,0 +1,62 @@
+#!/usr/bin/env bash
+# Measures a replica process: scoring requests per CPU second, CPU per million applied rows, and catch-up under writes.
+# Requires jq and curl.
+#
+#   benchmarks/replica-costs.sh [ROW_COUNT]
+set -euo pipefail
+
+# shellcheck source=SCRIPTDIR/local-cluster.sh
+source "$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")/local-cluster.sh"
+row_count=${1:-20000000}
+
+get_replica_cpu_nanos() {
+  sum_metric process_cpu_time_ns_total replica-0
+}
+
+get_changed_row_count() {
+  sum_metric tuvalu_step_rows_total trainer-{0,1}
+}
+
+count_serving_shards() {
+  call_node replica-1 /v1/status | jq '[.shards[] | select(.state == "serving")] | length'
+}
+
+measure_scoring() {
+  run_bench --rows "$row_count" --event-rate 0 --score-rate 12000 --seconds 10 "$@" >&2
+  jq --raw-output --arg options "$*" \
+    '"Tuvalu (\($options)): \(.scores_per_second / .servers.roles.replica.busy_cores | round) requests per CPU second"' \
+    "$report_file"
+}
+
+measure_apply() {
+  local cpu_nanos changed_row_count
+  cpu_nanos=$(get_replica_cpu_nanos)
+  changed_row_count=$(get_changed_row_count)
+  sleep 8
+  echo "Tuvalu: $((($(get_replica_cpu_nanos) - cpu_nanos) / ($(get_changed_row_count) - changed_row_count)))" \
+    "CPU ms per million applied rows"
+}
+
+# The time includes the start of the JVM.
+measure_catch_up() {
+  local start_nanos
+  kill -KILL "$(get_node_field replica-1 pid)"
+  sleep 1
+  start_nanos=$(date +%s%N)
+  "$tuvalu" start --dir "$cluster_directory" replica-1 >/dev/null
+  until [[ $(count_serving_shards) == 16 ]]; do
+    sleep 0.1
+  done
+  echo "Tuvalu: $((row_count * 1000000000 / ($(date +%s%N) - start_nanos))) rows/s from the start of an empty replica"
+}
+
+start_cluster --set frontend.io_threads=2
+measure_scoring --popularity zipf
+measure_scoring --popularity uniform --warmup-seconds 3
+run_bench --rows "$row_count" --event-rate 1000000 --score-rate 0 --freshness-rate 1 --auc-rate 0 --faulted replica-1 \
+  --warmup-seconds 10 --seconds 25 >&2 &
+wait_for_bench_load
+sleep 14
+measure_apply
+measure_catch_up
+wait
