@@ -8,6 +8,7 @@ import dev.tuvalu.api.TuvaluException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
+import java.util.stream.LongStream;
 
 /** One allocation from the C library. Unlike an arena's, its memory is not touched before it is used. */
 record Slab(long address, long sizeBytes) {
@@ -15,6 +16,7 @@ record Slab(long address, long sizeBytes) {
     private static final long HUGE_PAGE_BYTES = 2 << 20;
     private static final int MADV_DONTNEED = 4;
     private static final int MADV_HUGEPAGE = 14;
+    private static final int MADV_POPULATE_WRITE = 23;
     private static final MethodHandle ALIGNED_ALLOC =
             linkFunction("aligned_alloc", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG));
     private static final MethodHandle FREE = linkFunction("free", FunctionDescriptor.ofVoid(JAVA_LONG));
@@ -34,6 +36,14 @@ record Slab(long address, long sizeBytes) {
             callFunction(MADVISE, address, sizeBytes, MADV_HUGEPAGE);
         }
         return new Slab(address, sizeBytes);
+    }
+
+    /** Faults the pages in on several threads, without changing their contents. Before Linux 5.14 it does nothing. */
+    void populatePages() {
+        LongStream.range(0, sizeBytes / HUGE_PAGE_BYTES)
+                .parallel()
+                .forEach(page ->
+                        callFunction(MADVISE, address + page * HUGE_PAGE_BYTES, HUGE_PAGE_BYTES, MADV_POPULATE_WRITE));
     }
 
     /** Returns the physical memory to the operating system. The addresses stay readable. */

@@ -6,8 +6,10 @@ import com.google.common.math.LongMath;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
 import java.lang.ref.Cleaner;
+import java.lang.ref.Reference;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ForkJoinPool;
 
 /**
  * The pool of off-heap memory that all tables of a process share. Thread-safe.
@@ -90,6 +92,13 @@ public final class TableMemory implements AutoCloseable {
     private void addSlab(long sizeBytes) {
         Slab slab = Slab.allocateSlab(sizeBytes);
         slabs.add(slab);
+        if (sizeBytes >= MAX_SLAB_BYTES) {
+            // On a virtual machine, the first touch of a huge page can stall a writer for several milliseconds.
+            ForkJoinPool.commonPool().execute(() -> {
+                slab.populatePages();
+                Reference.reachabilityFence(this);
+            });
+        }
         freeExtents.addRange(slab.address(), sizeBytes);
         nextSlabBytes = Math.min(2 * sizeBytes, MAX_SLAB_BYTES);
     }
