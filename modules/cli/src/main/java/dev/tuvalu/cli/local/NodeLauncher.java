@@ -22,7 +22,7 @@ final class NodeLauncher {
     private static final int HEAPS_PER_MACHINE = 12;
 
     private static final long MIN_HEAP_MEGABYTES = 1536;
-    private static final long MAX_HEAP_MEGABYTES = 6144;
+    private static final long MAX_HEAP_MEGABYTES = 2048;
 
     /** On fewer cores, the optimizing compilers of the storage nodes would take more time than they save. */
     private static final int MIN_CORES_FOR_OPTIMIZED_STORAGE = 8;
