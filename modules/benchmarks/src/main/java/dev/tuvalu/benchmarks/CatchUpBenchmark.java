@@ -63,10 +63,14 @@ public final class CatchUpBenchmark {
         Path secretFile = Files.writeString(Files.createTempFile("secret", ""), "the secret of a loopback benchmark");
         secretFile.toFile().deleteOnExit();
         Config config = ConfigFactory.parseMap(Map.of(
-                        "cluster.shards", 1,
-                        "table.segments", 4096,
-                        "catch_up.donor_rate", arguments[1],
-                        "security.secret_file", secretFile.toString()))
+                        "cluster.shards",
+                        1,
+                        "table.segments",
+                        4096,
+                        "catch_up.donor_rate",
+                        arguments[1],
+                        "security.secret_file",
+                        secretFile.toString()))
                 .withFallback(ConfigFactory.load());
         var benchmark = new CatchUpBenchmark(config, Long.parseLong(arguments[0]));
         benchmark.insertRows();
