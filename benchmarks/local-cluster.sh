@@ -50,8 +50,10 @@ sum_metric() {
   done | awk -v pattern="^$1[{ ]" '$0 ~ pattern { sum += $NF } END { printf "%.0f\n", sum }'
 }
 
+# Waits for the load of the latest background job, and fails if that job ends first.
 wait_for_bench_load() {
   until grep --quiet --no-messages 'Warming up' "$work_directory/bench.log"; do
+    kill -0 $!
     sleep 0.2
   done
 }

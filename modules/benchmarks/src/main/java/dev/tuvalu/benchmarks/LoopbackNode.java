@@ -26,7 +26,7 @@ record LoopbackNode(NodeContext context, Cluster cluster, Member member, ShardCo
         var context = new NodeContext(
                 name, config, Schema.fromConfig(config), loop, List.of(loop), transport, new SimpleMeterRegistry());
         var store = new ShardStore(context, new TableMemory(), hasOptimizerState);
-        StepServer.registerHandler(transport, store);
+        StepServer.registerHandler(context, store);
         SegmentDonor.registerHandler(context, store);
         Member member = Member.newBuilder()
                 .setName(name)

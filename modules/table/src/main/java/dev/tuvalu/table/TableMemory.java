@@ -95,8 +95,11 @@ public final class TableMemory implements AutoCloseable {
         if (sizeBytes >= MAX_SLAB_BYTES) {
             // On a virtual machine, the first touch of a huge page can stall a writer for several milliseconds.
             ForkJoinPool.commonPool().execute(() -> {
-                slab.populatePages();
-                Reference.reachabilityFence(this);
+                try {
+                    slab.populatePages();
+                } finally {
+                    Reference.reachabilityFence(this);
+                }
             });
         }
         freeExtents.addRange(slab.address(), sizeBytes);
