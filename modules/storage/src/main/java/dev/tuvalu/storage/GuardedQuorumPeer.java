@@ -2,6 +2,7 @@ package dev.tuvalu.storage;
 
 import dev.tuvalu.core.storage.MetadataStore;
 import dev.tuvalu.storage.VotingGuard.PeerReport;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -56,6 +57,24 @@ final class GuardedQuorumPeer extends QuorumPeer {
     public void setZKDatabase(ZKDatabase database) {
         this.database = database;
         super.setZKDatabase(database);
+    }
+
+    /**
+     * ZooKeeper writes the first snapshot of a new disk without an fsync, and refuses to start when a power loss has
+     * left transactions without a snapshot. No transaction is logged before the first election.
+     */
+    @Override
+    public synchronized void startLeaderElection() {
+        try {
+            File snapshot = getTxnFactory().findMostRecentSnapshot();
+            if (snapshot != null) {
+                DurableFiles.syncPath(snapshot.toPath());
+            }
+            DurableFiles.syncPath(getTxnFactory().getSnapDir().toPath());
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot sync the latest ZooKeeper snapshot", e);
+        }
+        super.startLeaderElection();
     }
 
     @Override
