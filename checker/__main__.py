@@ -10,7 +10,7 @@ import time
 from pathlib import Path
 
 from checker.history import CheckerError, Header, HistoryWriter, read_faults, read_history
-from checker.local.cluster import LocalCluster, find_free_base_port, read_cluster_access
+from checker.local.cluster import LocalCluster, read_cluster_access, reserve_base_port
 from checker.local.schedule import TOPOLOGIES, ScheduleSettings, run_schedule
 from checker.recording.connection import ClusterAccess
 from checker.recording.recorder import RecordingSettings, record_history
@@ -50,7 +50,7 @@ def run_local_faults(arguments: argparse.Namespace) -> bool:
     schedule = ScheduleSettings(
         seed=arguments.seed,
         topology=arguments.topology,
-        base_port=arguments.base_port or find_free_base_port(),
+        base_port=arguments.base_port or reserve_base_port(),
         overrides=arguments.set,
         fault_names=arguments.faults,
         duration_s=arguments.seconds,

@@ -1,5 +1,6 @@
 """Control of a local cluster, through the tuvalu command and the pids in cluster.json."""
 
+import atexit
 import contextlib
 import json
 import os
@@ -25,12 +26,15 @@ def read_cluster_access(directory: Path) -> ClusterAccess:
     return ClusterAccess([node["url"] for node in description["nodes"] if "url" in node], description["api_token"])
 
 
-def find_free_base_port() -> int:
-    """Returns the start of an unused port range below Linux's ephemeral ports."""
+def reserve_base_port() -> int:
+    """Returns the start of an unused range below Linux's ephemeral ports, reserved until this process exits."""
     base_ports = range(10_000, 20_000, _PORT_COUNT)
     for base_port in random.sample(base_ports, len(base_ports)):
         with contextlib.suppress(OSError):
-            for port in range(base_port, base_port + _PORT_COUNT):
+            # No node uses the last port, and binding it keeps concurrent runs out of the range.
+            last_port = base_port + _PORT_COUNT - 1
+            atexit.register(socket.create_server(("127.0.0.1", last_port)).close)
+            for port in range(base_port, last_port):
                 socket.create_server(("127.0.0.1", port)).close()
             return base_port
     raise CheckerError(f"no {_PORT_COUNT} consecutive ports are free from {base_ports.start} to {base_ports.stop}")

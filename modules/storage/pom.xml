@@ -84,7 +84,7 @@
               <redirectTestOutputToFile>true</redirectTestOutputToFile>
               <!-- ZooKeeper's security settings are global, so each class gets a JVM of its own. -->
               <reuseForks>false</reuseForks>
-              <forkCount>0.125C</forkCount>
+              <forkCount>0.25C</forkCount>
             </configuration>
             <executions>
               <execution>
