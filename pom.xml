@@ -214,15 +214,12 @@
             <version>0.6.1</version>
             <configuration>
               <protocArtifact>com.google.protobuf:protoc:${protobuf.version}:exe:${os.detected.classifier}</protocArtifact>
-              <pluginId>grpc-java</pluginId>
-              <pluginArtifact>io.grpc:protoc-gen-grpc-java:${grpc.version}:exe:${os.detected.classifier}</pluginArtifact>
               <checkStaleness>true</checkStaleness>
             </configuration>
             <executions>
               <execution>
                 <goals>
                   <goal>compile</goal>
-                  <goal>compile-custom</goal>
                 </goals>
               </execution>
             </executions>
