@@ -53,7 +53,7 @@
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
           <forkCount>0.16C</forkCount>
           <environmentVariables>
-            <!-- Several clusters run at once, and each of their nodes could otherwise grow to 6 GB. -->
+            <!-- Several clusters run at once, and each of their nodes could otherwise grow to 2 GB. -->
             <TUVALU_JAVA_OPTS>-Xmx1g</TUVALU_JAVA_OPTS>
           </environmentVariables>
           <systemPropertyVariables>
