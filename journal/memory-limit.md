@@ -25,3 +25,9 @@ displacing one that serves.
 
 Removed rows keep their memory for reuse, so the used bytes never fall. An owner above 90% therefore still trains while 5%
 of its rows are free; otherwise setting `table.max_rows` could not end a pause.
+
+## The reserve was too small
+
+On 4 GB machines with an 800 MB heap, the kernel killed two replicas that held extra shards during a regrouping, at 2.97 GB
+of anonymous memory and a table limit of 2.94 GB. The JVM beside its heap took about 0.15 GB and the system 0.35 GB, which
+exceeded the reserve of 384 MiB. The minimum is now 768 MiB; the regrouping has not been repeated with it.

@@ -71,3 +71,11 @@ ledger whose third copy lags, so it is off.
 TLS is off by default because it needs certificates; the cluster secret authenticates every connection regardless. A
 bookie with TLS still accepts clients that never upgrade, so the authentication provider refuses them. The cost of TLS in
 throughput was not measured.
+
+## The first real power loss
+
+SIGKILL keeps the page cache, so no local test had lost an unsynced write. In the first history check on separate machines,
+a coordinator did not return from a power loss, and after the power loss of all machines the cluster had no quorum:
+`snapshot.0` was empty, and ZooKeeper refuses a transaction log without a snapshot. It writes that file without an fsync when
+it first starts. The wrong guess was that every file ZooKeeper needs is synced. `GuardedQuorumPeer` now syncs the latest
+snapshot before its first election. The same fault schedule was then repeated; `docs/guarantees.md` has the result.

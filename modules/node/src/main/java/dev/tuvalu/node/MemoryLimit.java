@@ -8,7 +8,7 @@ import java.lang.management.ManagementFactory;
 /** Derives the default table memory of a process from its machine. */
 public final class MemoryLimit {
     private static final String MEMORY_LIMIT_KEY = "table.max_memory";
-    private static final long MIN_RESERVED_BYTES = 384L << 20;
+    private static final long MIN_RESERVED_BYTES = 768L << 20;
 
     private MemoryLimit() {}
 

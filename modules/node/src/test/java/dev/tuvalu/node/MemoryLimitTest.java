@@ -11,7 +11,7 @@ class MemoryLimitTest {
     @Test
     void theDefaultMemoryLimitLeavesRoomForTheHeapAndAReserve() {
         assertThat(MemoryLimit.computeMemoryLimit(20 * GIB, 4 * GIB)).isEqualTo(15 * GIB);
-        assertThat(MemoryLimit.computeMemoryLimit(4 * GIB, GIB)).isEqualTo(3 * GIB - (384 << 20));
+        assertThat(MemoryLimit.computeMemoryLimit(4 * GIB, GIB)).isEqualTo(3 * GIB - (768 << 20));
         assertThat(MemoryLimit.computeMemoryLimit(20 * GIB, 32 * GIB)).isEqualTo(2 * GIB);
     }
 
