@@ -36,6 +36,6 @@ record LoopbackNode(NodeContext context, Cluster cluster, Member member, ShardCo
     }
 
     CompletableFuture<Void> runOnLoop(Runnable task) {
-        return CompletableFuture.runAsync(task, copy.getLoop()::execute);
+        return CompletableFuture.runAsync(task, copy.getLoop());
     }
 }
