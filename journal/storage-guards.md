@@ -77,5 +77,8 @@ throughput was not measured.
 SIGKILL keeps the page cache, so no local test had lost an unsynced write. In the first history check on separate machines,
 a coordinator did not return from a power loss, and after the power loss of all machines the cluster had no quorum:
 `snapshot.0` was empty, and ZooKeeper refuses a transaction log without a snapshot. It writes that file without an fsync when
-it first starts. The wrong guess was that every file ZooKeeper needs is synced. `GuardedQuorumPeer` now syncs the latest
-snapshot before its first election. The same fault schedule was then repeated; `docs/guarantees.md` has the result.
+it first starts. The wrong guess was that every file ZooKeeper needs is synced.
+
+The first fix synced the latest snapshot before each election. With the same fault schedule the followers then survived, but
+the first leader did not: on taking office it overwrites that snapshot in place, again without an fsync. `DurableSnapshotLog`
+now makes every snapshot synced and atomic. `docs/guarantees.md` has the result of the third run.

@@ -2,7 +2,6 @@ package dev.tuvalu.storage;
 
 import dev.tuvalu.core.storage.MetadataStore;
 import dev.tuvalu.storage.VotingGuard.PeerReport;
-import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -12,6 +11,7 @@ import javax.security.sasl.SaslException;
 import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.zookeeper.server.DataNode;
 import org.apache.zookeeper.server.ZKDatabase;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.QuorumCnxManager;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.auth.QuorumAuth;
@@ -59,22 +59,13 @@ final class GuardedQuorumPeer extends QuorumPeer {
         super.setZKDatabase(database);
     }
 
-    /**
-     * ZooKeeper writes the first snapshot of a new disk without an fsync, and refuses to start when a power loss has
-     * left transactions without a snapshot. No transaction is logged before the first election.
-     */
     @Override
-    public synchronized void startLeaderElection() {
+    public void setTxnFactory(FileTxnSnapLog files) {
         try {
-            File snapshot = getTxnFactory().findMostRecentSnapshot();
-            if (snapshot != null) {
-                DurableFiles.syncPath(snapshot.toPath());
-            }
-            DurableFiles.syncPath(getTxnFactory().getSnapDir().toPath());
+            super.setTxnFactory(new DurableSnapshotLog(files));
         } catch (IOException e) {
-            throw new UncheckedIOException("Cannot sync the latest ZooKeeper snapshot", e);
+            throw new UncheckedIOException("Cannot open " + files.getSnapDir(), e);
         }
-        super.startLeaderElection();
     }
 
     @Override
