@@ -52,5 +52,10 @@ time to the host, and freshness is that of the last replica.
 
 ## Donors
 
-With the default `catch_up.donor_rate` of 256 MiB/s, new standbys loading from an owner that already sent 200 MB/s delayed
-its steps: freshness reached 3.2 s after a paused trainer resumed. The peak configuration uses 64 MiB/s.
+In the first run with faults at peak, freshness reached 3.2 s after a paused trainer resumed. That run **failed its audit**,
+because four trainers were still loading moved shards when the digests were compared, so the figure is a diagnosis and not a
+result: it was read from the partial reports with those four failures removed.
+
+My guess at the cause is new standbys loading at the default `catch_up.donor_rate` of 256 MiB/s from owners that already sent
+200 MB/s. The second run used 64 MiB/s, faulted the trainers first so that the moves ended before the audit, and passed it
+with 2.2 s for that fault. It also had newer code, so the rate's own gain is unknown.
