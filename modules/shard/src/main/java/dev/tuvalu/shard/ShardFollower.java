@@ -1,6 +1,5 @@
 package dev.tuvalu.shard;
 
-import com.google.common.collect.Comparators;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.cluster.Cluster;
@@ -15,7 +14,6 @@ import dev.tuvalu.shard.proto.Step;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
-import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * Keeps a copy current from other nodes' committed steps.
  *
  * <p>An unset copy joins the live stream first and loads its segments afterwards. A source that fails, stalls or is
- * reported slow is penalized, and the next source of the route takes over. Steps that no source holds in memory are
+ * reported slow is left for the next one of the {@link SourceSelector}. Steps that no source holds in memory are
  * read from the delta log through the owner; when they are too old for that, or the owner is too busy, the copy is
  * loaded again.
  *
@@ -35,10 +33,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class ShardFollower {
     private static final Logger LOGGER = LoggerFactory.getLogger(ShardFollower.class);
-    private static final Duration MIN_STALL_TIMEOUT = StepServer.MAX_WAIT.plusMillis(150);
-    private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(8);
-    private static final Duration MIN_SLOW_BACKOFF = Duration.ofSeconds(1);
-    private static final Duration MAX_SLOW_BACKOFF = Duration.ofSeconds(8);
+    private static final Duration FETCH_TIMEOUT = SourceSelector.MAX_STALL_TIMEOUT;
     private static final Duration MAX_REPLAY_WAIT = Duration.ofSeconds(5);
     private static final Duration RETRY_DELAY = Duration.ofMillis(50);
 
@@ -51,19 +46,14 @@ public final class ShardFollower {
     private final Cluster cluster;
     private final ShardCopy copy;
     private final EventLoop loop;
-    private final PeerPenalties penalties;
+    private final SourceSelector selector;
     private final Timer relayTimer;
     private final Timer applyTimer;
     private final Counter reloads;
     private final Counter sourceChanges;
-    private FollowRoute route = FollowRoute.NONE;
-    private String source = "";
     private long requestNumber;
     private int joinAttemptCount;
     private boolean hasStalledAgain;
-    private Duration stallTimeout = MIN_STALL_TIMEOUT;
-    private Duration slowBackoff = MIN_SLOW_BACKOFF;
-    private long slowChangeNanos;
     private OptionalLong gapSinceNanos = OptionalLong.empty();
     private @Nullable SegmentLoader loader;
     private boolean awaitsMemory;
@@ -74,11 +64,10 @@ public final class ShardFollower {
         this.cluster = cluster;
         this.copy = copy;
         this.loop = copy.getLoop();
-        this.penalties = new PeerPenalties(loop::getNanos, Duration.ofSeconds(3));
+        this.selector = new SourceSelector(loop::getNanos);
         this.sourceChanges = Counter.builder("tuvalu.follower.source.changes")
                 .description("Times that a copy left a source of steps that failed or was slow")
                 .register(context.metrics());
-        this.slowChangeNanos = loop.getNanos() - MAX_SLOW_BACKOFF.toNanos();
         this.relayTimer = FreshnessStage.RELAY.createTimer(context.metrics());
         this.applyTimer = FreshnessStage.APPLY.createTimer(context.metrics());
         this.reloads = Counter.builder("tuvalu.catch.up.reloads")
@@ -87,27 +76,17 @@ public final class ShardFollower {
     }
 
     /** Starts following, or continues under a new placement. */
-    public void updateRoute(FollowRoute newRoute) {
-        route = newRoute;
-        if (!source.equals(penalties.selectPeer(route.sources()))) {
+    public void updateRoute(FollowRoute route) {
+        if (selector.updateRoute(route)) {
             fetchSteps();
         }
     }
 
-    /**
-     * Leaves the current source, which delivers steps late, unless it is the owner. While changing sources does not
-     * help, the cause is overload, which each change makes worse, so the changes become rarer.
-     */
+    /** Reports that the current source delivers steps late. */
     public void reportSlowSource() {
-        long sinceChangeNanos = loop.getNanos() - slowChangeNanos;
-        if (source.equals(route.owner()) || sinceChangeNanos < slowBackoff.toNanos()) {
-            return;
+        if (selector.recordSlowSource()) {
+            abandonSource();
         }
-        boolean isRecurring = sinceChangeNanos
-                < slowBackoff.plus(MIN_SLOW_BACKOFF.multipliedBy(2)).toNanos();
-        slowBackoff = isRecurring ? Comparators.min(slowBackoff.multipliedBy(2), MAX_SLOW_BACKOFF) : MIN_SLOW_BACKOFF;
-        slowChangeNanos = loop.getNanos();
-        abandonSource();
     }
 
     /** Stops for good. A copy that is still loading is discarded. */
@@ -121,9 +100,9 @@ public final class ShardFollower {
 
     private void fetchSteps() {
         requestNumber++;
-        source = Objects.requireNonNullElse(penalties.selectPeer(route.sources()), "");
-        if (!stopped && !awaitsMemory && !source.isEmpty()) {
-            sendRequest(ShardMethods.FETCH_STEPS, stallTimeout);
+        selector.selectSource();
+        if (!stopped && !awaitsMemory && !selector.getSource().isEmpty()) {
+            sendRequest(ShardMethods.FETCH_STEPS, selector.getStallTimeout());
         }
     }
 
@@ -136,7 +115,7 @@ public final class ShardFollower {
         if (!copy.isUnset()) {
             request.setAfterVersion(copy.getVersion());
         }
-        if (source.equals(route.owner()) && !route.isOwnerChild()) {
+        if (selector.isOwnerSelected() && !selector.getRoute().isOwnerChild()) {
             request.setFallbackFollower(context.name());
         }
         long number = ++requestNumber;
@@ -144,19 +123,15 @@ public final class ShardFollower {
         EventLoop.Timer stallTimer = loop.schedule(timeout, () -> {
             if (number == requestNumber) {
                 // A large response on a slow link looks like a stall; repeating it at once would slow it further.
-                hasStalledAgain = stallTimeout.compareTo(MIN_STALL_TIMEOUT) > 0;
-                stallTimeout = Comparators.min(stallTimeout.multipliedBy(2), FETCH_TIMEOUT);
+                hasStalledAgain = selector.recordStall();
                 abandonSource();
             }
         });
         loop.onComplete(
-                cluster.call(source, method, request.build(), FETCH_TIMEOUT),
+                cluster.call(selector.getSource(), method, request.build(), FETCH_TIMEOUT),
                 response -> {
                     stallTimer.cancel();
-                    if (loop.getNanos() - sentNanos < MIN_STALL_TIMEOUT.toNanos()) {
-                        stallTimeout =
-                                Comparators.max(stallTimeout.multipliedBy(7).dividedBy(8), MIN_STALL_TIMEOUT);
-                    }
+                    selector.recordResponse(loop.getNanos() - sentNanos);
                     if (!stopped) {
                         handleResponse(method, response, number == requestNumber);
                     }
@@ -192,15 +167,15 @@ public final class ShardFollower {
         if (response.getOutcome() == Outcome.SNAPSHOT_REQUIRED) {
             reloadCopy();
         } else if (copy.isUnset()
-                && route.sources().indexOf(source) == 0
+                && selector.isPreferredSourceSelected()
                 && ++joinAttemptCount % MAX_JOIN_ATTEMPTS != 0) {
             fetchStepsAfter(RETRY_DELAY);
-        } else if (response.getOutcome() == Outcome.NOT_IN_MEMORY && source.equals(route.owner()) && !copy.isUnset()) {
+        } else if (response.getOutcome() == Outcome.NOT_IN_MEMORY && selector.isOwnerSelected() && !copy.isUnset()) {
             sendRequest(ShardMethods.READ_STEPS, FETCH_TIMEOUT);
         } else if (response.getOutcome() == Outcome.NOT_IN_MEMORY || (isFromLog && response.getStepsCount() == 0)) {
             abandonSource();
         } else {
-            penalties.clearPenalty(source);
+            selector.clearPenalty();
             fetchSteps();
         }
     }
@@ -249,7 +224,7 @@ public final class ShardFollower {
 
     private void beginLoading(Step firstStep) {
         copy.beginLoading(firstStep.getVersion() - 1);
-        loader = new SegmentLoader(copy, cluster, context.name(), () -> route);
+        loader = new SegmentLoader(copy, cluster, context.name(), selector::getRoute);
         loader.start();
     }
 
@@ -277,8 +252,7 @@ public final class ShardFollower {
 
     private void abandonSource() {
         sourceChanges.increment();
-        penalties.penalizePeer(source);
-        boolean hasAlternative = route.sources().stream().anyMatch(node -> !penalties.isPenalized(node));
+        boolean hasAlternative = selector.penalizeSource();
         fetchStepsAfter(hasAlternative ? Duration.ZERO : RETRY_DELAY);
     }
 
