@@ -60,15 +60,16 @@ final class Routes {
     private List<String> listSources(int shard, ShardAssignment assignment, List<String> holders) {
         var ordered = new LinkedHashSet<>(rotateForShard(holders, shard));
         ordered.addAll(rotateForShard(assignment.getReplicasList(), shard));
-        List<String> tree = List.copyOf(ordered);
+        List<String> positions = List.copyOf(ordered);
         String owner = assignment.getOwner();
-        int fanout = relayFanout == 0 ? Math.max(1, tree.size()) : relayFanout;
-        int position = tree.indexOf(self);
-        var firstLevel = new ArrayList<>(tree.subList(0, Math.min(fanout, tree.size())));
+        int fanout = relayFanout == 0 ? Math.max(1, positions.size()) : relayFanout;
+        var tree = RelayTree.createTree(shard, countSparseShards(), positions.size(), fanout);
+        int position = positions.indexOf(self);
+        var firstLevel = new ArrayList<>(positions.subList(0, Math.min(tree.relayCount(), positions.size())));
         Collections.rotate(firstLevel, -(position < 0 ? Math.floorMod(self.hashCode(), fanout) : position));
         var sources = new LinkedHashSet<String>();
-        if (position >= fanout) {
-            sources.add(tree.get(findParent(position, fanout)));
+        if (position >= tree.relayCount()) {
+            sources.add(positions.get(tree.findParent(position)));
         } else if (position >= 0 || relayFanout == 0) {
             sources.add(owner);
         }
@@ -78,23 +79,15 @@ final class Routes {
         return List.copyOf(sources);
     }
 
-    /** Each shard starts its tree at another replica, which spreads the relay work evenly. */
     private List<String> rotateForShard(List<String> replicas, int shard) {
         var rotated = new ArrayList<>(replicas);
-        Collections.rotate(
-                rotated, -shard * rotated.size() / view.getPlacement().getShardsCount());
+        Collections.rotate(rotated, -RelayTree.findFirstIndex(shard, countSparseShards(), rotated.size()));
         return rotated;
     }
 
-    /** Returns the position of the parent of a position below the first level; children are assigned round-robin. */
-    private static int findParent(int position, int fanout) {
-        int parentLevelStart = 0;
-        int parentLevelSize = fanout;
-        while (position >= parentLevelStart + parentLevelSize * (1 + fanout)) {
-            parentLevelStart += parentLevelSize;
-            parentLevelSize *= fanout;
-        }
-        return parentLevelStart + (position - parentLevelStart) % parentLevelSize;
+    /** The dense shard's steps are too small to count as relay work. */
+    private int countSparseShards() {
+        return view.getPlacement().getShardsCount() - 1;
     }
 
     private List<String> listHolders(int shard) {

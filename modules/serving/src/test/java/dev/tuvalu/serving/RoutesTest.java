@@ -63,6 +63,19 @@ class RoutesTest {
     }
 
     @Test
+    void everyReplicaIsARelayOfTheSameNumberOfShards() {
+        ClusterView view = createView(60, 60);
+        Multiset<String> relayedShardCounts = HashMultiset.create();
+
+        for (int shard = 0; shard < SHARD_COUNT; shard++) {
+            relayedShardCounts.addAll(Maps.filterValues(findParents(view, shard, 8), OWNER::equals)
+                    .keySet());
+        }
+
+        assertThat(relayedShardCounts.entrySet()).hasSize(60).allMatch(entry -> entry.getCount() == 2);
+    }
+
+    @Test
     void ownerIsTheLastResortOfAReplicaBelowTheFirstLevel() {
         List<String> sources =
                 new Routes(createView(20, 20), "replica-19", 2).findRoute(0).sources();
@@ -102,7 +115,7 @@ class RoutesTest {
         }
         shard.addAllLoaded(shard.getReplicasList().subList(0, loadedCount));
         return new ClusterView(placement
-                .addAllShards(Collections.nCopies(SHARD_COUNT, shard.build()))
+                .addAllShards(Collections.nCopies(SHARD_COUNT + 1, shard.build()))
                 .build());
     }
 }
