@@ -17,7 +17,7 @@ import java.util.List;
  * @param seed selects the population's IDs and preferences
  * @param freshnessRate the rate of batches whose freshness is measured
  * @param aucRate the rate of events that are scored before they are sent
- * @param failover whether scoring uses the client that fails over, instead of calling each replica directly
+ * @param failover whether scoring uses the routing client, instead of calling each replica in turn
  * @param faultedNodes the nodes that the test faults, which therefore do not count as healthy
  * @param expiringFeatures the features whose TTL is shorter than the run, and whose counts therefore cannot be audited
  */

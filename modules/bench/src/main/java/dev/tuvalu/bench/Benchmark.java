@@ -40,6 +40,10 @@ public final class Benchmark {
     private static final Duration PRELOAD_TIMEOUT = Duration.ofMinutes(30);
 
     private static final Duration AUDIT_TIMEOUT = Duration.ofMinutes(6);
+
+    /** Covers the loading of shards that move during the audit. */
+    private static final Duration LOADING_TIMEOUT = Duration.ofMinutes(10);
+
     /** Lets the pacing threads start before their first operation is due. */
     private static final Duration START_DELAY = Duration.ofMillis(200);
 
@@ -74,7 +78,7 @@ public final class Benchmark {
         progress.accept("Waiting until the preload of every generator is trained");
         if (generatorIndex > 0) {
             rendezvous.waitForPhase(Phase.STARTED, 1, PRELOAD_TIMEOUT);
-            return createReport(runLoads(createLoadContext()), List.of(), List.of());
+            return createReport(runLoads(createLoadContext()), 0, List.of(), List.of());
         }
         rendezvous.waitForPhase(Phase.PRELOADED, settings.generatorCount(), PRELOAD_TIMEOUT);
         waitForHealthyReplicas();
@@ -83,7 +87,8 @@ public final class Benchmark {
         LoadContext context = createLoadContext();
         CompletableFuture<List<NodeUsage>> usage = UsageMonitor.measureUsage(connection, context.interval());
         Measurements measurements = runLoads(context);
-        return createReport(measurements, auditCluster(initialCounters), usage.join());
+        return createReport(
+                measurements, initialCounters[AuditSample.DENSE_COUNTER], auditCluster(initialCounters), usage.join());
     }
 
     private void validateCluster() {
@@ -143,7 +148,8 @@ public final class Benchmark {
         try {
             rendezvous.waitForPhase(Phase.FINISHED, settings.generatorCount(), AUDIT_TIMEOUT);
             long[] finalCounters = counterReader.readCounters(AUDIT_TIMEOUT);
-            DigestVerifier.Result digests = new DigestVerifier(connection).verifyCopies();
+            DigestVerifier.Result digests =
+                    new DigestVerifier(connection).verifyCopies(LOADING_TIMEOUT, settings.faultedNodes());
             digests.differences().forEach(ledger::recordFailure);
             digests.omissions().forEach((node, reason) -> {
                 if (!settings.faultedNodes().contains(node)) {
@@ -160,12 +166,14 @@ public final class Benchmark {
         }
     }
 
-    private PartialReport createReport(Measurements measurements, List<Long> actualGrowth, List<NodeUsage> usage) {
+    private PartialReport createReport(
+            Measurements measurements, long initialEventCount, List<Long> actualGrowth, List<NodeUsage> usage) {
         return new PartialReport(
                 PartialReport.FORMAT_VERSION,
                 settings,
                 generatorIndex,
                 measurements,
+                initialEventCount,
                 ledger.getExpectedGrowth(),
                 actualGrowth,
                 ledger.getFailures(),

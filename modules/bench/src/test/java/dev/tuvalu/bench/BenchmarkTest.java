@@ -37,6 +37,11 @@ class BenchmarkTest {
         assertThat(report.get("audit_passed").asBoolean()).isTrue();
         assertThat(report.at("/ack_ms/count").asInt()).isEqualTo(100);
         assertThat(report.at("/score_ms/count").asInt()).isEqualTo(60);
+        assertThat(report.at("/score_ms/hedges").asInt()).isEqualTo(60);
+        assertThat(report.at("/score_ms/refusals").asInt()).isEqualTo(60);
+        assertThat(report.at("/replicas/nodes/0/score_share").asDouble()).isEqualTo(1);
+        assertThat(report.at("/replicas/nodes/1/freshness_ms/count")).isEqualTo(report.at("/freshness_ms/count"));
+        assertThat(report.at("/quality/earlier_events").asInt()).isEqualTo(14_003);
         assertThat(report.at("/resident_candidate_share").asDouble()).isEqualTo(1);
         assertThat(report.at("/quality/auc").asDouble()).isEqualTo(0.5);
         assertThat(report.at("/servers/stage_mean_ms/apply").asDouble()).isEqualTo(1);
@@ -96,6 +101,7 @@ class BenchmarkTest {
 
         assertThat(report.get("audit_passed").asBoolean()).isTrue();
         assertThat(report.at("/ack_ms/errors").asInt()).isEqualTo(1);
+        assertThat(report.at("/ack_ms/errors_by_code/UNAVAILABLE").asInt()).isEqualTo(1);
         assertThat(report.at("/ack_ms/max").isNumber()).isTrue();
         assertThat(report.at("/ack_ms/max").asDouble()).isInfinite();
     }
@@ -138,7 +144,7 @@ class BenchmarkTest {
                 20,
                 50,
                 100,
-                false,
+                true,
                 List.of(),
                 List.of());
     }

@@ -3,7 +3,9 @@ package dev.tuvalu.bench;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tuvalu.bench.audit.DigestVerifier;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class DigestVerifierTest {
@@ -28,6 +30,27 @@ class DigestVerifierTest {
         assertThat(verifier.verifyCopies().differences())
                 .hasSize(2)
                 .allSatisfy(difference -> assertThat(difference).contains("[replica-0, trainer-0]", "[replica-1]"));
+    }
+
+    @Test
+    void comparesReplicaAndTrainerCopiesAfterTheyFinishLoading() {
+        cluster.loadingNodes.add("trainer-0", 1);
+        cluster.loadingNodes.add("replica-1", 2);
+        cluster.divergentNodes.add("replica-1");
+
+        DigestVerifier.Result result = verifier.verifyCopies(Duration.ofMinutes(1), List.of());
+
+        assertThat(result.copyCount()).isEqualTo(6);
+        assertThat(result.omissions()).isEmpty();
+        assertThat(result.differences()).hasSize(2);
+    }
+
+    @Test
+    void reportsCopyThatIsStillLoadingAtTimeout() {
+        cluster.loadingNodes.add("replica-1", Integer.MAX_VALUE);
+
+        assertThat(verifier.verifyCopies(Duration.ofMillis(1), List.of()).omissions())
+                .containsExactly(Map.entry("replica-1", "still loading shard 0"));
     }
 
     @Test

@@ -19,6 +19,7 @@ import dev.tuvalu.api.v1.ShardStatus;
 import dev.tuvalu.api.v1.StatusResponse;
 import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.bench.connection.ClusterConnection;
+import dev.tuvalu.client.CallListener;
 import dev.tuvalu.workload.Population;
 import java.util.Collections;
 import java.util.HashMap;
@@ -40,6 +41,9 @@ final class FakeCluster implements ClusterConnection {
     final Set<String> unreachableNodes = new HashSet<>();
     /** Replicas that claim to reflect every token, but have no rows. */
     final Set<String> emptyReplicas = new HashSet<>();
+
+    /** The number of status calls for which a node still reports its sparse shard as loading. */
+    final Multiset<String> loadingNodes = HashMultiset.create();
 
     long minimumDigestVersion;
 
@@ -66,7 +70,7 @@ final class FakeCluster implements ClusterConnection {
     }
 
     @Override
-    public synchronized CompletableFuture<String> sendEvents(SendEventsRequest request, Runnable refusalListener) {
+    public synchronized CompletableFuture<String> sendEvents(SendEventsRequest request, CallListener listener) {
         if (savedBatches.add(Fingerprint.compute(request))) {
             for (int pass = 0; pass < trainingCounts.getOrDefault(request.getBatchId(), 1); pass++) {
                 request.getColumnsList()
@@ -82,16 +86,19 @@ final class FakeCluster implements ClusterConnection {
     }
 
     @Override
-    public CompletableFuture<ScoreResponse> scoreCandidates(ScoreRequest request) {
-        return completedFuture(ScoreResponse.newBuilder()
-                .addAllScores(Collections.nCopies(request.getColumns(1).getIdsCount(), 0.5f))
-                .setTokenReflected(true)
-                .build());
+    public CompletableFuture<ScoreResponse> scoreCandidates(ScoreRequest request, CallListener listener) {
+        listener.recordFailedAttempt(ErrorCode.OVERLOADED);
+        listener.recordHedge();
+        return scoreCandidates(getTopology().getNodes(1), request);
     }
 
     @Override
     public CompletableFuture<ScoreResponse> scoreCandidates(Topology.Node node, ScoreRequest request) {
-        return scoreCandidates(request);
+        return completedFuture(ScoreResponse.newBuilder()
+                .addAllScores(Collections.nCopies(request.getColumns(1).getIdsCount(), 0.5f))
+                .setTokenReflected(true)
+                .setReplica(node.getName())
+                .build());
     }
 
     @Override
@@ -114,7 +121,7 @@ final class FakeCluster implements ClusterConnection {
     @Override
     public synchronized CompletableFuture<StatusResponse> getStatus(Topology.Node node) {
         String state = node.getRole().equals("trainer") ? "owner" : "serving";
-        var shard = ShardStatus.newBuilder().setState(state);
+        var shard = ShardStatus.newBuilder().setState(loadingNodes.remove(node.getName()) ? "loading" : state);
         eventCounts.forEach(counts -> shard.addEventCounts(counts.size()));
         var dense = ShardStatus.newBuilder()
                 .setShard(1)

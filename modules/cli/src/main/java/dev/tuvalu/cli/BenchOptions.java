@@ -64,7 +64,12 @@ final class BenchOptions {
     @Option(names = "--seed", paramLabel = "N", description = "Selects the IDs and their latent preferences.")
     private long seed = 1;
 
-    @Option(names = "--failover", description = "Scores through the client that hedges and fails over.")
+    @Option(
+            names = "--failover",
+            negatable = true,
+            defaultValue = "true",
+            fallbackValue = "true",
+            description = "Scores through the routing client. Otherwise each replica is called in turn, once.")
     private boolean failover;
 
     @Option(

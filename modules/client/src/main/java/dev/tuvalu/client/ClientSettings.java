@@ -13,14 +13,14 @@ public record ClientSettings(
         @Nullable TrustManagerFactory trustManagers,
         Duration ingestTimeout,
         Duration readTimeout,
-        Duration hedgeDelay,
+        Duration minHedgeDelay,
         int connectionsPerNode,
         long maxInFlightBytes) {
     public ClientSettings {
         checkArgument(!apiToken.isBlank(), "apiToken is blank; expected the cluster's API token");
         checkArgument(ingestTimeout.isPositive(), "ingestTimeout is %s; expected a positive duration", ingestTimeout);
         checkArgument(readTimeout.isPositive(), "readTimeout is %s; expected a positive duration", readTimeout);
-        checkArgument(hedgeDelay.isPositive(), "hedgeDelay is %s; expected a positive duration", hedgeDelay);
+        checkArgument(minHedgeDelay.isPositive(), "minHedgeDelay is %s; expected a positive duration", minHedgeDelay);
         checkArgument(connectionsPerNode > 0, "connectionsPerNode is %s; expected at least 1", connectionsPerNode);
         checkArgument(maxInFlightBytes > 0, "maxInFlightBytes is %s; expected at least 1", maxInFlightBytes);
     }
@@ -41,7 +41,7 @@ public record ClientSettings(
         private @Nullable TrustManagerFactory trustManagers;
         private Duration ingestTimeout = Duration.ofSeconds(30);
         private Duration readTimeout = Duration.ofSeconds(5);
-        private Duration hedgeDelay = Duration.ofMillis(15);
+        private Duration minHedgeDelay = Duration.ofMillis(3);
         private int connectionsPerNode = 2;
         private long maxInFlightBytes = 256L << 20;
 
@@ -70,10 +70,10 @@ public record ClientSettings(
             return this;
         }
 
-        /** Sets the delay after which an unanswered read is also sent to another replica. The default is 15 ms. */
+        /** Sets the lower bound of the hedge delay, which follows the 95th percentile of reads. The default is 3 ms. */
         @CanIgnoreReturnValue
-        public Builder setHedgeDelay(Duration hedgeDelay) {
-            this.hedgeDelay = hedgeDelay;
+        public Builder setMinHedgeDelay(Duration minHedgeDelay) {
+            this.minHedgeDelay = minHedgeDelay;
             return this;
         }
 
@@ -97,7 +97,7 @@ public record ClientSettings(
                     trustManagers,
                     ingestTimeout,
                     readTimeout,
-                    hedgeDelay,
+                    minHedgeDelay,
                     connectionsPerNode,
                     maxInFlightBytes);
         }

@@ -33,6 +33,7 @@ final class Connection implements AutoCloseable {
     private static final Metadata.Key<String> AUTHORIZATION_KEY =
             Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
     private static final long RECONNECT_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+    private static final int FLOW_CONTROL_WINDOW_BYTES = 8 << 20;
     private static final int KEEPALIVE_SECONDS = 10;
     private static final int MAX_RESPONSE_BYTES = 256 << 20;
 
@@ -107,6 +108,8 @@ final class Connection implements AutoCloseable {
         return NettyChannelBuilder.forAddress(uri.getHost(), uri.getPort(), credentials)
                 .directExecutor()
                 .disableRetry()
+                // A fixed window also turns off gRPC's bandwidth estimation, which sends a ping for most responses.
+                .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
                 .disableServiceConfigLookUp()
                 .keepAliveTime(KEEPALIVE_SECONDS, SECONDS)
                 .keepAliveTimeout(KEEPALIVE_SECONDS, SECONDS)

@@ -1,5 +1,7 @@
 package dev.tuvalu.client;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -12,10 +14,18 @@ import java.util.function.Function;
  * stops being suspected when any call succeeds, or when a probe finds it ready.
  */
 final class Endpoint implements AutoCloseable {
+    /** Keeps the calls in flight significant for a node without latency samples. */
+    private static final double MIN_LATENCY_NANOS = 100_000;
+
+    /** Most suspicions end with the late response, so a probe before this time would be wasted. */
+    private static final long PROBE_DELAY_NANOS = MILLISECONDS.toNanos(40);
+
     private final NodeClient client;
+    private final PeakLatency latency = new PeakLatency(System.nanoTime());
     private final AtomicInteger inFlightCount = new AtomicInteger();
     private final AtomicBoolean probing = new AtomicBoolean();
     private volatile boolean suspected;
+    private volatile long suspectedSinceNanos;
     private volatile long lastResponseNanos = System.nanoTime();
 
     Endpoint(NodeClient client) {
@@ -34,8 +44,13 @@ final class Endpoint implements AutoCloseable {
         return result;
     }
 
-    int getInFlightCount() {
-        return inFlightCount.get();
+    void recordLatency(double latencyNanos) {
+        latency.recordSample(latencyNanos, System.nanoTime());
+    }
+
+    /** Returns the relative cost of one more call. The calls in flight reveal a stall before any response does. */
+    double estimateCost(long nowNanos) {
+        return (latency.estimateNanos(nowNanos) + MIN_LATENCY_NANOS) * (inFlightCount.get() + 1);
     }
 
     boolean isSuspected() {
@@ -43,12 +58,15 @@ final class Endpoint implements AutoCloseable {
     }
 
     void markSuspected() {
-        suspected = true;
+        if (!suspected) {
+            suspectedSinceNanos = System.nanoTime();
+            suspected = true;
+        }
     }
 
     void markSuspectedIfSilentSince(long startNanos) {
         if (lastResponseNanos - startNanos < 0) {
-            suspected = true;
+            markSuspected();
         }
     }
 
@@ -58,7 +76,9 @@ final class Endpoint implements AutoCloseable {
 
     /** Requests a suspected node's status, unless an earlier probe is unanswered. */
     void probeIfSuspected() {
-        if (suspected && probing.compareAndSet(false, true)) {
+        if (suspected
+                && System.nanoTime() - suspectedSinceNanos >= PROBE_DELAY_NANOS
+                && probing.compareAndSet(false, true)) {
             var _ = client.getStatus().whenComplete((status, error) -> {
                 if (error == null) {
                     recordResponse(status.getReady());

@@ -45,7 +45,7 @@ record EndpointGroup(List<Endpoint> readyEndpoints, List<Endpoint> allEndpoints)
 
     /**
      * Compares two random members, which balances nearly as well as a full scan and does not send all clients to one
-     * node.
+     * node. No member gets more than twice the average share.
      */
     private static @Nullable Endpoint selectLessLoaded(List<Endpoint> endpoints, Predicate<Endpoint> filter) {
         Endpoint first = selectRandom(endpoints, filter);
@@ -53,7 +53,8 @@ record EndpointGroup(List<Endpoint> readyEndpoints, List<Endpoint> allEndpoints)
         if (first == null || second == null) {
             return first;
         }
-        return first.getInFlightCount() <= second.getInFlightCount() ? first : second;
+        long nowNanos = System.nanoTime();
+        return first.estimateCost(nowNanos) <= second.estimateCost(nowNanos) ? first : second;
     }
 
     private static @Nullable Endpoint selectRandom(List<Endpoint> endpoints, Predicate<Endpoint> filter) {

@@ -24,27 +24,9 @@ final class RetryingCall<R> {
     private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(4);
     private static final long MAX_BACKOFF_NANOS = MILLISECONDS.toNanos(200);
 
-    /** Chooses the node of each attempt. */
-    interface EndpointSelector {
-        /** Returns null when no node is known or suitable; {@code unanswered} holds the attempts in flight. */
-        @Nullable
-        Endpoint selectEndpoint(@Nullable Endpoint previous, List<Endpoint> unanswered);
-    }
-
-    /**
-     * The routing and timing of a call.
-     *
-     * @param targetName describes the nodes that can serve the call, for the error when there is none
-     */
-    record Policy(
-            String targetName,
-            EndpointSelector selector,
-            HedgeBudget hedgeBudget,
-            long hedgeDelayNanos,
-            long timeoutNanos) {}
-
     private final Scheduler scheduler;
-    private final Policy policy;
+    private final CallPolicy<R> policy;
+    private final CallListener listener;
     private final Function<NodeClient, CompletableFuture<R>> operation;
     private final long startNanos = System.nanoTime();
     private final CompletableFuture<R> result = new CompletableFuture<>();
@@ -55,17 +37,26 @@ final class RetryingCall<R> {
     private long previousStartNanos;
     private int failureCount;
     private boolean outcomeUnknown;
+    private boolean wasLate;
 
-    private RetryingCall(Scheduler scheduler, Policy policy, Function<NodeClient, CompletableFuture<R>> operation) {
+    private RetryingCall(
+            Scheduler scheduler,
+            CallPolicy<R> policy,
+            CallListener listener,
+            Function<NodeClient, CompletableFuture<R>> operation) {
         this.scheduler = scheduler;
         this.policy = policy;
+        this.listener = listener;
         this.operation = operation;
     }
 
     static <R> CompletableFuture<R> startCall(
-            Scheduler scheduler, Policy policy, Function<NodeClient, CompletableFuture<R>> operation) {
-        policy.hedgeBudget().recordCall();
-        var call = new RetryingCall<>(scheduler, policy, operation);
+            Scheduler scheduler,
+            CallPolicy<R> policy,
+            CallListener listener,
+            Function<NodeClient, CompletableFuture<R>> operation) {
+        policy.budget().recordCall();
+        var call = new RetryingCall<>(scheduler, policy, listener, operation);
         call.startAttempt();
         return call.result;
     }
@@ -74,8 +65,10 @@ final class RetryingCall<R> {
         try {
             Endpoint endpoint = prepareAttempt();
             if (endpoint != null) {
+                long attemptStartNanos = System.nanoTime();
                 var _ = endpoint.startCall(operation).whenComplete((response, error) -> {
                     if (error == null) {
+                        policy.feedback().recordResponse(endpoint, response, System.nanoTime() - attemptStartNanos);
                         handleResponse(response);
                     } else {
                         handleError(endpoint, (TuvaluException) error);
@@ -84,6 +77,7 @@ final class RetryingCall<R> {
             }
         } catch (RuntimeException error) {
             result.completeExceptionally(error);
+            cancelTimer();
         }
     }
 
@@ -99,12 +93,16 @@ final class RetryingCall<R> {
         boolean isHedge = previous != null && unanswered.contains(previous);
         if (previous != null && isHedge) {
             previous.markSuspectedIfSilentSince(previousStartNanos);
+            if (!wasLate && failureCount == 0) {
+                wasLate = true;
+                policy.feedback().recordLateCall();
+            }
         }
         Endpoint endpoint = policy.selector().selectEndpoint(previous, unanswered);
         // The delay grows with the age of the call, so that a long outage causes few attempts.
         long delayNanos = Math.max(policy.hedgeDelayNanos(), elapsedNanos / 4);
         setTimer(endpoint == null ? Math.min(delayNanos, MAX_BACKOFF_NANOS) : delayNanos);
-        if (endpoint == null || (isHedge && !policy.hedgeBudget().tryAcquireHedge())) {
+        if (endpoint == null || !admitAttempt(isHedge)) {
             return null;
         }
         previous = endpoint;
@@ -113,16 +111,33 @@ final class RetryingCall<R> {
         return endpoint;
     }
 
+    /** Returns whether the budget allows an attempt. If not, and none is in flight, throws the last error. */
+    private boolean admitAttempt(boolean isHedge) {
+        boolean isLimitedRetry =
+                policy.limitsOverloadRetries() && lastError != null && lastError.getCode() == ErrorCode.OVERLOADED;
+        if ((isHedge || isLimitedRetry) && !policy.budget().tryAcquireAttempt()) {
+            if (lastError != null && unanswered.isEmpty()) {
+                throw lastError;
+            }
+            return false;
+        }
+        if (isHedge) {
+            listener.recordHedge();
+        }
+        return true;
+    }
+
     private void handleResponse(R response) {
         result.complete(response);
         cancelTimer();
     }
 
     private void handleError(Endpoint endpoint, TuvaluException error) {
+        listener.recordFailedAttempt(error.getCode());
         try {
             switch (error.getCode()) {
                 case UNAVAILABLE, STALE -> endpoint.markSuspected();
-                case OVERLOADED -> {}
+                case OVERLOADED -> policy.feedback().recordRefusal(endpoint);
                 case INVALID_ARGUMENT, UNAUTHENTICATED, TOO_LARGE, INTERNAL -> throw error;
             }
             scheduleRetry(endpoint, error);

@@ -19,7 +19,7 @@ final class TopologyTracker implements AutoCloseable {
     private final List<String> seedUrls;
     private final ClientSettings settings;
     private final Scheduler scheduler;
-    private final RetryingCall.Policy refreshPolicy;
+    private final CallPolicy<Topology> refreshPolicy;
     private final Map<String, Endpoint> endpointsByUrl = new HashMap<>();
     private volatile Routes routes;
     private boolean closed;
@@ -29,10 +29,10 @@ final class TopologyTracker implements AutoCloseable {
         this.settings = settings;
         this.scheduler = scheduler;
         routes = Routes.resolveTopology(Topology.getDefaultInstance(), this.seedUrls, this::getOrCreateEndpoint);
-        refreshPolicy = new RetryingCall.Policy(
+        refreshPolicy = CallPolicy.createFixedPolicy(
                 "node",
                 (previous, unanswered) -> routes.topologySources().selectEndpoint(previous, unanswered),
-                new HedgeBudget(),
+                new AttemptBudget(),
                 REFRESH_INTERVAL_NANOS,
                 settings.readTimeout().toNanos());
     }
@@ -54,7 +54,7 @@ final class TopologyTracker implements AutoCloseable {
     }
 
     private CompletableFuture<Void> refreshTopology() {
-        return RetryingCall.startCall(scheduler, refreshPolicy, TopologyTracker::fetchTopology)
+        return RetryingCall.startCall(scheduler, refreshPolicy, CallListener.NONE, TopologyTracker::fetchTopology)
                 .thenAccept(this::updateRoutes)
                 .whenComplete((_, _) -> scheduleUnlessClosed(REFRESH_INTERVAL_NANOS, () -> {
                     var _ = refreshTopology();

@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.common.base.Throwables;
 import com.google.protobuf.MessageLite;
 import dev.tuvalu.api.ByteBudget;
-import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.ErrorMessages;
 import dev.tuvalu.api.Fingerprint;
 import dev.tuvalu.api.Limits;
@@ -19,8 +18,7 @@ import dev.tuvalu.api.v1.ScoreResponse;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.api.v1.Topology;
-import dev.tuvalu.client.RetryingCall.EndpointSelector;
-import dev.tuvalu.client.RetryingCall.Policy;
+import dev.tuvalu.client.CallPolicy.EndpointSelector;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -36,27 +34,25 @@ public final class TuvaluClient implements AutoCloseable {
     /** Far above a normal acknowledgement, and well below the time that the cluster needs to replace a leader. */
     private static final long INGEST_HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(300);
 
-    /** A token is normally reflected within this time, so a longer silence indicates a fault and not a wait. */
-    private static final long MAX_EXPECTED_WAIT_MILLIS = 200;
-
     /** The approximate memory of a call apart from its request. */
     private static final int CALL_OVERHEAD_BYTES = 2048;
-
-    private static final int MAX_UNANSWERED_READS = 3;
 
     private final ClientSettings settings;
     private final Scheduler scheduler = new Scheduler();
     private final TopologyTracker tracker;
     private final ByteBudget ingestBytes;
     private final ByteBudget readBytes;
-    private final HedgeBudget ingestHedges = new HedgeBudget();
-    private final HedgeBudget readHedges = new HedgeBudget();
+    private final AttemptBudget ingestHedges = new AttemptBudget();
+    private final ReadRouter<ScoreResponse> scoreRouter;
+    private final ReadRouter<RowsResponse> rowsRouter;
 
     private TuvaluClient(List<String> seedUrls, ClientSettings settings) {
         this.settings = settings;
         tracker = new TopologyTracker(seedUrls, settings, scheduler);
         ingestBytes = new ByteBudget("maxInFlightBytes", settings.maxInFlightBytes());
         readBytes = new ByteBudget("maxInFlightBytes", settings.maxInFlightBytes());
+        scoreRouter = new ReadRouter<>(settings, () -> tracker.getRoutes().replicas(), ScoreResponse::getAgeMs);
+        rowsRouter = new ReadRouter<>(settings, () -> tracker.getRoutes().replicas(), _ -> 0);
     }
 
     /**
@@ -84,46 +80,42 @@ public final class TuvaluClient implements AutoCloseable {
 
     /** Saves a batch. After any failure, sending the same request again is safe within the retry horizon. */
     public CompletableFuture<TokenResponse> sendEvents(SendEventsRequest request) {
-        return sendEvents(request, () -> {});
+        return sendEvents(request, CallListener.NONE);
     }
 
-    /** Saves a batch, and runs {@code refusalListener} on a network thread for each attempt refused as overloaded. */
-    public CompletableFuture<TokenResponse> sendEvents(SendEventsRequest request, Runnable refusalListener) {
+    public CompletableFuture<TokenResponse> sendEvents(SendEventsRequest request, CallListener listener) {
         Fingerprint fingerprint;
         try {
             fingerprint = Fingerprint.compute(request);
         } catch (TuvaluException error) {
             return CompletableFuture.failedFuture(error);
         }
-        Policy policy = createIngestPolicy((previous, _) -> selectLeader(fingerprint, previous));
-        return startCall(ingestBytes, policy, request, node -> {
-            CompletableFuture<TokenResponse> attempt = node.sendEvents(request);
-            var _ = attempt.whenComplete((_, error) -> {
-                if (error instanceof TuvaluException failure && failure.getCode() == ErrorCode.OVERLOADED) {
-                    refusalListener.run();
-                }
-            });
-            return attempt;
-        });
+        CallPolicy<TokenResponse> policy = createIngestPolicy((previous, _) -> selectLeader(fingerprint, previous));
+        return startCall(ingestBytes, policy, listener, request, node -> node.sendEvents(request));
     }
 
     /** Returns a token that covers every event acknowledged before this call. */
     public CompletableFuture<TokenResponse> createBarrier() {
-        Policy policy = createIngestPolicy((previous, _) -> selectIngestNode(previous));
-        return startCall(ingestBytes, policy, BarrierRequest.getDefaultInstance(), NodeClient::createBarrier);
+        CallPolicy<TokenResponse> policy = createIngestPolicy((previous, _) -> selectIngestNode(previous));
+        return startCall(
+                ingestBytes, policy, CallListener.NONE, BarrierRequest.getDefaultInstance(), NodeClient::createBarrier);
     }
 
     public CompletableFuture<ScoreResponse> scoreCandidates(ScoreRequest request) {
-        Policy policy = createReadPolicy(
-                request.getMinToken(), request.hasMaxWaitMs() ? request.getMaxWaitMs() : Limits.DEFAULT_WAIT_MILLIS);
-        return startCall(readBytes, policy, request, node -> node.scoreCandidates(request));
+        return scoreCandidates(request, CallListener.NONE);
+    }
+
+    public CompletableFuture<ScoreResponse> scoreCandidates(ScoreRequest request, CallListener listener) {
+        CallPolicy<ScoreResponse> policy = scoreRouter.createPolicy(
+                getWaitMillis(request.getMinToken(), request.hasMaxWaitMs(), request.getMaxWaitMs()));
+        return startCall(readBytes, policy, listener, request, node -> node.scoreCandidates(request));
     }
 
     /** Reads rows from a replica. Event counts are on trainers only: use a {@link NodeClient} for them. */
     public CompletableFuture<RowsResponse> getRows(RowsRequest request) {
-        Policy policy = createReadPolicy(
-                request.getMinToken(), request.hasMaxWaitMs() ? request.getMaxWaitMs() : Limits.DEFAULT_WAIT_MILLIS);
-        return startCall(readBytes, policy, request, node -> node.getRows(request));
+        CallPolicy<RowsResponse> policy = rowsRouter.createPolicy(
+                getWaitMillis(request.getMinToken(), request.hasMaxWaitMs(), request.getMaxWaitMs()));
+        return startCall(readBytes, policy, CallListener.NONE, request, node -> node.getRows(request));
     }
 
     /** Fails the calls in flight with {@code UNAVAILABLE}. */
@@ -139,7 +131,8 @@ public final class TuvaluClient implements AutoCloseable {
 
     private <R> CompletableFuture<R> startCall(
             ByteBudget budget,
-            Policy policy,
+            CallPolicy<R> policy,
+            CallListener listener,
             MessageLite request,
             Function<NodeClient, CompletableFuture<R>> operation) {
         int sizeBytes = request.getSerializedSize();
@@ -154,7 +147,7 @@ public final class TuvaluClient implements AutoCloseable {
         }
         // A separate future releases the bytes before the caller's callbacks run, and leaves errors unwrapped.
         var result = new CompletableFuture<R>();
-        var _ = RetryingCall.startCall(scheduler, policy, operation).whenComplete((response, error) -> {
+        var _ = RetryingCall.startCall(scheduler, policy, listener, operation).whenComplete((response, error) -> {
             budget.releaseBytes((long) sizeBytes + CALL_OVERHEAD_BYTES);
             if (error == null) {
                 result.complete(response);
@@ -165,8 +158,8 @@ public final class TuvaluClient implements AutoCloseable {
         return result;
     }
 
-    private Policy createIngestPolicy(EndpointSelector selector) {
-        return new Policy(
+    private CallPolicy<TokenResponse> createIngestPolicy(EndpointSelector selector) {
+        return CallPolicy.createFixedPolicy(
                 "ingest node",
                 selector,
                 ingestHedges,
@@ -174,14 +167,11 @@ public final class TuvaluClient implements AutoCloseable {
                 settings.ingestTimeout().toNanos());
     }
 
-    private Policy createReadPolicy(String minToken, int maxWaitMillis) {
-        long waitMillis = minToken.isEmpty() ? 0 : Integer.toUnsignedLong(maxWaitMillis);
-        return new Policy(
-                "replica",
-                this::selectReplica,
-                readHedges,
-                settings.hedgeDelay().toNanos() + MILLISECONDS.toNanos(Math.min(waitMillis, MAX_EXPECTED_WAIT_MILLIS)),
-                settings.readTimeout().toNanos() + MILLISECONDS.toNanos(waitMillis));
+    private static long getWaitMillis(String minToken, boolean hasMaxWait, int maxWaitMillis) {
+        if (minToken.isEmpty()) {
+            return 0;
+        }
+        return hasMaxWait ? Integer.toUnsignedLong(maxWaitMillis) : Limits.DEFAULT_WAIT_MILLIS;
     }
 
     /** Every ingest node forwards batches to their leaders, so a suspected leader can be bypassed. */
@@ -195,11 +185,5 @@ public final class TuvaluClient implements AutoCloseable {
     /** A node with an unanswered attempt stays eligible: that attempt may be waiting for a leader since replaced. */
     private @Nullable Endpoint selectIngestNode(@Nullable Endpoint previous) {
         return tracker.getRoutes().ingestNodes().selectEndpoint(previous, List.of());
-    }
-
-    private @Nullable Endpoint selectReplica(@Nullable Endpoint previous, List<Endpoint> unanswered) {
-        return unanswered.size() >= MAX_UNANSWERED_READS
-                ? null
-                : tracker.getRoutes().replicas().selectEndpoint(previous, unanswered);
     }
 }

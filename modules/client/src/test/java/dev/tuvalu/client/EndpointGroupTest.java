@@ -51,7 +51,7 @@ class EndpointGroupTest {
     }
 
     /** No test calls the node, so it is never connected to. */
-    private static Endpoint createEndpoint() {
+    static Endpoint createEndpoint() {
         return new Endpoint(NodeClient.connect(
                 "http://127.0.0.1:1", FakeCluster.createSettings().build()));
     }

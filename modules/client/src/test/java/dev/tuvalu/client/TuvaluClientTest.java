@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -104,7 +105,7 @@ class TuvaluClientTest {
     void discoversNewReplicaAndAvoidsDrainingOnes() {
         firstReplica.draining = true;
         secondReplica.draining = true;
-        try (var client = cluster.connectClient(createSettings().setHedgeDelay(TIMEOUT))) {
+        try (var client = cluster.connectClient(createSettings().setMinHedgeDelay(TIMEOUT))) {
             assertThat(client.scoreCandidates(SCORE_REQUEST)).succeedsWithin(TIMEOUT);
             cluster.addNode("replica-2", "replica");
             await().atMost(TIMEOUT).untilAsserted(() -> {
@@ -130,10 +131,25 @@ class TuvaluClientTest {
     }
 
     @Test
+    void stopsRetryingRefusedReadsWhenBudgetIsUsed() {
+        firstReplica.errorCode = ErrorCode.OVERLOADED;
+        secondReplica.errorCode = ErrorCode.OVERLOADED;
+        int callCount = 500;
+        try (var client = cluster.connectClient(createSettings())) {
+            Stream.generate(() -> client.scoreCandidates(SCORE_REQUEST))
+                    .limit(callCount)
+                    .toList()
+                    .forEach(call -> assertFailure(call, ErrorCode.OVERLOADED));
+            assertThat(firstReplica.scoreCount.get() + secondReplica.scoreCount.get())
+                    .isLessThanOrEqualTo(callCount + callCount / 10 + AttemptBudget.MAX_BURST);
+        }
+    }
+
+    @Test
     void doesNotRetryInvalidRequest() {
         firstReplica.errorCode = ErrorCode.INVALID_ARGUMENT;
         secondReplica.errorCode = ErrorCode.INVALID_ARGUMENT;
-        try (var client = cluster.connectClient(createSettings().setHedgeDelay(TIMEOUT))) {
+        try (var client = cluster.connectClient(createSettings().setMinHedgeDelay(TIMEOUT))) {
             assertFailure(client.scoreCandidates(SCORE_REQUEST), ErrorCode.INVALID_ARGUMENT);
             assertThat(firstReplica.scoreCount.get() + secondReplica.scoreCount.get())
                     .isEqualTo(1);

@@ -19,7 +19,9 @@ import java.util.List;
  * counts on all of them: the viral clips, the categories, and the first 1,024 clips, authors and users by popularity.
  */
 public final class AuditSample {
-    static final int DENSE_COUNTER = 0;
+    /** The index of the number of events that the cluster has ever trained. */
+    public static final int DENSE_COUNTER = 0;
+
     static final int FIRST_FEATURE_COUNTER = 1;
     static final int FIRST_ROW_COUNTER = FIRST_FEATURE_COUNTER + FEATURES.size();
 

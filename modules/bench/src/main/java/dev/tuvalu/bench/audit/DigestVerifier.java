@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Maps;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.DigestRequest;
@@ -11,6 +12,7 @@ import dev.tuvalu.api.v1.DigestResponse;
 import dev.tuvalu.bench.audit.ShardCopies.Copy;
 import dev.tuvalu.bench.connection.Calls;
 import dev.tuvalu.bench.connection.ClusterConnection;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -52,7 +54,14 @@ public final class DigestVerifier {
         this.connection = connection;
     }
 
+    /** Compares the copies that are loaded now. */
     public Result verifyCopies() {
+        return verifyCopies(Duration.ZERO, List.of());
+    }
+
+    /** Waits up to {@code loadingTimeout} in total for copies that are loading, except on {@code ignoredNodes}. */
+    public Result verifyCopies(Duration loadingTimeout, List<String> ignoredNodes) {
+        Duration remainingTimeout = loadingTimeout;
         int shardCount = connection.getTopology().getShardCount() + 1;
         List<Integer> remainingShards = IntStream.range(0, shardCount).boxed().toList();
         var results = new TreeMap<Integer, ShardDigests>();
@@ -60,7 +69,9 @@ public final class DigestVerifier {
         var differences = new ArrayList<String>();
         for (int attempt = 0; attempt < LEADS_IN_VERSIONS.length && !remainingShards.isEmpty(); attempt++) {
             int lead = LEADS_IN_VERSIONS[attempt];
-            ShardCopies copies = ShardCopies.fetchCopies(connection);
+            Stopwatch stopwatch = Stopwatch.createStarted();
+            ShardCopies copies = ShardCopies.waitForLoadedCopies(connection, remainingTimeout, ignoredNodes);
+            remainingTimeout = remainingTimeout.minus(stopwatch.elapsed());
             omissions.putAll(copies.omissions());
             Maps.toMap(
                             remainingShards,

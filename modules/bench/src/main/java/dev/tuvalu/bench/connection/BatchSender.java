@@ -1,7 +1,7 @@
 package dev.tuvalu.bench.connection;
 
-import com.google.common.util.concurrent.Runnables;
 import dev.tuvalu.api.v1.SendEventsRequest;
+import dev.tuvalu.client.CallListener;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -25,7 +25,7 @@ public final class BatchSender {
     private static CompletableFuture<String> sendUntilDeadline(
             ClusterConnection connection, SendEventsRequest batch, long deadlineNanos) {
         return connection
-                .sendEvents(batch, Runnables.doNothing())
+                .sendEvents(batch, CallListener.NONE)
                 .exceptionallyComposeAsync(
                         error -> Calls.isTransient(error) && System.nanoTime() - deadlineNanos < 0
                                 ? sendUntilDeadline(connection, batch, deadlineNanos)

@@ -9,6 +9,7 @@ import dev.tuvalu.api.v1.ScoreResponse;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.StatusResponse;
 import dev.tuvalu.api.v1.Topology;
+import dev.tuvalu.client.CallListener;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -17,12 +18,16 @@ public interface ClusterConnection {
     /** Returns the latest known topology, without a call. */
     Topology getTopology();
 
-    /** Returns the batch's token. Runs {@code refusalListener} for each attempt that is refused as overloaded. */
-    CompletableFuture<String> sendEvents(SendEventsRequest request, Runnable refusalListener);
+    /** Returns the batch's token. */
+    CompletableFuture<String> sendEvents(SendEventsRequest request, CallListener listener);
 
     CompletableFuture<String> createBarrier();
 
-    CompletableFuture<ScoreResponse> scoreCandidates(ScoreRequest request);
+    default CompletableFuture<ScoreResponse> scoreCandidates(ScoreRequest request) {
+        return scoreCandidates(request, CallListener.NONE);
+    }
+
+    CompletableFuture<ScoreResponse> scoreCandidates(ScoreRequest request, CallListener listener);
 
     CompletableFuture<ScoreResponse> scoreCandidates(Topology.Node node, ScoreRequest request);
 

@@ -13,6 +13,7 @@ import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.StatusResponse;
 import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.api.v1.Topology;
+import dev.tuvalu.client.CallListener;
 import dev.tuvalu.client.ClientSettings;
 import dev.tuvalu.client.NodeClient;
 import dev.tuvalu.client.TuvaluClient;
@@ -47,8 +48,8 @@ public final class GrpcConnection implements ClusterConnection, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<String> sendEvents(SendEventsRequest request, Runnable refusalListener) {
-        return client.sendEvents(request, refusalListener).thenApply(TokenResponse::getToken);
+    public CompletableFuture<String> sendEvents(SendEventsRequest request, CallListener listener) {
+        return client.sendEvents(request, listener).thenApply(TokenResponse::getToken);
     }
 
     @Override
@@ -57,8 +58,8 @@ public final class GrpcConnection implements ClusterConnection, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<ScoreResponse> scoreCandidates(ScoreRequest request) {
-        return client.scoreCandidates(request);
+    public CompletableFuture<ScoreResponse> scoreCandidates(ScoreRequest request, CallListener listener) {
+        return client.scoreCandidates(request, listener);
     }
 
     @Override

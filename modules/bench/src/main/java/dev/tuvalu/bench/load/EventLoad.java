@@ -4,11 +4,13 @@ import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.bench.BenchSettings;
 import dev.tuvalu.bench.audit.AuditLedger;
 import dev.tuvalu.bench.connection.BatchSender;
+import dev.tuvalu.bench.connection.Calls;
 import dev.tuvalu.bench.report.LatencyRecorder;
 import dev.tuvalu.bench.report.LatencySeries;
 import dev.tuvalu.core.data.EventBatch;
 import dev.tuvalu.workload.Population;
 import dev.tuvalu.workload.TrafficGenerator;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 
 /**
@@ -29,6 +31,7 @@ final class EventLoad {
     private final QualitySampler quality;
     private final LatencyRecorder latencies;
     private final PendingCalls pendingCalls = new PendingCalls();
+    private final LongAdder warmupEventCount = new LongAdder();
     private final double batchRate;
     private final double probeShare;
 
@@ -57,9 +60,13 @@ final class EventLoad {
         return latencies.createSeries();
     }
 
+    long getWarmupEventCount() {
+        return warmupEventCount.sum();
+    }
+
     private void startBatch(TrafficGenerator generator, EventBatch events, long index, long dueNanos) {
         if (pendingCalls.getCount() > Math.min(MAX_PENDING_BATCHES, MAX_PENDING_EVENTS / settings.batchSize())) {
-            latencies.recordFailure(dueNanos);
+            latencies.recordFailure(dueNanos, LatencyRecorder.NOT_SENT);
             return;
         }
         events.clear();
@@ -73,18 +80,22 @@ final class EventLoad {
         quality.addScoredEvents(events, settings.batchSize());
         generator.addEvents(events, settings.batchSize() - events.getSize());
         ledger.countBatch(events);
+        if (context.interval().getSecond(dueNanos) < 0) {
+            warmupEventCount.add(events.getSize());
+        }
         String batchId = settings.runId() + "-" + context.generatorIndex() + "-" + index;
         sendBatch(Requests.createEventsRequest(batchId, events), dueNanos, tokenConsumer);
     }
 
     private void sendBatch(SendEventsRequest batch, long dueNanos, Consumer<String> tokenConsumer) {
         pendingCalls.trackCall(
-                context.connection().sendEvents(batch, () -> latencies.countRefusal(dueNanos)), (token, error) -> {
+                context.connection().sendEvents(batch, latencies.getAttemptCounter(dueNanos)), (token, error) -> {
                     if (error == null) {
                         latencies.recordSuccess(dueNanos, System.nanoTime());
                         tokenConsumer.accept(token);
                     } else {
-                        latencies.recordFailure(dueNanos);
+                        latencies.recordFailure(
+                                dueNanos, Calls.getErrorCode(error).name());
                         resendBatch(batch, tokenConsumer);
                     }
                 });

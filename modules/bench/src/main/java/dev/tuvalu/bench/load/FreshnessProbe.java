@@ -1,15 +1,22 @@
 package dev.tuvalu.bench.load;
 
+import com.google.common.primitives.Longs;
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.RowsRequest;
 import dev.tuvalu.api.v1.RowsResponse;
 import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.bench.audit.AuditLedger;
 import dev.tuvalu.bench.audit.Visibility;
 import dev.tuvalu.bench.connection.Calls;
+import dev.tuvalu.bench.report.FanOutRecorder;
 import dev.tuvalu.bench.report.LatencyRecorder;
 import dev.tuvalu.bench.report.LatencySeries;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /**
  * Measures the time from a batch's acknowledgement until the last healthy replica answers that it reflects the batch.
@@ -23,6 +30,7 @@ final class FreshnessProbe {
     private final AuditLedger ledger;
     private final Visibility visibility;
     private final LatencyRecorder latencies;
+    private final FanOutRecorder fanOut;
     private final PendingCalls pendingCalls = new PendingCalls();
 
     FreshnessProbe(LoadContext context, AuditLedger ledger) {
@@ -30,6 +38,8 @@ final class FreshnessProbe {
         this.ledger = ledger;
         visibility = new Visibility(context.connection());
         latencies = new LatencyRecorder(context.interval());
+        fanOut = new FanOutRecorder(
+                context.healthyReplicas().stream().map(Topology.Node::getName).toList());
     }
 
     /** Must be called as soon as the batch is acknowledged. */
@@ -39,16 +49,27 @@ final class FreshnessProbe {
                 .createEveryShardRequest(token, MAX_WAIT)
                 .addIds(probeUserId)
                 .build();
-        CompletableFuture<?>[] answers = context.healthyReplicas().stream()
-                .map(replica -> context.connection()
-                        .getRows(replica, request)
-                        .thenAccept(response -> checkResponse(replica, probeUserId, response)))
+        List<Topology.Node> replicas = context.healthyReplicas();
+        long[] latencyNanos = new long[replicas.size()];
+        Arrays.fill(latencyNanos, FanOutRecorder.FAILED_NANOS);
+        CompletableFuture<?>[] answers = IntStream.range(0, replicas.size())
+                .mapToObj(index -> context.connection()
+                        .getRows(replicas.get(index), request)
+                        .thenAccept(response -> {
+                            long answeredNanos = System.nanoTime();
+                            checkResponse(replicas.get(index), probeUserId, response);
+                            latencyNanos[index] = answeredNanos - acknowledgedNanos;
+                        }))
                 .toArray(CompletableFuture<?>[]::new);
         pendingCalls.trackCall(CompletableFuture.allOf(answers), (_, error) -> {
             if (error == null) {
-                latencies.recordSuccess(acknowledgedNanos, System.nanoTime());
+                latencies.recordSuccess(acknowledgedNanos, acknowledgedNanos + Longs.max(latencyNanos));
             } else {
-                latencies.recordFailure(acknowledgedNanos);
+                latencies.recordFailure(
+                        acknowledgedNanos, Calls.getErrorCode(error).name());
+            }
+            if (context.interval().contains(acknowledgedNanos)) {
+                fanOut.recordSample(latencyNanos);
             }
         });
     }
@@ -58,8 +79,15 @@ final class FreshnessProbe {
         return latencies.createSeries();
     }
 
+    /** Must be called after {@link #collectLatencies}. */
+    FanOutRecorder.Series getFanOut() {
+        return fanOut.createSeries();
+    }
+
     private void checkResponse(Topology.Node replica, long probeUserId, RowsResponse response) {
-        Calls.checkAvailable(response.getTokenReflected(), "The token is not reflected after %s", MAX_WAIT);
+        if (!response.getTokenReflected()) {
+            throw new TuvaluException(ErrorCode.STALE, "The token is not reflected after " + MAX_WAIT);
+        }
         int row = response.getPresentCount() - 1;
         int dimension = response.getEmbeddingsCount() / response.getPresentCount();
         boolean isChanged = response.getBiases(row) != 0

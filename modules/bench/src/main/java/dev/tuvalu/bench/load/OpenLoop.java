@@ -24,8 +24,11 @@ public final class OpenLoop {
                 context.healthyReplicas().size(),
                 events.collectLatencies(),
                 freshness.collectLatencies(),
+                freshness.getFanOut(),
                 scores.collectLatencies(),
+                scores.getCountsByReplica(),
                 lateness,
+                events.getWarmupEventCount(),
                 quality.collectPredictions(),
                 scores.measureResidentShare());
     }

@@ -5,6 +5,7 @@ import static dev.tuvalu.workload.Population.CATEGORY;
 import static dev.tuvalu.workload.Population.CLIP;
 import static dev.tuvalu.workload.Population.USER;
 
+import com.google.common.util.concurrent.AtomicLongMap;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.Limits;
 import dev.tuvalu.api.v1.RowsResponse;
@@ -15,12 +16,14 @@ import dev.tuvalu.bench.connection.Calls;
 import dev.tuvalu.bench.connection.ClusterConnection;
 import dev.tuvalu.bench.report.LatencyRecorder;
 import dev.tuvalu.bench.report.LatencySeries;
+import dev.tuvalu.client.CallListener;
 import dev.tuvalu.workload.TrafficGenerator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
-/** Sends the scoring requests, each with newly drawn candidates, to the healthy replicas in turn. */
+/** Sends the scoring requests, each with newly drawn candidates, through the routing client or to each replica in turn. */
 final class ScoreLoad {
     /**
      * Starting a call can take 80 us on a busy machine, and a thread needs headroom to recover from being descheduled.
@@ -37,6 +40,7 @@ final class ScoreLoad {
     private final LoadContext context;
     private final int candidateCount;
     private final LatencyRecorder latencies;
+    private final AtomicLongMap<String> countsByReplica = AtomicLongMap.create();
     private final PendingCalls pendingCalls = new PendingCalls();
 
     ScoreLoad(LoadContext context) {
@@ -52,7 +56,7 @@ final class ScoreLoad {
             long[][] columns = allocateColumns(candidateCount);
             return (index, dueNanos) -> {
                 if (pendingCalls.getCount() > Math.min(MAX_PENDING_REQUESTS, MAX_PENDING_CANDIDATES / candidateCount)) {
-                    latencies.recordFailure(dueNanos);
+                    latencies.recordFailure(dueNanos, LatencyRecorder.NOT_SENT);
                     return;
                 }
                 generator.setElapsedSeconds(context.getElapsedSeconds(dueNanos));
@@ -65,6 +69,10 @@ final class ScoreLoad {
     LatencySeries collectLatencies() {
         pendingCalls.waitForOutcomes();
         return latencies.createSeries();
+    }
+
+    Map<String, Long> getCountsByReplica() {
+        return Map.copyOf(countsByReplica.asMap());
     }
 
     /** Returns the fraction of a sample of candidates whose clip, author and category all have rows. */
@@ -82,29 +90,39 @@ final class ScoreLoad {
     }
 
     private void startRequest(ScoreRequest request, long index, long dueNanos) {
-        pendingCalls.trackCall(sendRequest(request, index), (response, error) -> {
-            if (error == null && response.getScoresCount() == candidateCount) {
-                latencies.recordSuccess(dueNanos, System.nanoTime());
-                return;
-            }
-            latencies.recordFailure(dueNanos);
-            if (error != null && Calls.getErrorCode(error) == ErrorCode.OVERLOADED) {
-                latencies.countRefusal(dueNanos);
-            }
-        });
+        pendingCalls.trackCall(
+                sendRequest(request, index, latencies.getAttemptCounter(dueNanos)), (response, error) -> {
+                    if (error != null) {
+                        latencies.recordFailure(
+                                dueNanos, Calls.getErrorCode(error).name());
+                    } else if (response.getScoresCount() != candidateCount) {
+                        latencies.recordFailure(dueNanos, ErrorCode.INTERNAL.name());
+                    } else {
+                        latencies.recordSuccess(dueNanos, System.nanoTime());
+                        if (context.interval().contains(dueNanos)) {
+                            countsByReplica.incrementAndGet(response.getReplica());
+                        }
+                    }
+                });
     }
 
-    private CompletableFuture<ScoreResponse> sendRequest(ScoreRequest request, long index) {
+    private CompletableFuture<ScoreResponse> sendRequest(ScoreRequest request, long index, CallListener listener) {
         ClusterConnection connection = context.connection();
         if (context.settings().failover()) {
-            return connection.scoreCandidates(request);
+            return connection.scoreCandidates(request, listener);
         }
         // Generators start at different replicas, so that no replica receives their requests in one burst.
         List<Topology.Node> replicas = context.healthyReplicas();
         long firstReplica = (long) context.generatorIndex()
                 * replicas.size()
                 / context.settings().generatorCount();
-        return connection.scoreCandidates(replicas.get((int) ((firstReplica + index) % replicas.size())), request);
+        return connection
+                .scoreCandidates(replicas.get((int) ((firstReplica + index) % replicas.size())), request)
+                .whenComplete((_, error) -> {
+                    if (error != null) {
+                        listener.recordFailedAttempt(Calls.getErrorCode(error));
+                    }
+                });
     }
 
     private static long[][] allocateColumns(int candidateCount) {

@@ -35,6 +35,7 @@ public record BenchReport(
             LatencySummary ackMs,
             LatencySummary scoreMs,
             LatencySummary generatorLatenessMs,
+            ReplicaSummary replicas,
             UsageSummary servers) {}
 
     /** Merges one partial report of each generator of a run, and completes the audit. */
@@ -105,11 +106,16 @@ public record BenchReport(
                         .average()
                         .orElseThrow(),
                 PredictionLog.summarizePredictions(
-                        generators.stream().map(Measurements::predictions).toList()),
+                        generators.stream().map(Measurements::predictions).toList(),
+                        reports.getFirst().initialEventCount()
+                                + generators.stream()
+                                        .mapToLong(Measurements::warmupEventCount)
+                                        .sum()),
                 mergeLatencies(generators, Measurements::freshness),
                 mergeLatencies(generators, Measurements::acknowledgements),
                 mergeLatencies(generators, Measurements::scores),
                 mergeLatencies(generators, Measurements::lateness),
+                ReplicaSummary.summarizeReplicas(generators),
                 UsageSummary.summarizeNodes(reports.getFirst().nodes(), settings.seconds()));
     }
 

@@ -1,16 +1,26 @@
 package dev.tuvalu.bench.report;
 
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.client.CallListener;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 
 /** Records each operation under the second in which it was due, and ignores those outside the timed interval. */
 public final class LatencyRecorder {
+    /** The error code of an operation that the generator omitted, because too many were unanswered. */
+    public static final String NOT_SENT = "NOT_SENT";
+
     private final TimedInterval interval;
     private final List<Histogram> histograms;
+    private final SortedMap<String, Long> errorsByCode = new TreeMap<>();
+    private final SortedMap<String, Long> failedAttemptsByCode = new TreeMap<>();
+    private final CallListener attemptCounter = new AttemptCounter();
     private long successCount;
-    private long refusalCount;
+    private long hedgeCount;
 
     public LatencyRecorder(TimedInterval interval) {
         this.interval = interval;
@@ -27,25 +37,44 @@ public final class LatencyRecorder {
     }
 
     /** Records an error or a timeout as an infinite latency. */
-    public synchronized void recordFailure(long dueNanos) {
+    public synchronized void recordFailure(long dueNanos, String errorCode) {
         recordMicros(dueNanos, LatencySeries.INFINITE_MICROS);
+        if (interval.contains(dueNanos)) {
+            errorsByCode.merge(errorCode, 1L, Long::sum);
+        }
     }
 
-    /** Counts one refused attempt. The operation's final outcome is recorded separately. */
-    public synchronized void countRefusal(long dueNanos) {
-        if (interval.contains(dueNanos)) {
-            refusalCount++;
-        }
+    /** Returns a listener that counts an operation's attempts. Its final outcome is recorded separately. */
+    public CallListener getAttemptCounter(long dueNanos) {
+        return interval.contains(dueNanos) ? attemptCounter : CallListener.NONE;
     }
 
     public synchronized LatencySeries createSeries() {
         return new LatencySeries(
-                histograms.stream().map(LatencySeries::encodeHistogram).toList(), successCount, refusalCount);
+                histograms.stream().map(LatencySeries::encodeHistogram).toList(),
+                successCount,
+                new Outcomes(hedgeCount, new TreeMap<>(errorsByCode), new TreeMap<>(failedAttemptsByCode)));
     }
 
     private void recordMicros(long dueNanos, long micros) {
         if (interval.contains(dueNanos)) {
             histograms.get(interval.getSecond(dueNanos)).recordValue(micros);
+        }
+    }
+
+    private final class AttemptCounter implements CallListener {
+        @Override
+        public void recordHedge() {
+            synchronized (LatencyRecorder.this) {
+                hedgeCount++;
+            }
+        }
+
+        @Override
+        public void recordFailedAttempt(ErrorCode code) {
+            synchronized (LatencyRecorder.this) {
+                failedAttemptsByCode.merge(code.name(), 1L, Long::sum);
+            }
         }
     }
 }

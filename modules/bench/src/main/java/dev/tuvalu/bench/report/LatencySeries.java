@@ -13,9 +13,8 @@ import org.HdrHistogram.Histogram;
  * @param histograms for each second, the latencies in microseconds of the operations that were due in it, as a
  *     compressed HdrHistogram in Base64; a failed operation has the value {@link #INFINITE_MICROS}
  * @param successCount the operations that succeeded within the timed interval, whenever they were due
- * @param refusalCount the attempts that a server refused as overloaded
  */
-public record LatencySeries(List<String> histograms, long successCount, long refusalCount) {
+public record LatencySeries(List<String> histograms, long successCount, Outcomes outcomes) {
     /** One hour, which exceeds every timeout. */
     static final long INFINITE_MICROS = 3_600_000_000L;
 
@@ -31,11 +30,17 @@ public record LatencySeries(List<String> histograms, long successCount, long ref
         return Base64.getEncoder().encodeToString(Arrays.copyOf(buffer.array(), length));
     }
 
-    Histogram decodeHistogram(int second) {
+    static Histogram decodeHistogram(String encodedHistogram) {
         try {
-            return Histogram.fromString(histograms.get(second));
+            return Histogram.fromString(encodedHistogram);
         } catch (DataFormatException error) {
-            throw new IllegalArgumentException("The histogram of second %d is corrupt".formatted(second), error);
+            throw new IllegalArgumentException("A histogram of the partial report is corrupt", error);
         }
+    }
+
+    static Histogram addHistograms(List<Histogram> histograms) {
+        Histogram sum = createHistogram();
+        histograms.forEach(sum::add);
+        return sum;
     }
 }

@@ -1,5 +1,7 @@
 package dev.tuvalu.bench.report;
 
+import static dev.tuvalu.bench.report.LatencySeries.addHistograms;
+
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.util.Comparator;
@@ -11,11 +13,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * The latencies of one kind of operation over all generators.
  *
+ * @param refusals the attempts that were refused as overloaded
  * @param worstWindow the 10 consecutive seconds with the highest p99
  */
 public record LatencySummary(
         @JsonUnwrapped Percentiles overall,
         long refusals,
+        @JsonUnwrapped Outcomes outcomes,
         @JsonProperty("worst_10s_window") Window worstWindow,
         List<Window> perSecond) {
     private static final int WINDOW_SECONDS = 10;
@@ -55,15 +59,19 @@ public record LatencySummary(
         int secondCount = series.getFirst().histograms().size();
         List<Histogram> seconds = IntStream.range(0, secondCount)
                 .mapToObj(second -> addHistograms(series.stream()
-                        .map(generator -> generator.decodeHistogram(second))
+                        .map(generator -> LatencySeries.decodeHistogram(
+                                generator.histograms().get(second)))
                         .toList()))
                 .toList();
         Window worstWindow = listWindows(seconds, Math.min(WINDOW_SECONDS, secondCount)).stream()
                 .max(Comparator.comparing(window -> window.percentiles().p99(), Comparator.nullsFirst(Double::compare)))
                 .orElseThrow();
+        Outcomes outcomes = Outcomes.mergeOutcomes(
+                series.stream().map(LatencySeries::outcomes).toList());
         return new LatencySummary(
                 Percentiles.fromHistogram(addHistograms(seconds)),
-                series.stream().mapToLong(LatencySeries::refusalCount).sum(),
+                outcomes.countRefusals(),
+                outcomes,
                 worstWindow,
                 listWindows(seconds, 1));
     }
@@ -73,11 +81,5 @@ public record LatencySummary(
                 .mapToObj(start -> new Window(
                         start, Percentiles.fromHistogram(addHistograms(seconds.subList(start, start + length)))))
                 .toList();
-    }
-
-    private static Histogram addHistograms(List<Histogram> histograms) {
-        Histogram sum = LatencySeries.createHistogram();
-        histograms.forEach(sum::add);
-        return sum;
     }
 }

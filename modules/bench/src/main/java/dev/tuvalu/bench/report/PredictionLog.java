@@ -16,9 +16,15 @@ import org.jspecify.annotations.Nullable;
 public final class PredictionLog {
     private final ByteArrayDataOutput output = ByteStreams.newDataOutput();
 
-    /** The cluster's predict-then-learn results beside those of the hidden model; null where they are undefined. */
+    /**
+     * The cluster's predict-then-learn results beside those of the hidden model; null where they are undefined.
+     *
+     * @param events the sampled events of the timed interval
+     * @param earlierEvents all events that the cluster had received before the timed interval
+     */
     public record Summary(
             long events,
+            long earlierEvents,
             @Nullable Double auc,
             @Nullable Double logLoss,
             @Nullable Double hiddenModelAuc,
@@ -34,7 +40,7 @@ public final class PredictionLog {
         return Base64.getEncoder().encodeToString(output.toByteArray());
     }
 
-    static Summary summarizePredictions(List<String> encodedLogs) {
+    static Summary summarizePredictions(List<String> encodedLogs, long earlierEventCount) {
         var clusterMonitor = new QualityMonitor();
         var hiddenMonitor = new QualityMonitor();
         for (String encodedLog : encodedLogs) {
@@ -51,6 +57,7 @@ public final class PredictionLog {
         Quality hidden = hiddenMonitor.getQuality();
         return new Summary(
                 cluster.eventCount(),
+                earlierEventCount,
                 replaceNaN(cluster.auc()),
                 replaceNaN(cluster.logLoss()),
                 replaceNaN(hidden.auc()),

@@ -1,14 +1,24 @@
 package dev.tuvalu.bench.report;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.ImmutableMap;
 import dev.tuvalu.bench.report.BenchReport.Figures;
 import dev.tuvalu.bench.report.LatencySummary.Percentiles;
+import dev.tuvalu.bench.report.ReplicaSummary.Replica;
 import java.io.PrintWriter;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Locale;
+import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Prints a report's main figures for a terminal. */
 public final class ReportPrinter {
     private static final String LATENCY_ROW = "%-18s %11s %8s %8s %8s %8s %14s %8s %9s%n";
+    private static final int LISTED_REPLICA_COUNT = 4;
 
     private ReportPrinter() {}
 
@@ -26,14 +36,21 @@ public final class ReportPrinter {
                 figures.healthyReplicas(),
                 100 * figures.residentCandidateShare());
         output.printf(LATENCY_ROW, "ms", "count", "p50", "p99", "p99.9", "max", "worst 10 s p99", "errors", "refusals");
-        printLatencies("freshness", figures.freshnessMs(), output);
-        printLatencies("acknowledgement", figures.ackMs(), output);
-        printLatencies("scoring", figures.scoreMs(), output);
-        printLatencies("generator lateness", figures.generatorLatenessMs(), output);
+        var latencies = ImmutableMap.of(
+                "freshness", figures.freshnessMs(),
+                "acknowledgement", figures.ackMs(),
+                "scoring", figures.scoreMs(),
+                "generator lateness", figures.generatorLatenessMs());
+        latencies.forEach((name, summary) -> printLatencies(name, summary, output));
+        output.println();
+        latencies.forEach((name, summary) -> printFailures(name, summary.outcomes(), output));
+        printRouting(figures, output);
+        printFanOut(figures.replicas(), output);
         output.printf(
-                "%nPredict-then-learn AUC %s on %,d events; hidden model %s.%n",
+                "Predict-then-learn AUC %s on %,d sampled events, after %,d earlier events; hidden model %s.%n",
                 formatNumber(figures.quality().auc(), 4),
                 figures.quality().events(),
+                figures.quality().earlierEvents(),
                 formatNumber(figures.quality().hiddenModelAuc(), 4));
         printUsage(figures.servers(), output);
     }
@@ -51,6 +68,67 @@ public final class ReportPrinter {
                 formatNumber(summary.worstWindow().percentiles().p99(), 1),
                 overall.errors(),
                 summary.refusals());
+    }
+
+    private static void printFailures(String name, Outcomes outcomes, PrintWriter output) {
+        if (!outcomes.errorsByCode().isEmpty()
+                || !outcomes.failedAttemptsByCode().isEmpty()) {
+            output.printf(
+                    "Errors of %s: %s; failed attempts: %s.%n",
+                    name, outcomes.errorsByCode(), outcomes.failedAttemptsByCode());
+        }
+    }
+
+    private static void printRouting(Figures figures, PrintWriter output) {
+        long requestCount = figures.scoreMs().overall().count();
+        if (requestCount == 0) {
+            return;
+        }
+        List<Replica> replicas = sortReplicas(figures.replicas(), Replica::scoreShare);
+        output.printf(
+                "Scoring: %.1f hedges per 100 requests. A replica answered from %.2f%% (%s) to %.2f%% (%s); even is %.2f%%.%n",
+                100.0 * figures.scoreMs().outcomes().hedges() / requestCount,
+                100 * replicas.getFirst().scoreShare(),
+                replicas.getFirst().name(),
+                100 * replicas.getLast().scoreShare(),
+                replicas.getLast().name(),
+                100.0 / replicas.size());
+    }
+
+    private static void printFanOut(ReplicaSummary summary, PrintWriter output) {
+        if (summary.firstAnswerMs().count() == 0) {
+            return;
+        }
+        output.printf(
+                "Freshness p50/p99 until the first replica %s, and until half of the replicas %s.%n",
+                formatPercentiles(summary.firstAnswerMs()), formatPercentiles(summary.medianAnswerMs()));
+        List<Replica> replicas = sortReplicas(
+                summary, replica -> requireNonNullElse(replica.freshnessMs().p99(), 0.0));
+        output.printf(
+                "Freshness p50/p99 of the best replica %s, the median one %s, and the worst: %s.%n",
+                formatPercentiles(replicas.getFirst().freshnessMs()),
+                formatPercentiles(replicas.get(replicas.size() / 2).freshnessMs()),
+                listHighest(replicas, replica -> formatPercentiles(replica.freshnessMs())));
+        output.printf(
+                "Last to answer in the slowest 1%% of the samples: %s.%n",
+                listHighest(
+                        sortReplicas(summary, Replica::slowestSampleShare),
+                        replica -> formatNumber(100 * replica.slowestSampleShare(), 0) + "%"));
+    }
+
+    private static List<Replica> sortReplicas(ReplicaSummary summary, ToDoubleFunction<Replica> key) {
+        return summary.nodes().stream().sorted(Comparator.comparingDouble(key)).toList();
+    }
+
+    private static String listHighest(List<Replica> ascendingReplicas, Function<Replica, String> formatter) {
+        return ascendingReplicas.reversed().stream()
+                .limit(LISTED_REPLICA_COUNT)
+                .map(replica -> replica.name() + " " + formatter.apply(replica))
+                .collect(Collectors.joining(", "));
+    }
+
+    private static String formatPercentiles(Percentiles percentiles) {
+        return formatNumber(percentiles.p50(), 1) + "/" + formatNumber(percentiles.p99(), 1);
     }
 
     private static void printUsage(UsageSummary usage, PrintWriter output) {

@@ -3,6 +3,7 @@ package dev.tuvalu.bench.report;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import dev.tuvalu.api.ErrorCode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -33,10 +34,10 @@ class LatencySummaryTest {
 
     @Test
     void countsFailuresAsInfiniteAndIgnoresWarmup() {
-        first.recordFailure(-1);
+        first.recordFailure(-1, LatencyRecorder.NOT_SENT);
         first.recordSuccess(0, MILLISECOND);
-        second.recordFailure(SECOND);
-        second.countRefusal(SECOND);
+        second.recordFailure(SECOND, LatencyRecorder.NOT_SENT);
+        second.getAttemptCounter(SECOND).recordFailedAttempt(ErrorCode.OVERLOADED);
 
         LatencySummary summary = mergeRecorders();
 

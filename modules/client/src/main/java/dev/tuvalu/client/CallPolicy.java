@@ -1,0 +1,48 @@
+package dev.tuvalu.client;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The routing and timing of one {@link RetryingCall}.
+ *
+ * @param targetName describes the nodes that can serve the call, for the error when there is none
+ * @param limitsOverloadRetries whether a retry after {@code OVERLOADED} needs the budget, as a hedge does
+ */
+record CallPolicy<R>(
+        String targetName,
+        EndpointSelector selector,
+        AttemptBudget budget,
+        boolean limitsOverloadRetries,
+        long hedgeDelayNanos,
+        long timeoutNanos,
+        Feedback<R> feedback) {
+    /** Chooses the node of each attempt. */
+    interface EndpointSelector {
+        /** Returns null when no node is known or suitable; {@code unanswered} holds the attempts in flight. */
+        @Nullable
+        Endpoint selectEndpoint(@Nullable Endpoint previous, List<Endpoint> unanswered);
+    }
+
+    /** Receives the observations from which later policies are derived. */
+    interface Feedback<R> {
+        /** Runs for every successful attempt, those that lost to a hedge included. */
+        default void recordResponse(Endpoint endpoint, R response, long latencyNanos) {}
+
+        default void recordRefusal(Endpoint endpoint) {}
+
+        /** Runs at most once per call, when its first attempt is unanswered after the hedge delay. */
+        default void recordLateCall() {}
+    }
+
+    /** Returns a policy that does not adapt, and that retries an overload until the timeout. */
+    static <R> CallPolicy<R> createFixedPolicy(
+            String targetName,
+            EndpointSelector selector,
+            AttemptBudget budget,
+            long hedgeDelayNanos,
+            long timeoutNanos) {
+        return new CallPolicy<>(
+                targetName, selector, budget, false, hedgeDelayNanos, timeoutNanos, new Feedback<R>() {});
+    }
+}

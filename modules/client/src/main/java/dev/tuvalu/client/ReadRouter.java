@@ -1,0 +1,76 @@
+package dev.tuvalu.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Creates the policies of one kind of read, and adapts them to the replicas' responses. Thread-safe. The options that
+ * were compared are in journal/client-failover.md.
+ */
+final class ReadRouter<R> implements CallPolicy.Feedback<R> {
+    /** A token is normally reflected within this time, so a longer silence indicates a fault and not a wait. */
+    private static final long MAX_EXPECTED_WAIT_MILLIS = 200;
+
+    private static final int MAX_UNANSWERED_ATTEMPTS = 3;
+
+    /** A refusal is fast, so its real latency would attract calls. */
+    private static final double REFUSAL_LATENCY_NANOS = (double) MILLISECONDS.toNanos(500);
+
+    /** A higher age scales the latency sample in proportion, which leaves a lagging replica the CPU to catch up. */
+    private static final double MAX_NORMAL_AGE_MILLIS = 1_000;
+
+    private final Supplier<EndpointGroup> replicas;
+    private final ToLongFunction<R> getAgeMillis;
+    private final long timeoutNanos;
+    private final HedgeDelay hedgeDelay;
+    private final AttemptBudget budget = new AttemptBudget();
+
+    ReadRouter(ClientSettings settings, Supplier<EndpointGroup> replicas, ToLongFunction<R> getAgeMillis) {
+        this.replicas = replicas;
+        this.getAgeMillis = getAgeMillis;
+        timeoutNanos = settings.readTimeout().toNanos();
+        hedgeDelay = new HedgeDelay(settings.minHedgeDelay().toNanos());
+    }
+
+    /** Returns the policy of a new call, for which a replica may wait {@code waitMillis} before it answers. */
+    CallPolicy<R> createPolicy(long waitMillis) {
+        // The latency of a call that waits for a token says nothing about its replica's load.
+        boolean adapts = waitMillis == 0;
+        long delayNanos = adapts
+                ? hedgeDelay.assignDelayNanos()
+                : hedgeDelay.getDelayNanos() + MILLISECONDS.toNanos(Math.min(waitMillis, MAX_EXPECTED_WAIT_MILLIS));
+        return new CallPolicy<>(
+                "replica",
+                this::selectReplica,
+                budget,
+                true,
+                delayNanos,
+                timeoutNanos + MILLISECONDS.toNanos(waitMillis),
+                adapts ? this : new CallPolicy.Feedback<R>() {});
+    }
+
+    @Override
+    public void recordResponse(Endpoint endpoint, R response, long latencyNanos) {
+        endpoint.recordLatency(latencyNanos * Math.max(1, getAgeMillis.applyAsLong(response) / MAX_NORMAL_AGE_MILLIS));
+    }
+
+    @Override
+    public void recordRefusal(Endpoint endpoint) {
+        endpoint.recordLatency(REFUSAL_LATENCY_NANOS);
+    }
+
+    @Override
+    public void recordLateCall() {
+        hedgeDelay.recordLateCall();
+    }
+
+    private @Nullable Endpoint selectReplica(@Nullable Endpoint previous, List<Endpoint> unanswered) {
+        return unanswered.size() >= MAX_UNANSWERED_ATTEMPTS
+                ? null
+                : replicas.get().selectEndpoint(previous, unanswered);
+    }
+}
