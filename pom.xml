@@ -14,6 +14,7 @@
     <module>modules/client</module>
     <module>modules/core</module>
     <module>modules/simulator</module>
+    <module>modules/test-support</module>
     <module>modules/table</module>
     <module>modules/model</module>
     <module>modules/workload</module>

@@ -9,14 +9,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.client.ClientSettings;
 import dev.tuvalu.client.NodeClient;
-import dev.tuvalu.core.security.SecretFiles;
+import dev.tuvalu.testsupport.TestCertificate;
+import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Map;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
@@ -24,8 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class SecurityTest {
-    private static final String STORE_PASSWORD = "store-password";
-
     @TempDir
     Path directory;
 
@@ -64,30 +61,11 @@ class SecurityTest {
         }
     }
 
-    private Map<String, Object> createTlsConfig() throws Exception {
-        Path keyStore = directory.resolve("node.p12");
-        Path passwordFile = directory.resolve("password");
-        SecretFiles.writePrivateFile(passwordFile, STORE_PASSWORD);
-        Process keytool = new ProcessBuilder(
-                        Path.of(System.getProperty("java.home"), "bin", "keytool")
-                                .toString(),
-                        "-genkeypair",
-                        "-keyalg",
-                        "EC",
-                        "-dname",
-                        "CN=node",
-                        "-ext",
-                        "SAN=ip:127.0.0.1",
-                        "-keystore",
-                        keyStore.toString(),
-                        "-storepass",
-                        STORE_PASSWORD)
-                .start();
-        assertThat(keytool.waitFor()).isZero();
-        Files.setPosixFilePermissions(keyStore, PosixFilePermissions.fromString("rw-------"));
+    private Map<String, Object> createTlsConfig() throws IOException {
+        var certificate = TestCertificate.createCertificate(directory, "node");
         return Map.of(
                 "security.tls.enabled", true,
-                "security.tls.key_store", keyStore.toString(),
-                "security.tls.password_file", passwordFile.toString());
+                "security.tls.key_store", certificate.keyStore().toString(),
+                "security.tls.password_file", certificate.passwordFile().toString());
     }
 }

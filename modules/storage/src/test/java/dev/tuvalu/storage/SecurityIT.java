@@ -6,16 +6,14 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.collect.ObjectArrays;
 import dev.tuvalu.core.security.SecretFiles;
 import dev.tuvalu.core.storage.LedgerStore;
+import dev.tuvalu.testsupport.TestCertificate;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.Socket;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Properties;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
@@ -152,46 +150,13 @@ class SecurityIT {
         }
     }
 
-    private String[] createTlsSettings() throws IOException, InterruptedException {
-        Path passwordFile = directory.resolve("password");
-        Path keyStore = directory.resolve("cluster.p12");
-        Path certificate = directory.resolve("cluster.crt");
-        SecretFiles.createSecretIfAbsent(passwordFile);
-        runKeytool(
-                keyStore,
-                passwordFile,
-                "-genkeypair",
-                "-alias",
-                "node",
-                "-keyalg",
-                "EC",
-                "-dname",
-                "CN=tuvalu",
-                "-ext",
-                "san=ip:" + TestCluster.HOST);
-        runKeytool(keyStore, passwordFile, "-exportcert", "-alias", "node", "-file", certificate.toString());
-        runKeytool(
-                keyStore,
-                passwordFile,
-                "-importcert",
-                "-noprompt",
-                "-alias",
-                "trusted",
-                "-file",
-                certificate.toString());
-        Files.setPosixFilePermissions(keyStore, PosixFilePermissions.fromString("rw-------"));
+    private String[] createTlsSettings() throws IOException {
+        var certificate = TestCertificate.createCertificate(directory, "cluster");
+        certificate.addTrustedEntry(certificate.keyStore());
         return new String[] {
             "security.tls.enabled = true",
-            "security.tls.key_store = \"" + keyStore + "\"",
-            "security.tls.password_file = \"" + passwordFile + "\""
+            "security.tls.key_store = \"" + certificate.keyStore() + "\"",
+            "security.tls.password_file = \"" + certificate.passwordFile() + "\""
         };
-    }
-
-    private static void runKeytool(Path keyStore, Path passwordFile, String... arguments)
-            throws IOException, InterruptedException {
-        String keytool =
-                Path.of(System.getProperty("java.home"), "bin", "keytool").toString();
-        String[] common = {keytool, "-keystore", keyStore.toString(), "-storepass:file", passwordFile.toString()};
-        NodeProcess.runCommand(ObjectArrays.concat(common, arguments, String.class));
     }
 }

@@ -4,15 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.BytesValue;
 import dev.tuvalu.api.ErrorCode;
-import dev.tuvalu.core.security.SecretFiles;
 import dev.tuvalu.core.security.TlsSettings;
+import dev.tuvalu.testsupport.TestCertificate;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -72,9 +70,9 @@ class AuthenticationTest extends TransportFixture {
 
     @Test
     void acceptsOnlyTrustedCertificatesWithTls() throws Exception {
-        TlsSettings trusted = createTlsSettings("trusted.p12");
+        TlsSettings trusted = createTlsSettings("trusted");
         var untrusted = new TlsSettings(
-                createTlsSettings("untrusted.p12").keyStore(), trusted.trustStore(), trusted.passwordFile());
+                createTlsSettings("untrusted").keyStore(), trusted.trustStore(), trusted.passwordFile());
         String address = startTransport(0, "secret", Optional.of(trusted)).getAddress();
         BytesValue message = createMessage(3 << 20);
 
@@ -87,27 +85,8 @@ class AuthenticationTest extends TransportFixture {
         assertFailure(callEcho(startTransport(), address), ErrorCode.UNAVAILABLE, address);
     }
 
-    private TlsSettings createTlsSettings(String fileName) throws Exception {
-        Path passwordFile = directory.resolve("password");
-        SecretFiles.createSecretIfAbsent(passwordFile);
-        Path keyStore = directory.resolve(fileName);
-        Process keytool = new ProcessBuilder(
-                        Path.of(System.getProperty("java.home"), "bin", "keytool")
-                                .toString(),
-                        "-genkeypair",
-                        "-keyalg",
-                        "EC",
-                        "-dname",
-                        "CN=" + fileName,
-                        "-ext",
-                        "SAN=ip:127.0.0.1",
-                        "-keystore",
-                        keyStore.toString(),
-                        "-storepass:file",
-                        passwordFile.toString())
-                .start();
-        assertThat(keytool.waitFor()).isZero();
-        Files.setPosixFilePermissions(keyStore, PosixFilePermissions.fromString("rw-------"));
-        return new TlsSettings(keyStore, keyStore, passwordFile);
+    private TlsSettings createTlsSettings(String name) throws IOException {
+        var certificate = TestCertificate.createCertificate(directory, name);
+        return new TlsSettings(certificate.keyStore(), certificate.keyStore(), certificate.passwordFile());
     }
 }
