@@ -71,6 +71,11 @@ final class FailoverZooKeeper extends ZooKeeperClient {
         process(DisposableSession.EXPIRY_EVENT);
     }
 
+    /** Returns false during a replacement, and while calls can still reach the superclass's own first session. */
+    boolean hasSession() {
+        return session.get() != null;
+    }
+
     /** Called by the superclass, on a thread of its own, after it has closed an expired session. */
     @Override
     protected ZooKeeper createZooKeeper() throws IOException {
