@@ -2,7 +2,8 @@
 <!-- Logs go to standard error, or to at most four files of 16 MB when TUVALU_LOG_FILE is set. -->
 <Configuration status="error" shutdownHook="disable">
   <Properties>
-    <Property name="pattern">%d{ISO8601_OFFSET_DATE_TIME_HHCMM} %-5level [%thread] %logger{1} %message%n</Property>
+    <!-- BookKeeper puts the details of a message, such as the address, into the context map. -->
+    <Property name="pattern">%d{ISO8601_OFFSET_DATE_TIME_HHCMM} %-5level [%thread] %logger{1} %message%notEmpty{ %X}%n</Property>
   </Properties>
   <Appenders>
     <Select>
@@ -28,14 +29,24 @@
     <Logger name="org.apache.zookeeper" level="${env:TUVALU_LIBRARY_LOG_LEVEL:-error}"/>
     <!-- Logs a stack trace whenever two handles of one ledger close, because the second finds no watch to remove. -->
     <Logger name="org.apache.bookkeeper.meta.AbstractZkLedgerManager" level="${env:TUVALU_LIBRARY_LOG_LEVEL:-off}"/>
-    <!-- A new storage node logs an error with a stack trace, because its journal has no mark yet. -->
-    <Logger name="org.apache.bookkeeper.bookie.Journal">
-      <StringMatchFilter text="this is okay if it is the first time" onMatch="DENY" onMismatch="NEUTRAL"/>
-    </Logger>
     <Root level="${env:TUVALU_LIBRARY_LOG_LEVEL:-warn}">
-      <!-- BookKeeper logs an error for every entry that it cannot send to a stopped storage node. -->
       <AppenderRef ref="output">
-        <BurstFilter level="error" rate="10" maxBurst="200"/>
+        <Filters>
+          <!-- A new storage node's journal has no mark yet. -->
+          <StringMatchFilter text="this is okay if it is the first time" onMatch="DENY" onMismatch="NEUTRAL"/>
+          <!-- A hint to the page cache, which BookKeeper then stops giving. -->
+          <StringMatchFilter text="Failed to perform posix_fadvise" onMatch="DENY" onMismatch="NEUTRAL"/>
+          <!-- Every takeover and storage probe fences a ledger. -->
+          <RegexFilter regex="Ledger fenced" onMatch="DENY" onMismatch="NEUTRAL"/>
+          <!-- Nodes start in any order, and Tuvalu logs what each is waiting for. -->
+          <RegexFilter regex="Failed to create zookeeper client|Not enough bookies to create ledger"
+                       onMatch="DENY" onMismatch="NEUTRAL"/>
+          <!-- A coordinator closes its election connections when it begins to vote. -->
+          <RegexFilter regex="Exception while submitting quorum connection request|Failed to send last message.*"
+                       onMatch="DENY" onMismatch="NEUTRAL"/>
+          <!-- BookKeeper logs an error for every entry that it cannot send to a stopped storage node. -->
+          <BurstFilter level="error" rate="10" maxBurst="200"/>
+        </Filters>
       </AppenderRef>
     </Root>
   </Loggers>

@@ -17,6 +17,7 @@ import org.slf4j.LoggerFactory;
 public final class StorageProbe {
     private static final Logger LOGGER = LoggerFactory.getLogger(StorageProbe.class);
     private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+    private static final int FAILURES_PER_LOG_LINE = 60;
 
     /** The path is never written, so {@link LedgerCollector} treats the ledger of an interrupted probe as an orphan. */
     private static final LedgerLabel LABEL =
@@ -25,6 +26,7 @@ public final class StorageProbe {
     private final Storage storage;
     private final LoopFutures futures;
     private volatile boolean succeeded;
+    private long failureCount;
 
     public StorageProbe(Storage storage, EventLoop loop) {
         this.storage = storage;
@@ -44,7 +46,9 @@ public final class StorageProbe {
         var metadata = Log.createCell(LABEL.path(), storage.metadata(), futures).readLinearizable();
         var created = futures.chainStage(metadata, _ -> OpenLedger.create(storage.ledgers(), LABEL, futures));
         futures.loop().onComplete(futures.chainStage(created, this::recoverAndRead), _ -> succeeded = true, error -> {
-            LOGGER.debug("The storage probe failed; retrying: {}", error.getMessage());
+            if (failureCount++ % FAILURES_PER_LOG_LINE == 0) {
+                LOGGER.info("Waiting for the storage nodes: {}", error.getMessage());
+            }
             futures.loop().schedule(RETRY_DELAY, this::runProbe);
         });
     }
