@@ -17,7 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
@@ -34,6 +34,8 @@ class LifecycleIT {
     private static final long USER_ID = 42;
 
     private static Path directory;
+
+    @AutoClose
     private static TestCluster cluster;
 
     @BeforeAll
@@ -44,13 +46,6 @@ class LifecycleIT {
             var batch = new EventBatchBuilder(List.of("user", "clip", "author", "category"));
             client.sendEvents(batch.addEvent("like", USER_ID, 1, 2, 3).build("first"))
                     .join();
-        }
-    }
-
-    @AfterAll
-    static void stopCluster() {
-        if (cluster != null) {
-            cluster.close();
         }
     }
 

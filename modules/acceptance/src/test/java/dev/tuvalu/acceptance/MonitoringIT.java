@@ -34,7 +34,6 @@ import org.junit.jupiter.api.io.TempDir;
 /** The metrics and the status page of a real cluster under light traffic. */
 @Timeout(600)
 class MonitoringIT {
-    private static final Path REPOSITORY = Path.of("../..");
     private static final String METRIC_NAME = "\\b(tuvalu_\\w+)";
 
     @AutoClose
@@ -165,7 +164,7 @@ class MonitoringIT {
     }
 
     private static String readFile(String path) throws IOException {
-        return Files.readString(REPOSITORY.resolve(path));
+        return Files.readString(ExternalTools.REPOSITORY.resolve(path));
     }
 
     private static Set<String> findMatches(String regexWithOneGroup, String text) {

@@ -19,7 +19,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
@@ -43,7 +43,10 @@ class ReplayIT {
             .toList();
 
     private static Path directory;
+
+    @AutoClose
     private static TestCluster cluster;
+
     private static int replayCount;
 
     @BeforeAll
@@ -52,13 +55,6 @@ class ReplayIT {
         writeEvents();
         cluster = TestCluster.startCluster(
                 directory.resolve("cluster"), "--set", "cluster.shards=2", "--set", "checkpoint.interval=3s");
-    }
-
-    @AfterAll
-    static void stopCluster() {
-        if (cluster != null) {
-            cluster.close();
-        }
     }
 
     @Test

@@ -5,11 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tuvalu.api.v1.RowsRequest;
 import dev.tuvalu.client.EventBatchBuilder;
 import dev.tuvalu.client.TuvaluClient;
-import dev.tuvalu.core.security.SecretFiles;
+import dev.tuvalu.testsupport.TestCertificate;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -40,19 +39,17 @@ class TlsIT {
             String url = "--url=" + cluster.getNode("replica-0").url();
             String apiToken = "--api-token-file=" + directory.resolve("cluster/api-token");
             assertThat(url).contains("https://");
-            CommandResult.runTuvalu("status", url, apiToken, "--ca-certificate", directory.resolve("node.pem"))
-                    .assertSuccess();
+            CommandResult status =
+                    CommandResult.runTuvalu("status", url, apiToken, "--ca-certificate", directory.resolve("node.pem"));
+            status.assertSuccess();
+            assertThat(status.output()).contains("4 of 4 registered storage nodes are writable");
             assertThat(CommandResult.runTuvalu("status", url, apiToken).exitStatus())
                     .isEqualTo(1);
         }
     }
 
     private Path createTlsConfig() throws IOException {
-        SecretFiles.createSecretIfAbsent(directory.resolve("password"));
-        runKeytool("-genkeypair -keystore node.p12 -keyalg EC -dname CN=node -ext SAN=ip:127.0.0.1");
-        runKeytool("-exportcert -keystore node.p12 -rfc -file node.pem");
-        runKeytool("-importcert -keystore trust.p12 -noprompt -file node.pem");
-        Files.setPosixFilePermissions(directory.resolve("node.p12"), PosixFilePermissions.fromString("rw-------"));
+        TestCertificate.createCertificate(directory, "node").addTrustedEntry(directory.resolve("trust.p12"));
         return Files.writeString(directory.resolve("tls.conf"), """
                 cluster.shards = 2
                 security.tls {
@@ -62,12 +59,5 @@ class TlsIT {
                   password_file = "%1$s/password"
                 }
                 """.formatted(directory));
-    }
-
-    private void runKeytool(String arguments) throws IOException {
-        var builder = new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "keytool").toString());
-        builder.command().addAll(List.of((arguments + " -storepass:file password").split(" ")));
-        CommandResult.runProcess(builder.directory(directory.toFile())).assertSuccess();
     }
 }

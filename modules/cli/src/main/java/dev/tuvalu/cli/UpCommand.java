@@ -39,7 +39,7 @@ final class UpCommand extends Subcommand {
                 getOutput().printf("  %-10s  %s%n", node.name(), node.url());
             }
         }
-        getOutput().printf("The API token is in %s.%n", directory.getDirectory().resolve("cluster.json"));
+        getOutput().printf("The API token is in %s.%n", directory.getDirectory().resolve("api-token"));
         return ExitCode.OK;
     }
 }

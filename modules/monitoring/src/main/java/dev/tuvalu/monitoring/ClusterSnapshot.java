@@ -107,9 +107,10 @@ record ClusterSnapshot(
 
     /** Storage nodes are not members, so this takes the view of a node that writes to them. */
     private RoleCount countStorageNodes() {
-        NodeSample writer = samples.values().stream()
+        StatusResponse writer = samples.values().stream()
+                .map(NodeSample::getStatus)
                 .max(Comparator.comparingInt(ClusterSnapshot::countRegisteredStorageNodes))
-                .orElse(NodeSample.getDefaultInstance());
+                .orElse(StatusResponse.getDefaultInstance());
         return RoleCount.newBuilder()
                 .setRole(ClusterGauges.formatRole(Role.STORAGE))
                 .setReadyCount(writer.getWritableStorageCount())
@@ -117,8 +118,8 @@ record ClusterSnapshot(
                 .build();
     }
 
-    private static int countRegisteredStorageNodes(NodeSample sample) {
-        return sample.getWritableStorageCount() + sample.getReadOnlyStorageCount();
+    private static int countRegisteredStorageNodes(StatusResponse status) {
+        return status.getWritableStorageCount() + status.getReadOnlyStorageCount();
     }
 
     /** Counts each shard once, by its largest copy. */

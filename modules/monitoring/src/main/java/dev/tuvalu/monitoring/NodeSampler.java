@@ -39,6 +39,11 @@ public final class NodeSampler {
                                 context.getModelLoops().getLast()));
     }
 
+    /** Returns the storage nodes in {@code state} that this node knows of, or 0 if it has no storage client. */
+    public static int countStorageNodes(MeterRegistry registry, String state) {
+        return (int) readGauge(registry.find("tuvalu.storage.nodes").tag("state", state));
+    }
+
     private static NodeSample createSample(MeterRegistry registry, StatusResponse status) {
         Search scoring = registry.find("tuvalu.api.request.duration").tag("operation", "score");
         Search errors = registry.find("tuvalu.api.errors").tag("operation", Set.of("events", "score")::contains);
@@ -52,9 +57,7 @@ public final class NodeSampler {
                 .putCounters("errors", sumCounters(errors))
                 .setAuc(readGauge(registry.find("tuvalu.model.auc")))
                 .setLogLoss(readGauge(registry.find("tuvalu.model.log.loss")))
-                .setResidentBytes((long) readGauge(registry.find("process.resident.memory")))
-                .setWritableStorageCount(countStorageNodes(registry, "writable"))
-                .setReadOnlyStorageCount(countStorageNodes(registry, "read_only"));
+                .setResidentBytes((long) readGauge(registry.find("process.resident.memory")));
         addHistogram(sample, "score", scoring);
         for (FreshnessStage stage : FreshnessStage.values()) {
             if (REPLICA_STAGES.contains(stage) == status.getRole().equals("replica")) {
@@ -79,10 +82,6 @@ public final class NodeSampler {
         }
         sample.putHistograms(
                 key, histogram.addCumulativeCounts(snapshot.count()).build());
-    }
-
-    private static int countStorageNodes(MeterRegistry registry, String state) {
-        return (int) readGauge(registry.find("tuvalu.storage.nodes").tag("state", state));
     }
 
     private static double sumCounters(Search search) {

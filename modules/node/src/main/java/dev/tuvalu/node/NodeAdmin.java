@@ -18,6 +18,7 @@ import dev.tuvalu.core.proto.Overview;
 import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.core.service.AdminService;
+import dev.tuvalu.monitoring.NodeSampler;
 import dev.tuvalu.monitoring.OverviewCollector;
 import dev.tuvalu.shard.ShardExport;
 import dev.tuvalu.shard.ShardStore;
@@ -49,6 +50,8 @@ record NodeAdmin(
                 .setName(context.name())
                 .setRole(formatRole(role))
                 .setReady(isReady())
+                .setWritableStorageCount(NodeSampler.countStorageNodes(context.metrics(), "writable"))
+                .setReadOnlyStorageCount(NodeSampler.countStorageNodes(context.metrics(), "read_only"))
                 .build();
     }
 

@@ -1,8 +1,10 @@
 package dev.tuvalu.cli.status;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import dev.tuvalu.api.v1.PartitionStatus;
 import dev.tuvalu.api.v1.ShardStatus;
 import dev.tuvalu.api.v1.StatusResponse;
+import dev.tuvalu.cli.local.NodeRole;
 import java.util.Locale;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +30,8 @@ record NodeStatus(
         long tableBytes,
         long backlogBytes,
         @Nullable Long lagMs,
-        @Nullable String error) {
+        @Nullable String error,
+        @JsonIgnore StorageCounts storage) {
     enum State {
         READY,
         NOT_READY,
@@ -41,6 +44,10 @@ record NodeStatus(
         public String toString() {
             return name().toLowerCase(Locale.ROOT);
         }
+    }
+
+    boolean hasRole(NodeRole expectedRole) {
+        return role.equals(expectedRole.toString());
     }
 
     static NodeStatus summarizeResponse(
@@ -75,6 +82,7 @@ record NodeStatus(
                         .map(ShardStatus::getError)
                         .filter(error -> !error.isEmpty())
                         .findFirst()
-                        .orElse(null));
+                        .orElse(null),
+                new StorageCounts(response.getWritableStorageCount(), response.getReadOnlyStorageCount()));
     }
 }

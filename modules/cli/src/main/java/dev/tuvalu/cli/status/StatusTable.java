@@ -29,9 +29,10 @@ public final class StatusTable {
         List<NodeStatus> nodes = status.nodes();
         String summary = String.format(
                 Locale.ROOT,
-                "%d of %d nodes are ready.%s\n\n%s%s\n\n",
+                "%d of %d nodes are ready.%s%s\n\n%s%s\n\n",
                 countReadyNodes(nodes),
                 nodes.size(),
+                formatStorage(status.storage()),
                 formatModelSize(status),
                 formatErrors(nodes),
                 formatRoles(nodes));
@@ -60,10 +61,16 @@ public final class StatusTable {
                 .toList();
     }
 
+    private static String formatStorage(@Nullable StorageCounts storage) {
+        return storage == null
+                ? ""
+                : " %d of %d registered storage nodes are writable.".formatted(storage.writable(), storage.getTotal());
+    }
+
     /** Only shard owners report the model's rows, so the count is unknown without a ready trainer. */
     private static String formatModelSize(ClusterStatus status) {
-        boolean hasReadyTrainer = status.nodes().stream()
-                .anyMatch(node -> node.role().equals(NodeRole.TRAINER.toString()) && node.state() == State.READY);
+        boolean hasReadyTrainer =
+                status.nodes().stream().anyMatch(node -> node.hasRole(NodeRole.TRAINER) && node.state() == State.READY);
         return hasReadyTrainer ? String.format(Locale.ROOT, " The model has %,d rows.", status.rowCount()) : "";
     }
 
@@ -79,9 +86,8 @@ public final class StatusTable {
         List<List<String>> rows = new ArrayList<>();
         rows.add(List.of("ROLE", "READY", "ROWS HELD", "TABLES", "BACKLOG", "MEDIAN LAG", "WORST LAG"));
         for (NodeRole role : NodeRole.values()) {
-            List<NodeStatus> members = nodes.stream()
-                    .filter(node -> node.role().equals(role.toString()))
-                    .toList();
+            List<NodeStatus> members =
+                    nodes.stream().filter(node -> node.hasRole(role)).toList();
             List<Long> lags = listSortedLags(members);
             if (!members.isEmpty()) {
                 rows.add(List.of(

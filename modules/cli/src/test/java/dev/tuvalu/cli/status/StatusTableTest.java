@@ -22,7 +22,7 @@ class StatusTableTest {
         nodes.add(createNode("replica-59", "replica", State.NOT_READY, "loading", Long.MAX_VALUE));
 
         assertThat(StatusTable.formatStatus(new ClusterStatus(nodes), false)).isEqualTo("""
-                61 of 62 nodes are ready. The model has 1,000 rows.
+                61 of 62 nodes are ready. 3 of 4 registered storage nodes are writable. The model has 1,000 rows.
 
                 ROLE     READY  ROWS HELD  TABLES  BACKLOG  MEDIAN LAG  WORST LAG
                 trainer  2/2    2,000      -       -        -           -
@@ -37,7 +37,7 @@ class StatusTableTest {
     }
 
     @Test
-    void omitsTheModelSizeWithoutAReadyTrainer() {
+    void omitsTheModelSizeAndStorageWhenOnlyReplicasAnswer() {
         var status = new ClusterStatus(List.of(createNode("replica-0", "replica", State.READY, "serving", 100)));
 
         assertThat(StatusTable.formatStatus(status, false)).startsWith("1 of 1 nodes are ready.\n");
@@ -49,6 +49,8 @@ class StatusTableTest {
                         .setState(shardState)
                         .setRowCount(1000)
                         .setLagMs(lagMillis))
+                .setWritableStorageCount(3)
+                .setReadOnlyStorageCount(1)
                 .build();
         return NodeStatus.summarizeResponse(name, role, state, null, null, response);
     }
