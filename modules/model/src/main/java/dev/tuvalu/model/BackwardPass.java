@@ -18,6 +18,10 @@ public final class BackwardPass {
     private final Matrix hiddenJacobians;
 
     private final Matrix inputJacobians;
+    private final Matrix firstHiddenJacobians;
+    /** For a single event, the partial sums of each input's Jacobian. */
+    private final Matrix inputProducts;
+
     private final Matrix[] featureJacobians;
     private final Matrix requestPartners;
     private final Matrix candidatePartners;
@@ -39,6 +43,8 @@ public final class BackwardPass {
         transposedWeights = Matrix.allocate(shape.hiddenUnitCount(), shape.getInputCount());
         hiddenJacobians = Matrix.allocate(BLOCK_SIZE, shape.hiddenUnitCount());
         inputJacobians = Matrix.allocate(BLOCK_SIZE, shape.getInputCount());
+        firstHiddenJacobians = hiddenJacobians.repeatFirstRow();
+        inputProducts = Matrix.allocate(shape.getInputCount(), VectorMath.MAX_LANES);
         requestPartners = Matrix.allocate(BLOCK_SIZE, shape.getPaddedDimension());
         candidatePartners = Matrix.allocate(BLOCK_SIZE, shape.getPaddedDimension());
         featureJacobians = new Matrix[shape.featureCount()];
@@ -56,6 +62,40 @@ public final class BackwardPass {
      * @param labels holds the block's labels, 1 or 0, at {@code offset}
      */
     public void propagateErrors(DenseNetwork network, float[] probabilities, byte[] labels, int offset, int count) {
+        computeErrors(probabilities, labels, offset, count);
+        computePartialJacobians(network);
+        transposeWeights(network);
+        MatrixMath.addProduct(
+                hiddenJacobians,
+                transposedWeights,
+                0,
+                inputJacobians,
+                count,
+                shape.hiddenUnitCount(),
+                shape.getInputCount());
+        addDenseCurvatures();
+        addDenseGradient();
+    }
+
+    /** Propagates the error of a block of one event, and keeps nothing of {@code network}, which may then change. */
+    void propagateSingleError(DenseNetwork network, float[] probability, byte[] label) {
+        computeErrors(probability, label, 0, 1);
+        computePartialJacobians(network);
+        int inputCount = shape.getInputCount();
+        Arrays.fill(inputProducts.values(), 0);
+        MatrixMath.addPartialDotProducts(
+                1,
+                network.getHiddenWeights(),
+                firstHiddenJacobians,
+                inputProducts,
+                inputCount,
+                shape.hiddenUnitCount());
+        MatrixMath.addPartialSums(inputProducts, inputJacobians.values(), inputCount);
+        addDenseCurvatures();
+        addDenseGradient();
+    }
+
+    private void computeErrors(float[] probabilities, byte[] labels, int offset, int count) {
         eventCount = count;
         for (int event = 0; event < count; event++) {
             float probability = probabilities[offset + event];
@@ -63,9 +103,6 @@ public final class BackwardPass {
             // A confident, wrong prediction has almost no curvature, and its Newton step would be unbounded.
             curvatures[event] = Math.max(probability * (1 - probability), Math.abs(errors[event]) / 4);
         }
-        computeJacobians(network);
-        addDenseCurvatures();
-        addDenseGradient();
     }
 
     /** Adds the block's gradients for one feature; event {@code i} uses the row at {@code rowIndexes[offset + i]}. */
@@ -83,14 +120,15 @@ public final class BackwardPass {
         }
     }
 
-    private void computeJacobians(DenseNetwork network) {
-        int unitCount = shape.hiddenUnitCount();
-        int inputCount = shape.getInputCount();
-        transposeWeights(network);
+    /** Computes the hidden Jacobians, and the factorization machine's part of the input Jacobians. */
+    private void computePartialJacobians(DenseNetwork network) {
         MatrixMath.selectWherePositive(
-                forward.getActivations(), network.getOutputWeights(), hiddenJacobians, eventCount, unitCount);
+                forward.getActivations(),
+                network.getOutputWeights(),
+                hiddenJacobians,
+                eventCount,
+                shape.hiddenUnitCount());
         computePairJacobians();
-        MatrixMath.addProduct(hiddenJacobians, transposedWeights, 0, inputJacobians, eventCount, unitCount, inputCount);
     }
 
     /** An embedding's derivative in the factorization machine is the weighted sum of all other embeddings. */

@@ -39,11 +39,6 @@ public final class DenseOptimizer {
     public Result applyGradients(DenseNetwork network, ByteString state, List<ByteString> gradients) {
         var gradient = new DenseGradient(shape);
         gradients.forEach(gradient::addEncoded);
-        return applyGradient(network, state, gradient);
-    }
-
-    /** Applies one gradient that has not been encoded. */
-    public Result applyGradient(DenseNetwork network, ByteString state, DenseGradient gradient) {
         long eventCount = gradient.getEventCount();
         if (eventCount == 0) {
             return new Result(network, state, 0);
@@ -54,22 +49,27 @@ public final class DenseOptimizer {
                     .asFloatBuffer()
                     .get(evidence);
         }
-        var parameters = new float[shape.getParameterCount()];
+        var next = new DenseNetwork(shape, network.getParameters().clone());
+        updateInPlace(next, evidence, gradient);
+        return new Result(
+                next, BinaryFormat.finishMessage(BinaryFormat.startMessage(STATE_BODY_BYTES), evidence), eventCount);
+    }
+
+    /** Applies {@code gradient} to a network that the caller has not shared. */
+    void updateInPlace(DenseNetwork network, float[] evidence, DenseGradient gradient) {
+        float eventCount = (float) gradient.getEventCount();
         for (int layer = 0; layer < ModelShape.LAYER_COUNT; layer++) {
             float curvature = gradient.getCurvature(layer);
-            float rate = layerRates[layer].computeRate(
-                    evidence[layer], curvature, damping.computeFactor((float) eventCount));
-            evidence[layer] = layerRates[layer].updateEvidence(evidence[layer], curvature, (float) eventCount);
-            int offset = shape.getLayerOffset(layer);
-            int length = shape.getLayerOffset(layer + 1) - offset;
-            VectorMath.scaleAndClip(
-                    -rate, LearningRate.MAX_UPDATE, gradient.getValues(), offset, parameters, offset, length);
+            float rate = layerRates[layer].computeRate(evidence[layer], curvature, damping.computeFactor(eventCount));
+            evidence[layer] = layerRates[layer].updateEvidence(evidence[layer], curvature, eventCount);
+            VectorMath.addClipped(
+                    -rate,
+                    LearningRate.MAX_UPDATE,
+                    gradient.getValues(),
+                    network.getParameters(),
+                    MAX_WEIGHT,
+                    shape.getLayerOffset(layer),
+                    shape.getLayerOffset(layer + 1));
         }
-        VectorMath.addScaled(1, network.getParameters(), 0, parameters, 0, parameters.length);
-        VectorMath.scaleAndClip(1, MAX_WEIGHT, parameters, 0, parameters, 0, parameters.length);
-        return new Result(
-                new DenseNetwork(shape, parameters),
-                BinaryFormat.finishMessage(BinaryFormat.startMessage(STATE_BODY_BYTES), evidence),
-                eventCount);
     }
 }
