@@ -52,9 +52,9 @@ class DataCommandsTest {
 
     @Test
     void benchRefusesNewerPartialReport() throws IOException {
-        assertThat(runCommand("bench", "--merge", writeFile("{\"format_version\": 2}")))
+        assertThat(runCommand("bench", "--merge", writeFile("{\"format_version\": 999}")))
                 .isEqualTo(1);
-        assertThat(output.toString()).contains("format_version is \"2\"");
+        assertThat(output.toString()).contains("format_version is \"999\"");
     }
 
     private String writeFile(String text) throws IOException {
