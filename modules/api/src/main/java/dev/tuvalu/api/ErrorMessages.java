@@ -25,9 +25,9 @@ public final class ErrorMessages {
                 "%d is not an index into the %d action_names".formatted(nameIndex, nameCount));
     }
 
-    /** Quotes a caller's value, truncated so that the error stays small. */
+    /** Quotes a caller's value, truncated so that the error stays small and on one line. */
     public static String quoteValue(String value) {
-        return '"' + truncateValue(value) + '"';
+        return '"' + truncateValue(value).replace("\r", "\\r").replace("\n", "\\n") + '"';
     }
 
     public static String truncateValue(String value) {

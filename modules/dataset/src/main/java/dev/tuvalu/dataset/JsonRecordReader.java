@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
 import java.io.IOException;
 import java.io.Reader;
 import java.util.Arrays;
@@ -13,13 +14,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a sequence of JSON objects. Numbers are taken as their source text, so no ID passes through a double. */
 final class JsonRecordReader implements RecordReader {
+    /** Python writes NaN for a missing number, which must not fail a field that is ignored. */
+    private static final JsonFactory JSON = JsonFactory.builder()
+            .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+            .build();
+
     private final JsonParser parser;
     private final List<String> fieldNames;
     private final @Nullable String[] values;
     private final JsonLocation[] locations;
 
     JsonRecordReader(Reader text, List<String> fieldNames) throws IOException {
-        this.parser = new JsonFactory().createParser(text);
+        this.parser = JSON.createParser(text);
         this.fieldNames = fieldNames;
         this.values = new String[fieldNames.size()];
         this.locations = new JsonLocation[fieldNames.size()];

@@ -38,7 +38,7 @@ class EventReaderTest {
                 "My \"export\"\n\nuser;clip;action\n\n0;18446744073709551615;skip;\n;;\n7;8;like\n \n",
                 "\"user\",\"clip\",\"action\",\"note\"\n\"0\",\"18446744073709551615\",skip,\"a\nb\"\n7,8,like\n",
                 "\uFEFF{\"user\":0,\"clip\":18446744073709551615,\"action\":\"skip\"}\r\n\r\n"
-                        + "{\"Action\":\"LIKE\",\"extra\":{\"user\":1},\"clip\":\"8\",\"user\":7}"
+                        + "{\"Action\":\"LIKE\",\"extra\":{\"user\":NaN},\"clip\":\"8\",\"user\":7}"
             })
     void readsEqualEventsFromEveryForm(String text) throws IOException {
         assertThat(readEvents(text.getBytes(UTF_8))).isEqualTo(EXPECTED_EVENTS);
@@ -64,6 +64,7 @@ class EventReaderTest {
                 Arguments.of(PLAIN_CSV + "-1,2,skip", "line 4, column 1 (user): \"-1\""),
                 Arguments.of(PLAIN_CSV + "18446744073709551616,2,skip", "line 4, column 1 (user)"),
                 Arguments.of(PLAIN_CSV + "1,2,dance", "line 4, column 3 (action): \"dance\" is not one of"),
+                Arguments.of(PLAIN_CSV + "1,2,\"a\r\nb\"", "(action): \"a\\r\\nb\" is not one of"),
                 Arguments.of(PLAIN_CSV + "1,2", "line 4, column 3 (action): the value is missing"),
                 Arguments.of(PLAIN_CSV + "1,234,5,skip", "line 4 has 4 values"),
                 Arguments.of(PLAIN_CSV + "1,2,\"skip\n3,4,skip", "after line 3 has unbalanced quotes"),
