@@ -8,18 +8,18 @@ import dev.tuvalu.shard.ShardCopy;
 import dev.tuvalu.shard.proto.SegmentChunk;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Writes an owner's checkpoints and truncates its delta log. Segments are copied between steps, one chunk at a time and
- * at a limited rate, so training never pauses. Confined to the copy's loop.
+ * Writes an owner's checkpoints and truncates its delta log. Segments are copied between steps, one chunk at a time, so
+ * training never pauses. A checkpoint competes with steps for the network and the disks, so it is written only as fast
+ * as the log grows, or as fast as finishing within half of the interval requires. Confined to the copy's loop.
  */
 final class Checkpointer {
     private static final Logger LOGGER = LoggerFactory.getLogger(Checkpointer.class);
     private static final long MIN_TRIGGER_BYTES = 256L << 20;
-    private static final long BYTES_PER_SECOND = 16L << 20;
+    private static final long MIN_BYTES_PER_SECOND = 4L << 20;
     private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
 
     private final ShardCopy copy;
@@ -29,6 +29,7 @@ final class Checkpointer {
     private final long intervalNanos;
     private final Counter committedCheckpoints;
     private final Counter failedCheckpoints;
+    private long startNanos;
     private long dueNanos;
     private long logBytes;
     private long triggerBytes = MIN_TRIGGER_BYTES;
@@ -58,7 +59,8 @@ final class Checkpointer {
         if (!running && (loop.getNanos() - dueNanos >= 0 || logBytes >= triggerBytes)) {
             running = true;
             logBytes = 0;
-            dueNanos = loop.getNanos() + intervalNanos;
+            startNanos = loop.getNanos();
+            dueNanos = startNanos + intervalNanos;
             loop.onComplete(store.begin(), writer -> writeChunk(writer, 0, copy.getVersion(), 0), this::handleFailure);
         }
     }
@@ -84,11 +86,7 @@ final class Checkpointer {
         long newestVersion = copy.getVersion();
         int nextSegment = firstSegment + chunk.getSegmentsCount();
         long totalBytes = writtenBytes + chunk.getSerializedSize();
-        // A very large shard exceeds the rate limit, so that it still finishes within half of the interval.
-        long nextChunkNanos = loop.getNanos()
-                + Math.min(
-                        TimeUnit.SECONDS.toNanos(chunk.getSerializedSize()) / BYTES_PER_SECOND,
-                        intervalNanos / 2 / segmentCount * chunk.getSegmentsCount());
+        long nextChunkNanos = loop.getNanos() + computeChunkNanos(chunk, segmentCount);
         loop.onComplete(
                 writer.append(chunk.toByteString()),
                 stored -> {
@@ -103,6 +101,14 @@ final class Checkpointer {
                     writer.abort();
                     handleFailure(error);
                 });
+    }
+
+    private long computeChunkNanos(SegmentChunk chunk, int segmentCount) {
+        double elapsedSeconds = Math.max(1, (loop.getNanos() - startNanos) / 1e9);
+        double bytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, logBytes / elapsedSeconds);
+        return Math.min(
+                (long) (1e9 * chunk.getSerializedSize() / bytesPerSecond),
+                intervalNanos / 2 / segmentCount * chunk.getSegmentsCount());
     }
 
     private void commitCheckpoint(CheckpointWriter writer, long oldestVersion, long newestVersion, long sizeBytes) {
