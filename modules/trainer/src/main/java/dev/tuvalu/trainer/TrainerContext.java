@@ -17,6 +17,9 @@ import java.util.function.IntFunction;
 /** What the workers and shards of one trainer share. */
 record TrainerContext(
         NodeContext node, Cluster cluster, Storage storage, TrainerSettings settings, ModelSettings modelSettings) {
+    /** Every batch needs rows of every shard, so without a hedge one slow owner would delay all workers. */
+    private static final Duration PULL_HEDGE_DELAY = Duration.ofMillis(25);
+
     Schema getSchema() {
         return node.schema();
     }
@@ -34,6 +37,6 @@ record TrainerContext(
                     .addAll(assignment.getStandbysList())
                     .build();
         };
-        return new PeerRowReader(loop, cluster, listHolders, Duration.ofMillis(100), Duration.ofSeconds(2));
+        return new PeerRowReader(loop, cluster, listHolders, PULL_HEDGE_DELAY, Duration.ofSeconds(2));
     }
 }
