@@ -156,7 +156,7 @@ public final class CatchUpBenchmark {
                 .setRows(encoded.rows())
                 .setOptimizer(encoded.optimizer())
                 .build();
-        owner.copy().addStep(step, 0);
+        owner.copy().addStep(step);
     }
 
     private static long getPublishedVersion(LoopbackNode node) {

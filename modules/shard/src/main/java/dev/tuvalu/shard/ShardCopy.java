@@ -29,8 +29,8 @@ public final class ShardCopy {
     private static final int CHUNK_BYTES = 512 << 10;
     private static final int MAX_WINDOW_STEPS = 4096;
 
-    /** A step and the wall-clock time of its commit, which only metrics use. */
-    record TimedStep(Step step, long commitEpochMillis) {}
+    /** A step and the estimated time of its commit on this node's clock, which only metrics use. */
+    record TimedStep(Step step, long commitNanos) {}
 
     /** The steps that a chunk in transit may lack: the window's at the time of its request, and all later ones. */
     final class Transfer {
@@ -143,14 +143,18 @@ public final class ShardCopy {
     }
 
     /** Adds the next committed step. Followers that wait for it are answered before it is applied. */
-    public void addStep(Step step, long commitEpochMillis) {
+    public void addStep(Step step) {
+        addStep(step, loop.getNanos());
+    }
+
+    void addStep(Step step, long commitNanos) {
         checkState(
                 step.getVersion() == getVersion() + 1,
                 "Out-of-order step: shard=%s, stepVersion=%s, copyVersion=%s",
                 shard,
                 step.getVersion(),
                 getVersion());
-        var timed = new TimedStep(step, commitEpochMillis);
+        var timed = new TimedStep(step, commitNanos);
         window.add(timed);
         transfers.forEach(transfer -> transfer.steps.add(timed));
         getState().applyStep(step);

@@ -133,7 +133,7 @@ public final class ShardFollower {
                     stallTimer.cancel();
                     selector.recordResponse(loop.getNanos() - sentNanos);
                     if (!stopped) {
-                        handleResponse(method, response, number == requestNumber);
+                        handleResponse(method, response, sentNanos, number == requestNumber);
                     }
                 },
                 error -> {
@@ -144,12 +144,12 @@ public final class ShardFollower {
                 });
     }
 
-    private void handleResponse(RpcMethod<?, ?> method, FetchStepsResponse response, boolean isLatest) {
+    private void handleResponse(RpcMethod<?, ?> method, FetchStepsResponse response, long sentNanos, boolean isLatest) {
         if (isLatest && copy.isUnset() && response.getStepsCount() > 0) {
             beginLoading(response.getSteps(0));
         }
         if (!copy.isUnset()) {
-            addSteps(response);
+            addSteps(response, sentNanos);
             if (!copy.getMemoryGuard().permitsCopy()) {
                 releaseMemory();
                 return;
@@ -205,20 +205,24 @@ public final class ShardFollower {
         fetchSteps();
     }
 
-    private void addSteps(FetchStepsResponse response) {
-        long startNanos = loop.getNanos();
-        long arrivalEpochMillis = FreshnessStage.getEpochMillis(context.metrics());
-        boolean hasRows = false;
-        for (Step step : response.getStepsList()) {
-            if (step.getVersion() == copy.getVersion() + 1) {
-                ShardFormat.checkStepVersion(step);
-                copy.addStep(step, response.getCommitEpochMillis());
-                hasRows |= !step.getRows().isEmpty();
+    /** Step ages are sums of durations on single clocks, so the offsets between machines' clocks do not affect them. */
+    private void addSteps(FetchStepsResponse response, long sentNanos) {
+        long arrivalNanos = loop.getNanos();
+        long roundTripNanos = arrivalNanos - sentNanos - TimeUnit.MICROSECONDS.toNanos(response.getWaitMicros());
+        long transitNanos = Math.max(0, roundTripNanos / 2);
+        for (int index = 0; index < response.getStepsCount(); index++) {
+            Step step = response.getSteps(index);
+            if (step.getVersion() != copy.getVersion() + 1) {
+                continue;
             }
-        }
-        if (hasRows && copy.isComplete() && response.getCommitEpochMillis() > 0) {
-            relayTimer.record(Math.max(0, arrivalEpochMillis - response.getCommitEpochMillis()), TimeUnit.MILLISECONDS);
-            applyTimer.record(loop.getNanos() - startNanos, TimeUnit.NANOSECONDS);
+            ShardFormat.checkStepVersion(step);
+            boolean hasAge = index < response.getStepAgeMicrosCount();
+            long ageNanos = hasAge ? transitNanos + TimeUnit.MICROSECONDS.toNanos(response.getStepAgeMicros(index)) : 0;
+            copy.addStep(step, arrivalNanos - ageNanos);
+            if (hasAge && copy.isComplete() && !step.getRows().isEmpty()) {
+                relayTimer.record(ageNanos, TimeUnit.NANOSECONDS);
+                applyTimer.record(loop.getNanos() - arrivalNanos, TimeUnit.NANOSECONDS);
+            }
         }
     }
 

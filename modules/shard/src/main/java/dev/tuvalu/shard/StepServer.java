@@ -14,6 +14,7 @@ import dev.tuvalu.shard.proto.Step;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Serves steps from the windows of a node's copies. Each follower pulls at its own pace with one request at a time, so
@@ -34,15 +35,16 @@ public final class StepServer {
     public static void registerHandler(NodeContext context, ShardStore store) {
         var leases = new ShardLeases(MAX_FALLBACK_FOLLOWERS);
         context.transport().register(ShardMethods.FETCH_STEPS, request -> {
+            long arrivalNanos = context.getNanos();
             int shard = request.getShard();
             if (store.findCopy(shard) == null) {
                 return completedFuture(NOT_IN_MEMORY);
             }
             if (request.hasFallbackFollower()
-                    && !leases.tryAcquireLease(shard, request.getFallbackFollower(), context.getNanos())) {
+                    && !leases.tryAcquireLease(shard, request.getFallbackFollower(), arrivalNanos)) {
                 return failedFuture(leases.createRefusal(shard, "followers from outside its relay tree"));
             }
-            return store.runOnCopy(shard, (copy, result) -> fetchSteps(copy, request, result));
+            return store.runOnCopy(shard, (copy, result) -> fetchSteps(copy, request, arrivalNanos, result));
         });
     }
 
@@ -66,7 +68,10 @@ public final class StepServer {
     // The response is completed without a hop through the loop, so that it leaves before the step is applied.
     @SuppressWarnings("FutureReturnValueIgnored")
     private static void fetchSteps(
-            ShardCopy copy, FetchStepsRequest request, CompletableFuture<FetchStepsResponse> result) {
+            ShardCopy copy,
+            FetchStepsRequest request,
+            long arrivalNanos,
+            CompletableFuture<FetchStepsResponse> result) {
         EntryWindow<TimedStep> window = copy.getWindow();
         long fromOffset = request.hasAfterVersion() ? request.getAfterVersion() : window.getEndOffset() - 1;
         if (copy.isUnset() || fromOffset < window.getStartOffset()) {
@@ -79,8 +84,11 @@ public final class StepServer {
                 result.complete(NOT_IN_MEMORY);
                 return;
             }
+            long nowNanos = copy.getLoop().getNanos();
             result.complete(buildResponse(request, Lists.transform(steps, TimedStep::step))
-                    .setCommitEpochMillis(steps.isEmpty() ? 0 : steps.getLast().commitEpochMillis())
+                    .addAllStepAgeMicros(Lists.transform(
+                            steps, timed -> TimeUnit.NANOSECONDS.toMicros(nowNanos - timed.commitNanos())))
+                    .setWaitMicros(TimeUnit.NANOSECONDS.toMicros(nowNanos - arrivalNanos))
                     .build());
         });
     }

@@ -66,7 +66,7 @@ class ShardCopyTest {
 
     @Test
     void refusesAStepOutOfOrder() {
-        assertThatThrownBy(() -> donor.addStep(Step.newBuilder().setVersion(12).build(), 0))
+        assertThatThrownBy(() -> donor.addStep(Step.newBuilder().setVersion(12).build()))
                 .hasMessageContaining("stepVersion=12, copyVersion=10");
     }
 
@@ -82,12 +82,10 @@ class ShardCopyTest {
 
     private static void addSteps(ShardCopy copy, long lastVersion) {
         while (copy.getVersion() < lastVersion) {
-            copy.addStep(
-                    Step.newBuilder()
-                            .setVersion(copy.getVersion() + 1)
-                            .addWatermarks(0)
-                            .build(),
-                    0);
+            copy.addStep(Step.newBuilder()
+                    .setVersion(copy.getVersion() + 1)
+                    .addWatermarks(0)
+                    .build());
         }
     }
 }

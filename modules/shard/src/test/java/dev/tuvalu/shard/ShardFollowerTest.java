@@ -3,6 +3,7 @@ package dev.tuvalu.shard;
 import static java.time.Duration.ofMillis;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.core.cluster.ClusterView;
@@ -33,7 +34,7 @@ class ShardFollowerTest {
     void ignoresSegmentsThatArriveAfterItsCompleteCopyWasRemoved() {
         ShardCopy ownerCopy = new ShardStore(owner, new TableMemory(), false).addCopy(0);
         ownerCopy.beginEmpty();
-        ownerCopy.addStep(FIRST_STEP, 0);
+        ownerCopy.addStep(FIRST_STEP);
         SegmentChunk chunk = ownerCopy.exportChunk(0, 2, false);
         var lateResponse = new CompletableFuture<SegmentChunk>();
         owner.transport().register(ShardMethods.FETCH_SEGMENTS, _ -> lateResponse);
@@ -50,6 +51,29 @@ class ShardFollowerTest {
         assertThat(copy.isUnset()).isTrue();
     }
 
+    @Test
+    void stepAgeIsItsAgeAtTheSourcePlusHalfOfTheRoundTrip() {
+        ShardCopy copy = new ShardStore(replica, new TableMemory(), false).addCopy(0);
+        copy.beginEmpty();
+        var response = new CompletableFuture<FetchStepsResponse>();
+        owner.transport()
+                .register(
+                        ShardMethods.FETCH_STEPS,
+                        request -> request.getAfterVersion() == 0 ? response : new CompletableFuture<>());
+        followOwner(copy);
+        long responseNanos = replica.getNanos();
+
+        response.complete(FetchStepsResponse.newBuilder()
+                .addSteps(FIRST_STEP)
+                .addStepAgeMicros(7_000)
+                .setWaitMicros(60_000)
+                .build());
+        simulator.runFor(ofMillis(50));
+
+        long commitNanos = copy.getWindow().readEntries(0, 1).getFirst().commitNanos();
+        assertThat((responseNanos - commitNanos) / 1e6).isCloseTo(7 + (100 - 60) / 2.0, within(2.0));
+    }
+
     /** Follows an owner that has one step, until the follower has requested its segments. */
     private ShardFollower startFollower(ShardCopy copy) {
         var response = FetchStepsResponse.newBuilder().addSteps(FIRST_STEP).build();
@@ -57,6 +81,11 @@ class ShardFollowerTest {
                 .register(
                         ShardMethods.FETCH_STEPS,
                         request -> request.hasAfterVersion() ? new CompletableFuture<>() : completedFuture(response));
+        return followOwner(copy);
+    }
+
+    /** Starts a follower and runs it for 100 ms. */
+    private ShardFollower followOwner(ShardCopy copy) {
         var cluster = new Cluster(replica.transport());
         cluster.updateView(new ClusterView(Placement.newBuilder()
                 .addMembers(Member.newBuilder().setName("owner").setAddress("owner"))

@@ -207,7 +207,7 @@ final class ShardOwner {
     private void commitStep(Step step, long[] watermarks) {
         appending = false;
         committedWatermarks = watermarks;
-        copy.addStep(step, FreshnessStage.getEpochMillis(context.getMetrics()));
+        copy.addStep(step);
         throttle.recordStep(step.getVersion(), step.getRows().size());
         checkpointer.recordStep(step.getSerializedSize());
         scheduleStep();

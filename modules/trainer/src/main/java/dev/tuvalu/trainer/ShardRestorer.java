@@ -123,7 +123,7 @@ final class ShardRestorer {
                 // The next read runs while these entries are applied.
                 addEntries(log.readEntries(nextOffset, head, ShardMethods.MAX_FETCH_BYTES), head, onReplayed);
             }
-            entries.forEach(entry -> copy.addStep(ShardFormat.parseStep(entry), 0));
+            entries.forEach(entry -> copy.addStep(ShardFormat.parseStep(entry)));
             if (nextOffset == head) {
                 runIfCopyFits(onReplayed);
             }

@@ -20,7 +20,7 @@ public enum FreshnessStage {
     STEP,
     /** The append to the delta log. */
     COMMIT,
-    /** From the commit to the arrival at a follower. It compares wall clocks, so it includes their offset. */
+    /** From the commit to the arrival at a follower. Each hop counts as half of its round trip. */
     RELAY,
     /** Applying the step to the follower's table. */
     APPLY;
@@ -35,10 +35,5 @@ public enum FreshnessStage {
     /** Returns the value of the timer's {@code stage} label. */
     public String getLabel() {
         return name().toLowerCase(Locale.ROOT);
-    }
-
-    /** Returns the wall clock for {@link #RELAY}. No decision may depend on it. */
-    public static long getEpochMillis(MeterRegistry registry) {
-        return registry.config().clock().wallTime();
     }
 }
