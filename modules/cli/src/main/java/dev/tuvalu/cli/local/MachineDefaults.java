@@ -5,11 +5,14 @@ import com.typesafe.config.ConfigFactory;
 
 /**
  * The defaults of a new local cluster that depend on its machine. When 13 processes share two cores, a healthy node can
- * wait seconds for the CPU, and each needless failover adds to that wait. See journal/failover.md.
+ * wait seconds for the CPU, and each needless failover adds to that wait. Each log also appends five heartbeats a
+ * second, so the default number of logs alone would occupy the cores. See journal/two-cores.md.
  */
 final class MachineDefaults {
     private static final int MAX_CORES_OF_SMALL_MACHINE = 2;
     private static final String SMALL_MACHINE_DEFAULTS = """
+            cluster.shards = 4
+            cluster.partitions = 2
             controller.failure_timeout = 3s
             controller.replica_timeout = 6s
             storage.election_timeout = 4s

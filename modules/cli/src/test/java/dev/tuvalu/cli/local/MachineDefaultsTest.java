@@ -8,10 +8,12 @@ import org.junit.jupiter.api.Test;
 
 class MachineDefaultsTest {
     @Test
-    void twoCoresOnlyLengthenExistingDurations() {
+    void twoCoresGetFewerLogsAndLongerDurations() {
         Config defaults = MachineDefaults.selectDefaults(2);
 
-        assertThat(defaults.entrySet())
+        assertThat(defaults.getInt("cluster.shards"))
+                .isLessThan(ConfigFactory.defaultReference().getInt("cluster.shards"));
+        assertThat(defaults.withoutPath("cluster").entrySet())
                 .isNotEmpty()
                 .allSatisfy(entry -> assertThat(defaults.getDuration(entry.getKey()))
                         .isGreaterThan(ConfigFactory.defaultReference().getDuration(entry.getKey())));
