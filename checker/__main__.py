@@ -39,7 +39,7 @@ def check_history(arguments: argparse.Namespace) -> bool:
     if arguments.faults:
         assert isinstance(records[0], Header)
         records += read_faults(arguments.faults, records[0])
-    return report_history(records, arguments.enforce_timing)
+    return report_history(records, arguments.enforce_timing, arguments.require_coverage)
 
 
 def run_local_faults(arguments: argparse.Namespace) -> bool:
@@ -59,7 +59,7 @@ def run_local_faults(arguments: argparse.Namespace) -> bool:
     history_path = directory / "history.jsonl.gz"
     cluster = LocalCluster(arguments.tuvalu, directory / "cluster")
     run_schedule(cluster, schedule, _get_recording_settings(arguments), history_path)
-    has_passed = report_history(read_history(history_path), arguments.enforce_timing)
+    has_passed = report_history(read_history(history_path), arguments.enforce_timing, arguments.require_coverage)
     if has_passed and not arguments.dir:
         shutil.rmtree(directory)
     return has_passed
@@ -129,6 +129,7 @@ def _create_parser() -> argparse.ArgumentParser:
 
     for command in (check, run):
         command.add_argument("--enforce-timing", action="store_true", help="also fail on a missed time limit")
+        command.add_argument("--require-coverage", action="store_true", help="also fail if a check compared nothing")
     return parser
 
 

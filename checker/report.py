@@ -13,16 +13,18 @@ from checker.history import SECOND_US, Read, Record, RowsRead
 _MAX_EVIDENCE_COUNT = 5
 
 
-def report_history(records: list[Record], enforce_timing: bool) -> bool:
+def report_history(records: list[Record], enforce_timing: bool, require_coverage: bool) -> bool:
     """Checks records, prints the report, and returns whether the history passed."""
     index = HistoryIndex(records)
     results = run_checks(index)
     timings = measure_timings(index)
     violation_count = sum(len(result.violations) for result in results)
     missed_count = sum(len(timing.get_missed_limits()) for timing in timings)
-    has_passed = violation_count == 0 and not (enforce_timing and missed_count)
+    unused_count = sum(result.comparison_count == 0 for result in results)
+    has_passed = not (violation_count or (enforce_timing and missed_count) or (require_coverage and unused_count))
     verdict = (
         f"{'PASSED' if has_passed else 'FAILED'}: {violation_count} safety violations, "
+        f"{unused_count} checks without a comparison{'' if require_coverage else ' (not enforced)'}, "
         f"{missed_count} missed time limits{'' if enforce_timing else ' (not enforced)'}"
     )
     sections = [_format_summary(index), _format_results(results), _format_timings(timings)]

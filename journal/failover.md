@@ -42,19 +42,3 @@ The target of 1 s for a move is missed while the receiving process still runs in
 
 A visibility of 3.3 s after a replica's pause looked like slow relay failover. The trainers' own versions had stopped too:
 the pause overlapped such a move, which the previous fault had caused.
-
-## Two cores
-
-On two cores, the checker's partitioned cluster with the general defaults replaced 47 sessions in its first 100 s, elected
-a ZooKeeper leader three times, and quarantined healthy ingest nodes three times. Each reaction cost more CPU, and the
-cluster had not recovered from the first fault after a minute. Three changes followed:
-
-- The stall probe's timeout follows the latest slow probe, from 200 ms up to 2 s.
-- The confirmation of a quarantine scales with `controller.failure_timeout`.
-- A local cluster that is created on at most two cores stores longer failure timeouts and step intervals.
-
-The full topology then started with one election and no quarantine, but at the checker's default rates the two cores never
-worked off their backlog: a restarted trainer's shard loop received 2.6 s of CPU in 64 s, and the JIT compilers took a
-quarter of both cores. `scripts/test-history` therefore sends an eighth of the load on two cores, with a `serving.max_lag` of
-15 s. Its first schedule then passed in 7 min 39 s, on two cores of the machine at a load of 80 to 100. Visibility reached
-23 s after a trainer's pause, so two cores show safety, but none of the time limits.

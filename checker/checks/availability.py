@@ -4,9 +4,6 @@ from checker import workload
 from checker.checks.index import HistoryIndex, Outcomes, describe_call
 from checker.history import NO_RESPONSE, SECOND_US, Read, Send
 
-# A fault's record starts before its signals are sent.
-_INJECTION_DELAY_US = SECOND_US
-
 
 def check_explicit_refusals(index: HistoryIndex) -> Outcomes:
     """Every response is well-formed, with a documented status that fits its request."""
@@ -23,30 +20,23 @@ def check_explicit_refusals(index: HistoryIndex) -> Outcomes:
 
 
 def check_serving_during_training_outages(index: HistoryIndex) -> Outcomes:
-    """No replica answers STALE from max_lag after a fault of only the trainers began, until a trainer answers again.
+    """No replica answers STALE during a fault of only trainers, which includes their restart and takeover.
 
-    A trainer that runs can be too slow to confirm its head, and STALE is then the correct response.
+    A refusal within max_lag of the fault's start is due to lag from before the fault, so it is not compared.
     """
-    reads = [call for call in index.calls if isinstance(call, Read)]
-    trainer_reads = [read for read in reads if read.role == "trainer"]
+    trainers = {read.node for read in index.reads if read.role == "trainer"}
+    replica_reads = [call for call in index.calls if isinstance(call, Read) and call.role == "replica"]
     for fault in index.faults:
         is_isolated = not any(
             other is not fault and other.start_us <= fault.end_us and fault.start_us <= other.end_us
             for other in index.faults
         )
-        if not is_isolated or not fault.nodes or not {read.node for read in trainer_reads}.issuperset(fault.nodes):
-            continue
-        answers_us = [
-            read.completed_us
-            for read in trainer_reads
-            if read.status != NO_RESPONSE and read.invoked_us > fault.start_us + _INJECTION_DELAY_US
-        ]
-        start_us = fault.start_us + index.header.max_lag_s * SECOND_US
-        end_us = min([fault.end_us, *answers_us])
-        for read in reads:
-            if read.role == "replica" and start_us < read.invoked_us < end_us:
-                is_refused = read.error.startswith("STALE")
-                yield f"{describe_call(read)} failed with STALE during {fault.description}" if is_refused else None
+        if is_isolated and fault.nodes and trainers.issuperset(fault.nodes):
+            start_us = fault.start_us + index.header.max_lag_s * SECOND_US
+            for read in replica_reads:
+                if start_us < read.invoked_us <= fault.end_us:
+                    is_refused = read.error.startswith("STALE")
+                    yield f"{describe_call(read)} failed with STALE during {fault.description}" if is_refused else None
 
 
 def check_recovery(index: HistoryIndex) -> Outcomes:

@@ -1,5 +1,7 @@
 """Each safety check passes a correct history, and fails an altered one."""
 
+import contextlib
+import io
 import unittest
 from collections.abc import Callable
 
@@ -7,7 +9,8 @@ from checker import workload
 from checker.checks import availability, durability, expiry, freshness, versions
 from checker.checks.index import HistoryIndex, Outcomes
 from checker.checks.safety import run_checks
-from checker.history import NO_RESPONSE, SECOND_US, Fault, RowsRead
+from checker.history import SECOND_US, Fault, RowsRead
+from checker.report import report_history
 from checker.tests.reference_history import FINAL_VERSION, MAX_LAG_S, TTL_S, UNACKNOWLEDGED_BATCH, ReferenceHistory
 
 FIRST_OWN_CATEGORY = workload.get_category_indexes(0)[2]
@@ -19,9 +22,6 @@ class SafetyTest(unittest.TestCase):
         self.history.records.append(
             Fault(description="pause-trainer", start_us=0, end_us=4 * SECOND_US, nodes=["trainer-0"])
         )
-        for read in self.history.records:
-            if isinstance(read, RowsRead) and read.role == "trainer" and read.invoked_us < 3 * SECOND_US:
-                read.status = NO_RESPONSE
 
     def assert_violates(self, check: Callable[[HistoryIndex], Outcomes], expected_evidence: str) -> None:
         self.assertRegex("\n".join(filter(None, check(HistoryIndex(self.history.records)))), expected_evidence)
@@ -163,6 +163,13 @@ class SafetyTest(unittest.TestCase):
         self.history.add_send(99, time_s=1, status=200)
         self.assert_violates(availability.check_explicit_refusals, "has status 200")
 
+    def test_requires_comparisons_only_on_request(self) -> None:
+        with contextlib.redirect_stdout(io.StringIO()):
+            self.assertTrue(report_history(self.history.records, enforce_timing=False, require_coverage=True))
+            records_without_fault = self.history.records[:-1]
+            self.assertTrue(report_history(records_without_fault, enforce_timing=False, require_coverage=False))
+            self.assertFalse(report_history(records_without_fault, enforce_timing=False, require_coverage=True))
+
     def test_detects_refusal_despite_allow_stale(self) -> None:
         read = self.add_delayed_read(1)
         read.allow_stale, read.status, read.error = True, 503, "STALE: shard 0"
@@ -172,9 +179,9 @@ class SafetyTest(unittest.TestCase):
         read = self.add_delayed_read(3)
         read.status, read.error = 503, "STALE: shard 0"
         self.assert_passes()
-        read.invoked_us = round(3.6 * SECOND_US)
+        read.invoked_us = MAX_LAG_S * SECOND_US
         self.assert_passes()
-        read.invoked_us = round(3.45 * SECOND_US)
+        read.invoked_us = 4 * SECOND_US
         self.assert_violates(availability.check_serving_during_training_outages, "STALE during pause-trainer")
 
     def test_detects_node_that_never_recovers(self) -> None:

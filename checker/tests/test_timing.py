@@ -62,5 +62,5 @@ class TimingTest(unittest.TestCase):
     def test_missed_limit_fails_only_when_enforced(self) -> None:
         self.add_slow_probes("replica-2")
         with contextlib.redirect_stdout(io.StringIO()):
-            self.assertTrue(report_history(self.history.records, enforce_timing=False))
-            self.assertFalse(report_history(self.history.records, enforce_timing=True))
+            self.assertTrue(report_history(self.history.records, enforce_timing=False, require_coverage=False))
+            self.assertFalse(report_history(self.history.records, enforce_timing=True, require_coverage=False))
