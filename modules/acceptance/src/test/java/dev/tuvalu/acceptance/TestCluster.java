@@ -73,7 +73,7 @@ public final class TestCluster implements AutoCloseable {
 
     /** Returns the handle that lists, starts and stops nodes, and waits for their readiness. */
     public LocalCluster getLocalCluster() throws IOException {
-        return LocalCluster.open(directory);
+        return LocalCluster.openCluster(directory);
     }
 
     public LocalNode getNode(String name) throws IOException {

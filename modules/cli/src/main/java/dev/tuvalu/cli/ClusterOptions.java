@@ -36,7 +36,7 @@ public final class ClusterOptions {
     @Option(
             names = "--ca-certificate",
             paramLabel = "FILE",
-            description = "PEM certificates to trust for https URLs, in place of the JDK's.")
+            description = "PEM certificates to trust for https URLs, instead of the JDK's.")
     private @Nullable Path caCertificateFile;
 
     /** Returns whether {@code --dir} or {@code --url} was given. */
@@ -49,7 +49,7 @@ public final class ClusterOptions {
         if ((directory == null) == urls.isEmpty()) {
             throw new IllegalArgumentException("Expected exactly one of --dir and --url");
         }
-        return directory == null ? Optional.empty() : Optional.of(LocalCluster.open(directory));
+        return directory == null ? Optional.empty() : Optional.of(LocalCluster.openCluster(directory));
     }
 
     public ClusterEndpoint resolveEndpoint() throws IOException {

@@ -15,6 +15,6 @@ final class DirectoryOption {
     }
 
     LocalCluster openCluster() throws IOException {
-        return LocalCluster.open(directory);
+        return LocalCluster.openCluster(directory);
     }
 }

@@ -89,7 +89,7 @@ final class NodeCommand extends Subcommand {
         return config.withValue("node.name", ConfigValueFactory.fromAnyRef(defaultName));
     }
 
-    /** Gives up after a timeout, which is safe because a node must survive a crash at any point. */
+    /** Waits at most {@code STOP_TIMEOUT}, which is safe because a node must survive a crash at any point. */
     private static void stopNode(AutoCloseable node) {
         Thread closer = Thread.ofPlatform().daemon().name("closer").start(() -> {
             try {

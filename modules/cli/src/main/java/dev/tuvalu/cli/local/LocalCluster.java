@@ -51,7 +51,7 @@ public final class LocalCluster {
         return TemporaryCluster.startCluster(spec);
     }
 
-    public static LocalCluster open(Path path) throws IOException {
+    public static LocalCluster openCluster(Path path) throws IOException {
         if (!Files.exists(new ClusterDirectory(path).getClusterFile())) {
             throw new IOException(
                     "%s has no cluster.json; expected a directory created by \"tuvalu up\"".formatted(path));

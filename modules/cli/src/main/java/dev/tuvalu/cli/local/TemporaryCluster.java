@@ -47,7 +47,7 @@ public record TemporaryCluster(LocalCluster cluster) implements AutoCloseable {
     private static synchronized void deleteCluster(Path path) {
         try {
             if (Files.exists(new ClusterDirectory(path).getClusterFile())) {
-                LocalCluster.open(path).stopCluster();
+                LocalCluster.openCluster(path).stopCluster();
             }
             if (Files.exists(path)) {
                 MoreFiles.deleteRecursively(path, RecursiveDeleteOption.ALLOW_INSECURE);
