@@ -30,9 +30,6 @@ record CallPolicy<R>(
         default void recordResponse(Endpoint endpoint, R response, long latencyNanos) {}
 
         default void recordRefusal(Endpoint endpoint) {}
-
-        /** Runs at most once per call, when its first attempt is unanswered after the hedge delay. */
-        default void recordLateCall() {}
     }
 
     /** Returns a policy that does not adapt, and that retries an overload until the timeout. */

@@ -19,6 +19,13 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.TlsChannelCredentials;
 import io.grpc.netty.NettyChannelBuilder;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.HashedWheelTimer;
 import io.netty.util.Timeout;
 import io.netty.util.Timer;
@@ -40,6 +47,12 @@ final class Connection implements AutoCloseable {
     /** Replaces gRPC deadlines, whose timers wake an I/O thread and cost a sixth of a call's CPU time. */
     private static final Timer TIMEOUTS =
             new HashedWheelTimer(new DefaultThreadFactory("tuvalu-client-timeouts", true), 20, MILLISECONDS);
+
+    /** With gRPC's default of two threads per core, nearly every request and every response wakes a sleeping one. */
+    private static final EventLoopGroup IO_THREADS = new MultiThreadIoEventLoopGroup(
+            Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2),
+            new DefaultThreadFactory("tuvalu-client-io", true),
+            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
 
     private final String url;
     private final String authorization;
@@ -78,9 +91,10 @@ final class Connection implements AutoCloseable {
         headers.put(AUTHORIZATION_KEY, authorization);
         var listener = new ResponseListener<R>(limiter);
         call.start(listener, headers);
-        call.request(1);
         call.sendMessage(request);
         call.halfClose();
+        // This wakes the I/O thread, which would go back to sleep if the message were not queued yet.
+        call.request(1);
         Timeout timeout = TIMEOUTS.newTimeout(
                 _ -> call.cancel("no response within " + NANOSECONDS.toMillis(timeoutNanos) + " ms", null),
                 timeoutNanos,
@@ -106,9 +120,11 @@ final class Connection implements AutoCloseable {
 
     private static ManagedChannel createChannel(URI uri, ChannelCredentials credentials) {
         return NettyChannelBuilder.forAddress(uri.getHost(), uri.getPort(), credentials)
+                .eventLoopGroup(IO_THREADS)
+                .channelType(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
                 .directExecutor()
                 .disableRetry()
-                // A fixed window also turns off gRPC's bandwidth estimation, which sends a ping for most responses.
+                // A fixed window also turns off the pings of gRPC's bandwidth estimation.
                 .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
                 .disableServiceConfigLookUp()
                 .keepAliveTime(KEEPALIVE_SECONDS, SECONDS)

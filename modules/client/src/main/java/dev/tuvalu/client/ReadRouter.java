@@ -40,9 +40,8 @@ final class ReadRouter<R> implements CallPolicy.Feedback<R> {
     CallPolicy<R> createPolicy(long waitMillis) {
         // The latency of a call that waits for a token says nothing about its replica's load.
         boolean adapts = waitMillis == 0;
-        long delayNanos = adapts
-                ? hedgeDelay.assignDelayNanos()
-                : hedgeDelay.getDelayNanos() + MILLISECONDS.toNanos(Math.min(waitMillis, MAX_EXPECTED_WAIT_MILLIS));
+        long delayNanos =
+                hedgeDelay.getDelayNanos() + MILLISECONDS.toNanos(Math.min(waitMillis, MAX_EXPECTED_WAIT_MILLIS));
         return new CallPolicy<>(
                 "replica",
                 this::selectReplica,
@@ -55,17 +54,13 @@ final class ReadRouter<R> implements CallPolicy.Feedback<R> {
 
     @Override
     public void recordResponse(Endpoint endpoint, R response, long latencyNanos) {
+        hedgeDelay.recordLatency(latencyNanos);
         endpoint.recordLatency(latencyNanos * Math.max(1, getAgeMillis.applyAsLong(response) / MAX_NORMAL_AGE_MILLIS));
     }
 
     @Override
     public void recordRefusal(Endpoint endpoint) {
         endpoint.recordLatency(REFUSAL_LATENCY_NANOS);
-    }
-
-    @Override
-    public void recordLateCall() {
-        hedgeDelay.recordLateCall();
     }
 
     private @Nullable Endpoint selectReplica(@Nullable Endpoint previous, List<Endpoint> unanswered) {

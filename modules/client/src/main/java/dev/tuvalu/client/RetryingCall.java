@@ -37,7 +37,6 @@ final class RetryingCall<R> {
     private long previousStartNanos;
     private int failureCount;
     private boolean outcomeUnknown;
-    private boolean wasLate;
 
     private RetryingCall(
             Scheduler scheduler,
@@ -93,10 +92,6 @@ final class RetryingCall<R> {
         boolean isHedge = previous != null && unanswered.contains(previous);
         if (previous != null && isHedge) {
             previous.markSuspectedIfSilentSince(previousStartNanos);
-            if (!wasLate && failureCount == 0) {
-                wasLate = true;
-                policy.feedback().recordLateCall();
-            }
         }
         Endpoint endpoint = policy.selector().selectEndpoint(previous, unanswered);
         // The delay grows with the age of the call, so that a long outage causes few attempts.

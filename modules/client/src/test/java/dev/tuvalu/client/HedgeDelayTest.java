@@ -33,10 +33,11 @@ class HedgeDelayTest {
     private double measureLateShare(int meanMillis) {
         int lateCount = 0;
         for (int call = 0; call < CALL_COUNT; call++) {
-            if (random.nextExponential() * meanMillis * 1e6 > (double) delay.assignDelayNanos()) {
-                delay.recordLateCall();
+            long latencyNanos = (long) (random.nextExponential() * meanMillis * 1e6);
+            if (latencyNanos > delay.getDelayNanos()) {
                 lateCount++;
             }
+            delay.recordLatency(latencyNanos);
         }
         return (double) lateCount / CALL_COUNT;
     }

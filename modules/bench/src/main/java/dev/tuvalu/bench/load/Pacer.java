@@ -29,6 +29,12 @@ final class Pacer {
      */
     private static final double RAMP_SHARE = 0.6;
 
+    /**
+     * A thread whose operations are closer than this wakes only at multiples of it, because a wakeup, here and in the
+     * I/O threads, costs as much as a call. The delay counts as latency.
+     */
+    private static final long TICK_NANOS = TimeUnit.MICROSECONDS.toNanos(Integer.getInteger("tick", 500));
+
     private final LoadContext context;
     private final LatencyRecorder lateness;
     private final List<CompletableFuture<Void>> threads = new ArrayList<>();
@@ -66,6 +72,7 @@ final class Pacer {
         long startNanos = context.interval().startNanos()
                 - TimeUnit.SECONDS.toNanos(context.settings().warmupSeconds());
         double rampNanos = (context.interval().startNanos() - startNanos) * RAMP_SHARE;
+        boolean usesTicks = periodNanos * stride * context.settings().generatorCount() < (double) TICK_NANOS;
         for (long index = firstIndex; ; index += stride) {
             long globalIndex = index * context.settings().generatorCount() + context.generatorIndex();
             long dueNanos = startNanos + (long) (globalIndex * periodNanos);
@@ -75,9 +82,10 @@ final class Pacer {
             if (ThreadLocalRandom.current().nextDouble() * rampNanos > dueNanos - startNanos) {
                 continue;
             }
+            long wakeNanos = usesTicks ? dueNanos + Math.floorMod(-dueNanos, TICK_NANOS) : dueNanos;
             long nowNanos;
             while ((nowNanos = System.nanoTime()) - dueNanos < 0) {
-                LockSupport.parkNanos(dueNanos - nowNanos);
+                LockSupport.parkNanos(wakeNanos - nowNanos);
             }
             lateness.recordSuccess(dueNanos, nowNanos);
             operation.startOperation(index, dueNanos);
