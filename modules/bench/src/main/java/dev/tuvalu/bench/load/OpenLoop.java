@@ -3,6 +3,7 @@ package dev.tuvalu.bench.load;
 import dev.tuvalu.bench.audit.AuditLedger;
 import dev.tuvalu.bench.report.LatencySeries;
 import dev.tuvalu.bench.report.Measurements;
+import java.util.concurrent.CompletableFuture;
 
 /** One generator's share of the warm-up and the timed interval. */
 public final class OpenLoop {
@@ -15,6 +16,7 @@ public final class OpenLoop {
         var events = new EventLoad(context, ledger, freshness, quality);
         var scores = new ScoreLoad(context);
         var pacer = new Pacer(context);
+        CompletableFuture<Double> busyCores = UsageMonitor.measureOwnCores(context.interval());
         events.startLoad(pacer);
         scores.startLoad(pacer);
         quality.startLoad(pacer);
@@ -30,6 +32,7 @@ public final class OpenLoop {
                 lateness,
                 events.getWarmupEventCount(),
                 quality.collectPredictions(),
-                scores.measureResidentShare());
+                scores.measureResidentShare(),
+                busyCores.join());
     }
 }

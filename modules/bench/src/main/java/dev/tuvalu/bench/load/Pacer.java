@@ -33,7 +33,7 @@ final class Pacer {
      * A thread whose operations are closer than this wakes only at multiples of it, because a wakeup, here and in the
      * I/O threads, costs as much as a call. The delay counts as latency.
      */
-    private static final long TICK_NANOS = TimeUnit.MICROSECONDS.toNanos(Integer.getInteger("tick", 500));
+    private static final long TICK_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
 
     private final LoadContext context;
     private final LatencyRecorder lateness;

@@ -28,7 +28,7 @@ final class ScoreLoad {
     /**
      * Starting a call can take 80 us on a busy machine, and a thread needs headroom to recover from being descheduled.
      */
-    private static final double MAX_THREAD_REQUEST_RATE = Integer.getInteger("rate", 7_000);
+    private static final double MAX_THREAD_REQUEST_RATE = 7_000;
 
     private static final double MAX_THREAD_CANDIDATE_RATE = 1_400_000;
 

@@ -1,9 +1,11 @@
 package dev.tuvalu.bench.load;
 
+import com.sun.management.OperatingSystemMXBean;
 import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.bench.connection.ClusterConnection;
 import dev.tuvalu.bench.report.NodeUsage;
 import dev.tuvalu.bench.report.TimedInterval;
+import java.lang.management.ManagementFactory;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Scrapes every node's metrics at the start and at the end of the timed interval. */
+/** Reads every node's metrics, and the generator's own CPU time, at the start and at the end of the timed interval. */
 public final class UsageMonitor {
     private static final String CPU_NANOS = "process_cpu_time_ns_total";
     private static final String SENT_BYTES = "tuvalu_transport_sent_bytes_total";
@@ -52,11 +54,23 @@ public final class UsageMonitor {
                         .toList());
     }
 
+    /** Returns the average number of cores that this process keeps busy during the timed interval. */
+    static CompletableFuture<Double> measureOwnCores(TimedInterval interval) {
+        var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+        return CompletableFuture.supplyAsync(system::getProcessCpuTime, createTimer(interval.startNanos()))
+                .thenCombine(
+                        CompletableFuture.supplyAsync(system::getProcessCpuTime, createTimer(interval.getEndNanos())),
+                        (startNanos, endNanos) -> (endNanos - startNanos) / 1e9 / interval.seconds());
+    }
+
+    private static Executor createTimer(long dueNanos) {
+        return CompletableFuture.delayedExecutor(dueNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+    }
+
     private static CompletableFuture<Map<Series, Double>> scrapeMetrics(
             ClusterConnection connection, Topology.Node node, long dueNanos) {
-        Executor timer = CompletableFuture.delayedExecutor(dueNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
         return CompletableFuture.completedFuture(node)
-                .thenComposeAsync(connection::getMetrics, timer)
+                .thenComposeAsync(connection::getMetrics, createTimer(dueNanos))
                 .thenApply(UsageMonitor::parseMetrics);
     }
 

@@ -35,6 +35,7 @@ public record BenchReport(
             LatencySummary ackMs,
             LatencySummary scoreMs,
             LatencySummary generatorLatenessMs,
+            List<Double> generatorBusyCores,
             ReplicaSummary replicas,
             UsageSummary servers) {}
 
@@ -115,6 +116,7 @@ public record BenchReport(
                 mergeLatencies(generators, Measurements::acknowledgements),
                 mergeLatencies(generators, Measurements::scores),
                 mergeLatencies(generators, Measurements::lateness),
+                generators.stream().map(Measurements::busyCores).toList(),
                 ReplicaSummary.summarizeReplicas(generators),
                 UsageSummary.summarizeNodes(reports.getFirst().nodes(), settings.seconds()));
     }

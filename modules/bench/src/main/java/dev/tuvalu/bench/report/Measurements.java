@@ -9,6 +9,7 @@ import java.util.Map;
  * @param lateness the delay from each operation's due time to its start
  * @param warmupEventCount the events that were due before the timed interval
  * @param predictions in the encoding of {@link PredictionLog}
+ * @param busyCores the CPU time of the generator's process per second of the timed interval
  */
 public record Measurements(
         int healthyReplicaCount,
@@ -20,4 +21,5 @@ public record Measurements(
         LatencySeries lateness,
         long warmupEventCount,
         String predictions,
-        double residentCandidateShare) {}
+        double residentCandidateShare,
+        double busyCores) {}

@@ -8,6 +8,7 @@ import dev.tuvalu.bench.report.LatencySummary.Percentiles;
 import dev.tuvalu.bench.report.ReplicaSummary.Replica;
 import java.io.PrintWriter;
 import java.util.Comparator;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
@@ -52,6 +53,12 @@ public final class ReportPrinter {
                 figures.quality().events(),
                 figures.quality().earlierEvents(),
                 formatNumber(figures.quality().hiddenModelAuc(), 4));
+        DoubleSummaryStatistics cores = figures.generatorBusyCores().stream()
+                .mapToDouble(Double::doubleValue)
+                .summaryStatistics();
+        output.printf(
+                "%d generators: %.1f busy cores, at most %.1f each.%n",
+                cores.getCount(), cores.getSum(), cores.getMax());
         printUsage(figures.servers(), output);
     }
 
