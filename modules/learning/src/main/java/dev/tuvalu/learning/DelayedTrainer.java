@@ -1,8 +1,9 @@
 package dev.tuvalu.learning;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.protobuf.ByteString;
 import com.typesafe.config.Config;
-import com.typesafe.config.ConfigValueFactory;
 import dev.tuvalu.core.data.EventBatch;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.model.ModelSettings;
@@ -16,8 +17,9 @@ import java.util.List;
  * below {@code s - delaySteps}, and the gradients of all its batches are summed.
  */
 final class DelayedTrainer implements AutoCloseable {
-    private record PendingStep(GradientAccumulator rowGradients, List<ByteString> denseGradients) {}
+    private record PendingStep(ListMultimap<Integer, ByteString> rowGradientsByShard, List<ByteString> denseGradients) {}
 
+    private final int shardCount;
     private final LocalModel model;
     private final TrainingBatch batch;
     /** A ring that holds the open step and the {@code delaySteps} uncommitted steps before it. */
@@ -26,13 +28,13 @@ final class DelayedTrainer implements AutoCloseable {
     private int openStep;
 
     DelayedTrainer(Config config, int delaySteps) {
-        // Sharding divides the rows among machines without changing any update.
-        Schema schema = Schema.fromConfig(config.withValue("cluster.shards", ConfigValueFactory.fromAnyRef(1)));
+        Schema schema = Schema.fromConfig(config);
+        shardCount = schema.shardCount();
         ModelSettings settings = ModelSettings.fromConfig(config);
         model = new LocalModel(schema, settings, TableSettings.fromConfig(config));
         batch = new TrainingBatch(schema, settings);
         steps = new PendingStep[delaySteps + 1];
-        Arrays.setAll(steps, step -> new PendingStep(new GradientAccumulator(schema, settings), new ArrayList<>()));
+        Arrays.setAll(steps, step -> new PendingStep(ArrayListMultimap.create(), new ArrayList<>()));
     }
 
     /** Predicts a worker's batch and adds its gradients to the open step. */
@@ -41,7 +43,12 @@ final class DelayedTrainer implements AutoCloseable {
         model.readRows(batch.getKeys(), batch.getRows());
         batch.computeGradients(model.getNetwork());
         batch.recordPredictions(monitor);
-        steps[openStep].rowGradients().addGradients(batch.encodeGradients(0));
+        for (int shard = 0; shard < shardCount; shard++) {
+            ByteString gradients = batch.encodeGradients(shard);
+            if (!gradients.isEmpty()) {
+                steps[openStep].rowGradientsByShard().put(shard, gradients);
+            }
+        }
         steps[openStep].denseGradients().add(batch.encodeDenseGradient());
     }
 
@@ -51,8 +58,11 @@ final class DelayedTrainer implements AutoCloseable {
             openStep = (openStep + 1) % steps.length;
             PendingStep oldest = steps[openStep];
             if (!oldest.denseGradients().isEmpty()) {
-                model.commitStep(oldest.rowGradients(), oldest.denseGradients());
-                oldest.rowGradients().clear();
+                for (int shard = 0; shard < shardCount; shard++) {
+                    model.commitRowStep(shard, oldest.rowGradientsByShard().get(shard));
+                }
+                model.commitDenseStep(oldest.denseGradients());
+                oldest.rowGradientsByShard().clear();
                 oldest.denseGradients().clear();
             }
         }

@@ -1,9 +1,10 @@
 package dev.tuvalu.learning;
 
+import dev.tuvalu.table.TableLayout;
+import java.util.Arrays;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowBatch;
-import dev.tuvalu.core.data.RowUpdates;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.model.DenseNetwork;
 import dev.tuvalu.model.DenseOptimizer;
@@ -17,25 +18,37 @@ import dev.tuvalu.table.TableSettings;
 import java.util.List;
 import java.util.SplittableRandom;
 
-/** The committed state of a one-shard model, changed by the same encoded steps as a cluster's. */
+/**
+ * The committed state of a model, changed by the same encoded steps as a cluster's. It is sharded as a cluster is,
+ * because the sums and the rows of one shard's step stay in the L2 cache from the first push until the commit.
+ */
 final class LocalModel implements AutoCloseable {
     /** The shard clock stands still, so no row expires. */
     private static final long CLOCK_MILLIS = 0;
 
     private final TableMemory memory;
     private final ShardTable[] tables;
-    private final StepEncoder encoder;
+    private final StepEncoder[] encoders;
+    private final GradientAccumulator accumulator;
     private final DenseOptimizer denseOptimizer;
     private final RowReader reader = new RowReader();
-    private final long[] versions = new long[1];
+    private final long[] versions;
     private final SplittableRandom roundingRandom = new SplittableRandom(0);
     private DenseNetwork network;
     private ByteString denseState = ByteString.EMPTY;
 
     LocalModel(Schema schema, ModelSettings settings, TableSettings tableSettings) {
         memory = new TableMemory(tableSettings.maxMemoryBytes());
-        tables = new ShardTable[] {ShardTable.createEmpty(tableSettings.createLayout(schema, true), memory)};
-        encoder = new StepEncoder(schema, tableSettings);
+        int shardCount = schema.shardCount();
+        // Each segment allocates a page for its first row, so the shards share the configured number of segments.
+        int segmentCount = Integer.highestOneBit(Math.max(1, tableSettings.segmentCount() / shardCount));
+        var layout = new TableLayout(schema.dimension(), schema.getFeatureCount(), segmentCount, true);
+        tables = new ShardTable[shardCount];
+        Arrays.setAll(tables, _ -> ShardTable.createEmpty(layout, memory));
+        encoders = new StepEncoder[shardCount];
+        Arrays.setAll(encoders, _ -> new StepEncoder(schema, tableSettings));
+        versions = new long[shardCount];
+        accumulator = new GradientAccumulator(schema, settings);
         denseOptimizer = new DenseOptimizer(schema, settings);
         network = DenseNetwork.createInitial(schema, settings);
     }
@@ -48,10 +61,18 @@ final class LocalModel implements AutoCloseable {
         reader.readRows(tables, keys, rows, versions, false);
     }
 
-    void commitStep(RowUpdates rowUpdates, List<ByteString> denseGradients) {
-        ShardTable table = tables[0];
-        EncodedStep step = encoder.encodeStep(table, rowUpdates, CLOCK_MILLIS, roundingRandom);
+    void commitRowStep(int shard, List<ByteString> rowGradients) {
+        if (rowGradients.isEmpty()) {
+            return;
+        }
+        accumulator.clear();
+        rowGradients.forEach(accumulator::addGradients);
+        ShardTable table = tables[shard];
+        EncodedStep step = encoders[shard].encodeStep(table, accumulator, CLOCK_MILLIS, roundingRandom);
         table.applyStep(table.getMinVersion() + 1, CLOCK_MILLIS, step.rows(), step.optimizer());
+    }
+
+    void commitDenseStep(List<ByteString> denseGradients) {
         DenseOptimizer.Result result = denseOptimizer.applyGradients(network, denseState, denseGradients);
         network = result.network();
         denseState = result.state();

@@ -64,17 +64,6 @@ final class KeyLookup {
         verifyCandidates(storesByShard, format, keys, start, count);
     }
 
-    /** Resolves and prefetches the rows at {@code count} positions from {@code start} on, for {@link #getAddress}. */
-    void findRowsAtPositions(RowStore store, IntList rowPositions, int start, int count) {
-        // Ascending positions read the page table in order, so it needs no loop of its own.
-        RowPages pages = store.getPages();
-        long[] pageTable = pages.getPageTable();
-        for (int offset = 0; offset < count; offset++) {
-            addresses[offset] = pages.getAddress(pageTable, rowPositions.getValue(start + offset));
-        }
-        prefetchRows(addresses, count, store.getFormat());
-    }
-
     /** Prefetches the rows that inserting the block's absent keys will allocate. Only the writer may call this. */
     void prefetchInsertions(RowStore store, int count) {
         int absentCount = 0;
@@ -205,7 +194,7 @@ final class KeyLookup {
         return pageTables;
     }
 
-    private void prefetchRows(long[] rows, int count, RowFormat format) {
+    void prefetchRows(long[] rows, int count, RowFormat format) {
         int lastByteOffset = format.rowBytes() - 1;
         int sink = 0;
         for (int offset = 0; offset < count; offset++) {

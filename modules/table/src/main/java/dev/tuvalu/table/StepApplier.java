@@ -1,7 +1,5 @@
 package dev.tuvalu.table;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import com.google.protobuf.ByteString;
 import dev.tuvalu.core.data.KeyBatch;
 
@@ -72,21 +70,25 @@ final class StepApplier {
 
     /**
      * Lists the rows of a block of positions whose segments are at the step's base version, and returns their number.
+     * Only those are prefetched, because a loading table repeats each recent step for a few segments at a time.
      */
     private int selectRows(IntList positions, int start, int count) {
-        lookup.findRowsAtPositions(store, positions, start, count);
+        RowPages pages = store.getPages();
+        long[] pageTable = pages.getPageTable();
         int selectedCount = 0;
-        for (int offset = 0; offset < count; offset++) {
-            int position = positions.getValue(start + offset);
+        for (int index = start; index < start + count; index++) {
+            int position = positions.getValue(index);
             if (isSelected(position)) {
-                long row = lookup.getAddress(offset);
-                checkState(
-                        format.getFeature(row) != RowFormat.NO_FEATURE,
-                        "This copy has diverged from its log: a step changes position %s, which is free at version %s",
-                        position,
-                        baseVersion);
-                selectedRows[selectedCount] = row;
-                selectedIndexes[selectedCount++] = start + offset;
+                selectedRows[selectedCount] = pages.getAddress(pageTable, position);
+                selectedIndexes[selectedCount++] = index;
+            }
+        }
+        lookup.prefetchRows(selectedRows, selectedCount, format);
+        for (int offset = 0; offset < selectedCount; offset++) {
+            if (format.getFeature(selectedRows[offset]) == RowFormat.NO_FEATURE) {
+                throw new IllegalStateException(
+                        "This copy has diverged from its log: a step changes position %d, which is free at version %d"
+                                .formatted(positions.getValue(selectedIndexes[offset]), baseVersion));
             }
         }
         return selectedCount;
