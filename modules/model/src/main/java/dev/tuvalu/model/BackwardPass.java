@@ -23,8 +23,7 @@ public final class BackwardPass {
     private final Matrix inputProducts;
 
     private final Matrix[] featureJacobians;
-    private final Matrix requestPartners;
-    private final Matrix candidatePartners;
+    private final PairJacobians pairJacobians;
     private final float[] errors = new float[BLOCK_SIZE];
     private final float[] curvatures = new float[BLOCK_SIZE];
     private final float[] squaredNorms = new float[BLOCK_SIZE];
@@ -45,8 +44,9 @@ public final class BackwardPass {
         inputJacobians = Matrix.allocate(BLOCK_SIZE, shape.getInputCount());
         firstHiddenJacobians = hiddenJacobians.repeatFirstRow();
         inputProducts = Matrix.allocate(shape.getInputCount(), VectorMath.MAX_LANES);
-        requestPartners = Matrix.allocate(BLOCK_SIZE, shape.getPaddedDimension());
-        candidatePartners = Matrix.allocate(BLOCK_SIZE, shape.getPaddedDimension());
+        int padded = shape.getPaddedDimension();
+        pairJacobians = new PairJacobians(
+                padded, forward.getRequestFeatureCount() * padded, shape.featureCount() * padded, forward.getSameSideWeight());
         featureJacobians = new Matrix[shape.featureCount()];
         Arrays.setAll(
                 featureJacobians,
@@ -128,32 +128,7 @@ public final class BackwardPass {
                 hiddenJacobians,
                 eventCount,
                 shape.hiddenUnitCount());
-        computePairJacobians();
-    }
-
-    /** An embedding's derivative in the factorization machine is the weighted sum of all other embeddings. */
-    private void computePairJacobians() {
-        int padded = shape.getPaddedDimension();
-        float sameSideWeight = forward.getSameSideWeight();
-        Arrays.fill(requestPartners.values(), 0, eventCount * padded, 0);
-        Arrays.fill(candidatePartners.values(), 0, eventCount * padded, 0);
-        for (int feature = 0; feature < featureJacobians.length; feature++) {
-            Matrix embeddings = forward.getEmbeddings(feature);
-            Matrix sameSide = forward.isRequestSide(feature) ? requestPartners : candidatePartners;
-            Matrix otherSide = forward.isRequestSide(feature) ? candidatePartners : requestPartners;
-            MatrixMath.addScaledRows(sameSide, sameSideWeight, embeddings, sameSide, eventCount, padded);
-            MatrixMath.addScaledRows(otherSide, 1, embeddings, otherSide, eventCount, padded);
-        }
-        for (int feature = 0; feature < featureJacobians.length; feature++) {
-            Matrix sameSide = forward.isRequestSide(feature) ? requestPartners : candidatePartners;
-            MatrixMath.addScaledRows(
-                    sameSide,
-                    -sameSideWeight,
-                    forward.getEmbeddings(feature),
-                    featureJacobians[feature],
-                    eventCount,
-                    padded);
-        }
+        pairJacobians.computeJacobians(forward.getInputs(), inputJacobians, eventCount);
     }
 
     @SuppressWarnings("ReferenceEquality") // Networks are immutable, so the same object has the same weights.

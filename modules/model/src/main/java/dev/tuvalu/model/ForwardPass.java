@@ -177,6 +177,10 @@ public final class ForwardPass {
         return featurePositions[feature] < requestFeatureCount;
     }
 
+    int getRequestFeatureCount() {
+        return requestFeatureCount;
+    }
+
     float getSameSideWeight() {
         return sameSideWeight;
     }

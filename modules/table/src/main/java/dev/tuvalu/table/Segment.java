@@ -130,9 +130,12 @@ final class Segment {
         return rowIndexLimit++;
     }
 
-    /** Rebuilds the index with room for a fifth more rows, which is all that the memory budget allows. */
+    /**
+     * Rebuilds the index with room for a fifth more rows, which is all that the memory budget allows. A small index
+     * grows by the rows of a page, whose entries take a seventh of that page's memory.
+     */
     private void replaceIndex() {
-        long descriptor = KeyIndex.allocateIndex(memory, rowCount + rowCount / 5 + 1);
+        long descriptor = KeyIndex.allocateIndex(memory, rowCount + Math.max(rowCount / 5, RowPages.ROWS_PER_PAGE));
         long row = 0;
         for (int rowIndex = 0; rowIndex < rowIndexLimit; rowIndex++) {
             row = rowIndex % RowPages.ROWS_PER_PAGE == 0 ? getRowAddress(rowIndex) : row + format.rowBytes();
