@@ -37,17 +37,21 @@ measure_apply() {
     "CPU ms per million applied rows"
 }
 
-# The time includes the start of the JVM.
+# Prints the rate from the replica's first request for a segment, and from the command that launches its JVM.
 measure_catch_up() {
-  local start_nanos
+  local launch_nanos load_nanos end_nanos
   kill -KILL "$(get_node_field replica-1 pid)"
   sleep 1
-  start_nanos=$(date +%s%N)
+  launch_nanos=$(date +%s%N)
   "$tuvalu" start --dir "$cluster_directory" replica-1 >/dev/null
   until [[ $(count_serving_shards) == 16 ]]; do
-    sleep 0.1
+    sleep 0.05
   done
-  echo "Tuvalu: $((row_count * 1000000000 / ($(date +%s%N) - start_nanos))) rows/s from the start of an empty replica"
+  end_nanos=$(date +%s%N)
+  load_nanos=$(awk '/Loading a snapshot/ { print $1 }' "$cluster_directory/logs/replica-1.log" | date --file - +%s%N |
+    awk -v launch="$launch_nanos" '$1 > launch && !found++')
+  echo "Tuvalu: $((row_count * 1000000000 / (end_nanos - load_nanos))) rows/s of catch-up," \
+    "$((row_count * 1000000000 / (end_nanos - launch_nanos))) with the start of the process"
 }
 
 start_cluster --set frontend.io_threads=2

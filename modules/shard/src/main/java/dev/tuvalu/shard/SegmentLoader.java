@@ -8,6 +8,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Fills a loading copy from donors while its follower applies live steps, so no backlog builds up however long the
@@ -15,6 +17,7 @@ import java.util.function.Supplier;
  * that donor fails. Confined to the copy's loop.
  */
 final class SegmentLoader {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SegmentLoader.class);
     private static final int RANGE_COUNT = 3;
     private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration RETRY_DELAY = Duration.ofMillis(100);
@@ -35,6 +38,7 @@ final class SegmentLoader {
     }
 
     void start() {
+        LOGGER.info("Loading a snapshot: shard={}, version={}", copy.getShard(), copy.getVersion());
         int segmentCount = copy.getState().getSegmentCount();
         for (int range = 0; range < RANGE_COUNT; range++) {
             fetchSegments(segmentCount * range / RANGE_COUNT, segmentCount * (range + 1) / RANGE_COUNT, selectDonor());
