@@ -18,6 +18,7 @@ import dev.tuvalu.shard.proto.Step;
 import dev.tuvalu.table.EncodedStep;
 import dev.tuvalu.table.ShardTable;
 import dev.tuvalu.table.StepEncoder;
+import dev.tuvalu.table.SyntheticUpdates;
 import dev.tuvalu.table.TableMemory;
 import dev.tuvalu.table.TableSettings;
 import java.io.IOException;
@@ -46,7 +47,7 @@ public final class CatchUpBenchmark {
     private final LoopbackNode replica;
     private final StepEncoder encoder;
     private final ShardTable emptyTable;
-    private final SyntheticUpdates updates = new SyntheticUpdates(0.01);
+    private final SyntheticUpdates updates = new SyntheticUpdates(0.01f);
     private final SplittableRandom random = new SplittableRandom(1);
 
     private CatchUpBenchmark(Config config, long rowCount) {

@@ -11,6 +11,7 @@ import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.table.RowReader;
 import dev.tuvalu.table.ShardTable;
 import dev.tuvalu.table.StepEncoder;
+import dev.tuvalu.table.SyntheticUpdates;
 import dev.tuvalu.table.TableMemory;
 import dev.tuvalu.table.TableSettings;
 import dev.tuvalu.table.UpdateEncoding;

@@ -8,6 +8,7 @@ import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.table.EncodedStep;
 import dev.tuvalu.table.ShardTable;
 import dev.tuvalu.table.StepEncoder;
+import dev.tuvalu.table.SyntheticUpdates;
 import dev.tuvalu.table.TableMemory;
 import dev.tuvalu.table.TableSettings;
 import java.util.Arrays;
@@ -40,7 +41,7 @@ final class TableFixture implements AutoCloseable {
         Arrays.setAll(owners, _ -> ShardTable.createEmpty(settings.createLayout(schema, true), ownerMemory));
         Arrays.setAll(replicas, _ -> ShardTable.createEmpty(settings.createLayout(schema, false), replicaMemory));
         Arrays.setAll(encoders, _ -> new StepEncoder(schema, settings));
-        Arrays.setAll(updates, _ -> new SyntheticUpdates(0.01));
+        Arrays.setAll(updates, _ -> new SyntheticUpdates(0.01f));
         insertRows();
     }
 

@@ -17,7 +17,8 @@ import java.util.List;
  * below {@code s - delaySteps}, and the gradients of all its batches are summed.
  */
 final class DelayedTrainer implements AutoCloseable {
-    private record PendingStep(ListMultimap<Integer, ByteString> rowGradientsByShard, List<ByteString> denseGradients) {}
+    private record PendingStep(
+            ListMultimap<Integer, ByteString> rowGradientsByShard, List<ByteString> denseGradients) {}
 
     private final int shardCount;
     private final LocalModel model;

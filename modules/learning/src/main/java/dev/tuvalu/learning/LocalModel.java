@@ -1,7 +1,5 @@
 package dev.tuvalu.learning;
 
-import dev.tuvalu.table.TableLayout;
-import java.util.Arrays;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowBatch;
@@ -13,8 +11,10 @@ import dev.tuvalu.table.EncodedStep;
 import dev.tuvalu.table.RowReader;
 import dev.tuvalu.table.ShardTable;
 import dev.tuvalu.table.StepEncoder;
+import dev.tuvalu.table.TableLayout;
 import dev.tuvalu.table.TableMemory;
 import dev.tuvalu.table.TableSettings;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 

@@ -46,7 +46,10 @@ public final class BackwardPass {
         inputProducts = Matrix.allocate(shape.getInputCount(), VectorMath.MAX_LANES);
         int padded = shape.getPaddedDimension();
         pairJacobians = new PairJacobians(
-                padded, forward.getRequestFeatureCount() * padded, shape.featureCount() * padded, forward.getSameSideWeight());
+                padded,
+                forward.getRequestFeatureCount() * padded,
+                shape.featureCount() * padded,
+                forward.getSameSideWeight());
         featureJacobians = new Matrix[shape.featureCount()];
         Arrays.setAll(
                 featureJacobians,

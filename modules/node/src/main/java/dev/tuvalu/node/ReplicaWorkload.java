@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import com.typesafe.config.Config;
 import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowBatch;
-import dev.tuvalu.core.data.RowUpdates;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.model.DenseNetwork;
 import dev.tuvalu.model.ModelSettings;
@@ -13,11 +12,11 @@ import dev.tuvalu.table.EncodedStep;
 import dev.tuvalu.table.RowReader;
 import dev.tuvalu.table.ShardTable;
 import dev.tuvalu.table.StepEncoder;
+import dev.tuvalu.table.SyntheticUpdates;
 import dev.tuvalu.table.TableLayout;
 import dev.tuvalu.table.TableMemory;
 import dev.tuvalu.table.TableSettings;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
@@ -28,28 +27,6 @@ final class ReplicaWorkload implements AutoCloseable {
     private static final int STEP_COUNT = 4;
     private static final int REQUEST_COUNT = 16;
     private static final int MAX_CANDIDATES = 200;
-
-    private record ConstantUpdates(KeyBatch keys) implements RowUpdates {
-        @Override
-        public KeyBatch getKeys() {
-            return keys;
-        }
-
-        @Override
-        public int getEventCount(int index) {
-            return 1;
-        }
-
-        @Override
-        public void initializeRow(int index, short[] weights, int offset) {}
-
-        @Override
-        public int computeUpdate(
-                int index, short[] weights, int offset, long previousEventCount, int optimizerState, float[] update) {
-            Arrays.fill(update, index % 2 == 0 ? 0.1f : -0.1f);
-            return optimizerState;
-        }
-    }
 
     private final TableMemory memory = new TableMemory();
     private final SplittableRandom random = new SplittableRandom(1);
@@ -94,11 +71,12 @@ final class ReplicaWorkload implements AutoCloseable {
     }
 
     private void encodeSteps(StepEncoder encoder, ShardTable owner) {
+        var updates = new SyntheticUpdates(0.1f);
         for (int id = 0; id < ROW_COUNT; id++) {
-            keys.add(0, id);
+            updates.getKeys().add(0, id);
         }
         for (int version = 1; version <= STEP_COUNT; version++) {
-            EncodedStep step = encoder.encodeStep(owner, new ConstantUpdates(keys), 0, random);
+            EncodedStep step = encoder.encodeStep(owner, updates, 0, random);
             owner.applyStep(version, 0, step.rows(), step.optimizer());
             steps.add(step.rows());
         }

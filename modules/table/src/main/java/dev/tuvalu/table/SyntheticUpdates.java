@@ -1,27 +1,25 @@
-package dev.tuvalu.benchmarks;
+package dev.tuvalu.table;
 
 import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowUpdates;
 import java.util.SplittableRandom;
 
-/** Precomputed random updates, so that a table benchmark does not time an optimizer. */
-final class SyntheticUpdates implements RowUpdates {
+/** Precomputed random updates of one event each, which exercise a table without an optimizer in warm-ups and benchmarks. */
+public class SyntheticUpdates implements RowUpdates {
     private static final int START_OFFSET_COUNT = 1 << 14;
     private static final int ID_DIGIT_COUNT = 3;
     private static final int ID_DIGIT_BITS = 12;
+    private static final float[] VALUES = drawValues();
 
     private final KeyBatch keys = new KeyBatch();
-    private final float[] values = new float[START_OFFSET_COUNT + TableFixture.DIMENSION];
+    private final float standardDeviation;
 
-    SyntheticUpdates(double standardDeviation) {
-        var random = new SplittableRandom(1);
-        for (int index = 0; index < values.length; index++) {
-            values[index] = (float) random.nextGaussian(0, standardDeviation);
-        }
+    public SyntheticUpdates(float standardDeviation) {
+        this.standardDeviation = standardDeviation;
     }
 
     /** Returns the ID that {@link #initializeRow} stored in a row's first weights. */
-    static long decodeId(short[] weights, int offset) {
+    public static long decodeId(short[] weights, int offset) {
         long id = 0;
         for (int digit = 0; digit < ID_DIGIT_COUNT; digit++) {
             id |= (long) weights[offset + digit] << (digit * ID_DIGIT_BITS);
@@ -41,7 +39,7 @@ final class SyntheticUpdates implements RowUpdates {
 
     @Override
     public void initializeRow(int index, short[] weights, int offset) {
-        for (int digit = 0; digit < ID_DIGIT_COUNT; digit++) {
+        for (int digit = 0; digit < Math.min(ID_DIGIT_COUNT, weights.length - offset); digit++) {
             weights[offset + digit] = (short) ((keys.getId(index) >>> (digit * ID_DIGIT_BITS)) % (1 << ID_DIGIT_BITS));
         }
     }
@@ -49,7 +47,19 @@ final class SyntheticUpdates implements RowUpdates {
     @Override
     public int computeUpdate(
             int index, short[] weights, int offset, long previousEventCount, int optimizerState, float[] update) {
-        System.arraycopy(values, (index * update.length) & (START_OFFSET_COUNT - 1), update, 0, update.length);
+        int start = (index * update.length) & (START_OFFSET_COUNT - 1);
+        for (int column = 0; column < update.length; column++) {
+            update[column] = standardDeviation * VALUES[start + column];
+        }
         return optimizerState + 1;
+    }
+
+    private static float[] drawValues() {
+        var random = new SplittableRandom(1);
+        var values = new float[START_OFFSET_COUNT + TableLayout.MAX_DIMENSION];
+        for (int index = 0; index < values.length; index++) {
+            values[index] = (float) random.nextGaussian();
+        }
+        return values;
     }
 }

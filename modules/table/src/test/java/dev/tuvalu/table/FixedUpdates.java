@@ -1,15 +1,17 @@
 package dev.tuvalu.table;
 
-import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowBatch;
-import dev.tuvalu.core.data.RowUpdates;
 import java.util.Collection;
 import java.util.function.IntToDoubleFunction;
 
 /** Adds the same fixed-point units to each row, counts one event, and counts the updates in the optimizer state. */
-record FixedUpdates(KeyBatch keys, IntToDoubleFunction unitsByWeight) implements RowUpdates {
+final class FixedUpdates extends SyntheticUpdates {
+    private final IntToDoubleFunction unitsByWeight;
+
     FixedUpdates(Collection<Key> keys, IntToDoubleFunction unitsByWeight) {
-        this(Key.createBatch(keys), unitsByWeight);
+        super(0);
+        this.unitsByWeight = unitsByWeight;
+        keys.forEach(key -> getKeys().add(key.feature(), key.id()));
     }
 
     static short computeInitialWeight(long id) {
@@ -17,18 +19,8 @@ record FixedUpdates(KeyBatch keys, IntToDoubleFunction unitsByWeight) implements
     }
 
     @Override
-    public KeyBatch getKeys() {
-        return keys;
-    }
-
-    @Override
-    public int getEventCount(int index) {
-        return 1;
-    }
-
-    @Override
     public void initializeRow(int index, short[] weights, int offset) {
-        weights[offset] = computeInitialWeight(keys.getId(index));
+        weights[offset] = computeInitialWeight(getKeys().getId(index));
     }
 
     @Override
