@@ -15,6 +15,7 @@ final class MachineDefaults {
             cluster.partitions = 2
             controller.failure_timeout = 3s
             controller.replica_timeout = 6s
+            node.max_warm_up = 60s
             storage.election_timeout = 4s
             trainer.batch_interval = 100ms
             trainer.step_interval = 150ms
