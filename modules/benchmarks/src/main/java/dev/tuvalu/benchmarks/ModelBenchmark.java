@@ -15,6 +15,7 @@ import dev.tuvalu.workload.TrafficMix;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.openjdk.jmh.annotations.Benchmark;
 import org.openjdk.jmh.annotations.BenchmarkMode;
 import org.openjdk.jmh.annotations.Fork;
@@ -43,6 +44,8 @@ public class ModelBenchmark {
     private final DenseNetwork network = DenseNetwork.createInitial(schema, settings);
     private final Scorer scorer = new Scorer(schema, settings);
     private final RowBatch candidateRows = new RowBatch(schema.dimension());
+    private final int[] rowIndexes =
+            IntStream.range(0, schema.getFeatureCount() * CANDIDATE_COUNT).toArray();
     private final float[] scores = new float[CANDIDATE_COUNT];
     private final EventBatch events = new EventBatch(schema.getFeatureCount());
     private final TrainingBatch batch = new TrainingBatch(schema, settings);
@@ -57,7 +60,7 @@ public class ModelBenchmark {
 
     @Benchmark
     public float[] score200Candidates() {
-        scorer.scoreCandidates(network, candidateRows, CANDIDATE_COUNT, scores);
+        scorer.scoreCandidates(network, candidateRows, rowIndexes, CANDIDATE_COUNT, scores);
         return scores;
     }
 

@@ -9,6 +9,7 @@ import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.model.ModelSettings;
 import dev.tuvalu.model.Scorer;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** Trains the default model step by step with a fixed delay, and scores its committed state. */
 final class TestTrainer implements AutoCloseable {
@@ -53,8 +54,9 @@ final class TestTrainer implements AutoCloseable {
         var rows = new RowBatch(SCHEMA.dimension());
         rows.reserveRows(ids.length);
         trainer.getModel().readRows(keys, rows);
+        int[] rowIndexes = IntStream.range(0, ids.length).toArray();
         var scores = new float[1];
-        new Scorer(SCHEMA, SETTINGS).scoreCandidates(trainer.getModel().getNetwork(), rows, 1, scores);
+        new Scorer(SCHEMA, SETTINGS).scoreCandidates(trainer.getModel().getNetwork(), rows, rowIndexes, 1, scores);
         return scores[0];
     }
 

@@ -69,9 +69,9 @@ public final class BackwardPass {
         computePartialJacobians(network);
         transposeWeights(network);
         MatrixMath.addProduct(
+                inputJacobians,
                 hiddenJacobians,
                 transposedWeights,
-                0,
                 inputJacobians,
                 count,
                 shape.hiddenUnitCount(),
@@ -87,6 +87,7 @@ public final class BackwardPass {
         int inputCount = shape.getInputCount();
         Arrays.fill(inputProducts.values(), 0);
         MatrixMath.addPartialDotProducts(
+                inputProducts,
                 1,
                 network.getHiddenWeights(),
                 firstHiddenJacobians,

@@ -22,6 +22,25 @@ public final class ForwardPass {
     /** A clip determines its author and category, so at full weight their pairs add noise; see journal/model.md. */
     private static final float SAME_SIDE_WEIGHT = 0.25f;
 
+    /**
+     * Each event's running sums.
+     *
+     * @param partners the weighted sum of the embeddings so far, by which the next embedding is multiplied
+     * @param products the logit's products, in {@link VectorMath#MAX_LANES} partial sums
+     */
+    private record Sums(Matrix activations, Matrix partners, Matrix products) {
+        static Sums allocateRows(ModelShape shape, int rowCount) {
+            return new Sums(
+                    Matrix.allocate(rowCount, shape.hiddenUnitCount()),
+                    Matrix.allocate(rowCount, shape.getPaddedDimension()),
+                    Matrix.allocate(rowCount, MAX_LANES));
+        }
+
+        Sums repeatFirstRow() {
+            return new Sums(activations.repeatFirstRow(), partners.repeatFirstRow(), products.repeatFirstRow());
+        }
+    }
+
     private final ModelShape shape;
     private final int requestFeatureCount;
     private final float sameSideWeight;
@@ -31,16 +50,10 @@ public final class ForwardPass {
     private final Matrix inputs;
     private final Matrix[] embeddings;
     private final float[][] biases;
-    /** Each event's running sums; the next three matrices are its column ranges. */
-    private final Matrix sums;
+    private final Sums sums;
+    /** The request side's sums, as one row that all candidates read. */
+    private final Sums sharedSums;
 
-    private final Matrix activations;
-    /** The weighted sum of the embeddings so far, by which the next embedding is multiplied. */
-    private final Matrix partners;
-    /** The logit's products, in {@link VectorMath#MAX_LANES} partial sums. */
-    private final Matrix products;
-
-    private final Matrix firstSums;
     private final Matrix zeros;
     private final int[] weightOffsets = new int[BLOCK_SIZE];
     private final float[] logits = new float[BLOCK_SIZE];
@@ -63,26 +76,15 @@ public final class ForwardPass {
         embeddings = new Matrix[featureCount];
         Arrays.setAll(embeddings, position -> inputs.skipColumns(position * shape.getPaddedDimension()));
         biases = new float[featureCount][BLOCK_SIZE];
-        sums = Matrix.allocate(BLOCK_SIZE, shape.hiddenUnitCount() + shape.getPaddedDimension() + MAX_LANES);
-        activations = sums;
-        partners = activations.skipColumns(shape.hiddenUnitCount());
-        products = partners.skipColumns(shape.getPaddedDimension());
-        firstSums = sums.repeatFirstRow();
-        zeros = Matrix.allocate(1, sums.stride()).repeatFirstRow();
+        sums = Sums.allocateRows(shape, BLOCK_SIZE);
+        sharedSums = Sums.allocateRows(shape, MatrixMath.TILE_ROWS);
+        zeros = Matrix.allocate(1, shape.getPaddedDimension()).repeatFirstRow();
     }
 
     /** Sets one feature of the block's first events; event {@code i} has the row {@code rowIndexes[offset + i]}. */
     public void setRows(int feature, RowBatch rows, int[] rowIndexes, int offset, int eventCount) {
         for (int event = 0; event < eventCount; event++) {
             weightOffsets[event] = rowIndexes[offset + event] * rows.getRowLength();
-        }
-        convertRows(feature, rows.getWeights(), 0, eventCount);
-    }
-
-    /** Sets one feature of the block's first events from consecutive rows. */
-    void setConsecutiveRows(int feature, RowBatch rows, int firstRow, int eventCount) {
-        for (int event = 0; event < eventCount; event++) {
-            weightOffsets[event] = (firstRow + event) * rows.getRowLength();
         }
         convertRows(feature, rows.getWeights(), 0, eventCount);
     }
@@ -103,16 +105,14 @@ public final class ForwardPass {
 
     /** Predicts events whose rows have all been set. */
     public void predictEvents(DenseNetwork network, int eventCount) {
-        addRequestSide(network, eventCount);
-        addCandidateSide(network, eventCount);
+        addCandidateSide(network, addRequestSide(network, sums, eventCount), eventCount);
     }
 
     /** Predicts candidates that share the request-side rows of event 0. */
     void predictCandidates(DenseNetwork network, int candidateCount) {
-        addRequestSide(network, 1);
-        MatrixMath.copyRows(firstSums, sums, candidateCount, sums.stride());
+        Sums requestSums = addRequestSide(network, sharedSums, 1);
         Arrays.fill(logits, 1, candidateCount, logits[0]);
-        addCandidateSide(network, candidateCount);
+        addCandidateSide(network, requestSums.repeatFirstRow(), candidateCount);
     }
 
     /** Returns the predicted probability of a positive action. */
@@ -128,46 +128,55 @@ public final class ForwardPass {
         }
     }
 
-    private void addRequestSide(DenseNetwork network, int count) {
+    /** Returns the sums after the request-side features, which are in {@code target} unless there are none. */
+    private Sums addRequestSide(DenseNetwork network, Sums target, int count) {
         Arrays.fill(logits, 0, count, network.getGlobalBias());
-        MatrixMath.copyRows(network.getHiddenBiases(), activations, count, shape.hiddenUnitCount());
-        MatrixMath.copyRows(zeros, partners, count, shape.getPaddedDimension() + MAX_LANES);
-        addFeatures(network, 0, requestFeatureCount, sameSideWeight, 1, count);
+        var initial = new Sums(network.getHiddenBiases(), zeros, zeros);
+        if (requestFeatureCount == 0) {
+            return initial;
+        }
+        addFeatures(network, 0, requestFeatureCount, initial, target, count);
+        return target;
     }
 
-    private void addCandidateSide(DenseNetwork network, int count) {
-        addFeatures(network, requestFeatureCount, embeddings.length, 1, sameSideWeight, count);
-        int unitCount = shape.hiddenUnitCount();
-        MatrixMath.selectWherePositive(activations, activations, activations, count, unitCount);
-        MatrixMath.addPartialDotProducts(1, activations, network.getOutputWeights(), products, count, unitCount);
-        MatrixMath.addPartialSums(products, logits, count);
+    private void addCandidateSide(DenseNetwork network, Sums requestSums, int count) {
+        addFeatures(network, requestFeatureCount, embeddings.length, requestSums, sums, count);
+        MatrixMath.addOutputLayer(
+                sums.activations(), network.getOutputWeights(), sums.products(), count, shape.hiddenUnitCount());
+        MatrixMath.addPartialSums(sums.products(), logits, count);
     }
 
     /**
-     * Adds a range of positions. The weight of a pair is the {@code partnerWeight} of its earlier feature times the
-     * {@code productWeight} of its later one.
+     * Writes {@code base} plus the positions of one side to {@code target}. The weight of a pair is the
+     * {@code partnerWeight} of its earlier feature times the {@code productWeight} of its later one.
      */
-    private void addFeatures(
-            DenseNetwork network, int from, int to, float productWeight, float partnerWeight, int count) {
-        if (from == to) {
-            return;
-        }
+    private void addFeatures(DenseNetwork network, int from, int to, Sums base, Sums target, int count) {
+        boolean isRequestSide = from < requestFeatureCount;
+        float productWeight = isRequestSide ? sameSideWeight : 1;
+        float partnerWeight = isRequestSide ? 1 : sameSideWeight;
         int padded = shape.getPaddedDimension();
         for (int position = from; position < to; position++) {
+            Sums previous = position == from ? base : target;
+            Matrix embedding = embeddings[position];
             VectorMath.addScaled(1, biases[position], 0, logits, 0, count);
-            if (position > 0) {
-                MatrixMath.addPartialDotProducts(
-                        productWeight, embeddings[position], partners, products, count, padded);
-            }
+            MatrixMath.addPartialDotProducts(
+                    previous.products(),
+                    productWeight,
+                    embedding,
+                    previous.partners(),
+                    target.products(),
+                    count,
+                    padded);
             if (position < embeddings.length - 1) {
-                MatrixMath.addScaledRows(partners, partnerWeight, embeddings[position], partners, count, padded);
+                MatrixMath.addScaledRows(
+                        previous.partners(), partnerWeight, embedding, target.partners(), count, padded);
             }
         }
         MatrixMath.addProduct(
+                base.activations(),
                 embeddings[from],
-                network.getHiddenWeights(),
-                from * padded,
-                activations,
+                network.getHiddenWeights().skipRows(from * padded),
+                target.activations(),
                 count,
                 (to - from) * padded,
                 shape.hiddenUnitCount());
@@ -198,6 +207,6 @@ public final class ForwardPass {
     }
 
     Matrix getActivations() {
-        return activations;
+        return sums.activations();
     }
 }

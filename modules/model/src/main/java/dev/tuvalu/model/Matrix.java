@@ -11,6 +11,10 @@ record Matrix(float[] values, int offset, int stride) {
         return new Matrix(values, offset + columnCount, stride);
     }
 
+    Matrix skipRows(int rowCount) {
+        return new Matrix(values, getRowOffset(rowCount), stride);
+    }
+
     Matrix repeatFirstRow() {
         return new Matrix(values, offset, 0);
     }

@@ -26,18 +26,18 @@ final class MatrixMath {
 
     private MatrixMath() {}
 
-    /** Computes {@code target += left * right}, over {@code depth} rows of {@code right} from {@code rightRow}. */
+    /** Computes {@code target = base + left * right}, over {@code depth} rows of {@code right}. */
     static void addProduct(
-            Matrix left, Matrix right, int rightRow, Matrix target, int rowCount, int depth, int columnCount) {
+            Matrix base, Matrix left, Matrix right, Matrix target, int rowCount, int depth, int columnCount) {
         for (int row = 0; row < rowCount; row += TILE_ROWS) {
             for (int column = 0; column < columnCount; column += 2 * LANES) {
                 addTile(
+                        base,
                         left.values(),
                         left.getRowOffset(row),
                         left.stride(),
                         1,
                         right,
-                        rightRow,
                         target,
                         row,
                         column,
@@ -51,38 +51,43 @@ final class MatrixMath {
             Matrix left, Matrix right, Matrix target, int rowCount, int depth, int columnCount) {
         for (int row = 0; row < rowCount; row += TILE_ROWS) {
             for (int column = 0; column < columnCount; column += 2 * LANES) {
-                addTile(left.values(), left.offset() + row, 1, left.stride(), right, 0, target, row, column, depth);
+                addTile(
+                        target,
+                        left.values(),
+                        left.offset() + row,
+                        1,
+                        left.stride(),
+                        right,
+                        target,
+                        row,
+                        column,
+                        depth);
             }
         }
     }
 
     /** Eight accumulators hide the latency of two FMA units and fit in the 16 registers of AVX2. */
     private static void addTile(
+            Matrix base,
             float[] left,
             int leftOffset,
             int leftRowStride,
             int leftDepthStride,
             Matrix right,
-            int rightRow,
             Matrix target,
             int row,
             int column,
             int depth) {
-        float[] sums = target.values();
-        int offset0 = target.getRowOffset(row) + column;
-        int offset1 = offset0 + target.stride();
-        int offset2 = offset1 + target.stride();
-        int offset3 = offset2 + target.stride();
-        FloatVector low0 = FloatVector.fromArray(FLOATS, sums, offset0);
-        FloatVector high0 = FloatVector.fromArray(FLOATS, sums, offset0 + LANES);
-        FloatVector low1 = FloatVector.fromArray(FLOATS, sums, offset1);
-        FloatVector high1 = FloatVector.fromArray(FLOATS, sums, offset1 + LANES);
-        FloatVector low2 = FloatVector.fromArray(FLOATS, sums, offset2);
-        FloatVector high2 = FloatVector.fromArray(FLOATS, sums, offset2 + LANES);
-        FloatVector low3 = FloatVector.fromArray(FLOATS, sums, offset3);
-        FloatVector high3 = FloatVector.fromArray(FLOATS, sums, offset3 + LANES);
+        FloatVector low0 = loadVector(base, row, column);
+        FloatVector high0 = loadVector(base, row, column + LANES);
+        FloatVector low1 = loadVector(base, row + 1, column);
+        FloatVector high1 = loadVector(base, row + 1, column + LANES);
+        FloatVector low2 = loadVector(base, row + 2, column);
+        FloatVector high2 = loadVector(base, row + 2, column + LANES);
+        FloatVector low3 = loadVector(base, row + 3, column);
+        FloatVector high3 = loadVector(base, row + 3, column + LANES);
         float[] rightValues = right.values();
-        int rightOffset = right.getRowOffset(rightRow) + column;
+        int rightOffset = right.offset() + column;
         int rightStride = right.stride();
         for (int step = 0; step < depth; step++) {
             FloatVector low = FloatVector.fromArray(FLOATS, rightValues, rightOffset + step * rightStride);
@@ -101,14 +106,14 @@ final class MatrixMath {
             low3 = low.fma(factor, low3);
             high3 = high.fma(factor, high3);
         }
-        low0.intoArray(sums, offset0);
-        high0.intoArray(sums, offset0 + LANES);
-        low1.intoArray(sums, offset1);
-        high1.intoArray(sums, offset1 + LANES);
-        low2.intoArray(sums, offset2);
-        high2.intoArray(sums, offset2 + LANES);
-        low3.intoArray(sums, offset3);
-        high3.intoArray(sums, offset3 + LANES);
+        storeVector(low0, target, row, column);
+        storeVector(high0, target, row, column + LANES);
+        storeVector(low1, target, row + 1, column);
+        storeVector(high1, target, row + 1, column + LANES);
+        storeVector(low2, target, row + 2, column);
+        storeVector(high2, target, row + 2, column + LANES);
+        storeVector(low3, target, row + 3, column);
+        storeVector(high3, target, row + 3, column + LANES);
     }
 
     /**
@@ -130,14 +135,6 @@ final class MatrixMath {
             for (int row = fromRow; row < toRow; row++) {
                 target.values()[target.getRowOffset(row) + column] =
                         source[sourceOffsets[row] + column] * RowBatch.WEIGHT_UNIT;
-            }
-        }
-    }
-
-    static void copyRows(Matrix source, Matrix target, int rowCount, int columnCount) {
-        for (int column = 0; column < columnCount; column += LANES) {
-            for (int row = 0; row < rowCount; row++) {
-                storeVector(loadVector(source, row, column), target, row, column);
             }
         }
     }
@@ -186,16 +183,31 @@ final class MatrixMath {
         }
     }
 
-    /** Adds {@code factor} times the dot product of each pair of rows to that row's {@code MAX_LANES} partial sums. */
+    /** Computes {@code target = base + factor * dot(left, right)} for each row, in {@code MAX_LANES} partial sums. */
     static void addPartialDotProducts(
-            float factor, Matrix left, Matrix right, Matrix partialSums, int rowCount, int columnCount) {
+            Matrix base, float factor, Matrix left, Matrix right, Matrix target, int rowCount, int columnCount) {
         for (int column = 0; column < columnCount; column += LANES) {
             int lane = column % MAX_LANES;
+            Matrix previous = column < MAX_LANES ? base : target;
             for (int row = 0; row < rowCount; row++) {
                 FloatVector sum = loadVector(left, row, column)
                         .mul(factor)
-                        .fma(loadVector(right, row, column), loadVector(partialSums, row, lane));
-                storeVector(sum, partialSums, row, lane);
+                        .fma(loadVector(right, row, column), loadVector(previous, row, lane));
+                storeVector(sum, target, row, lane);
+            }
+        }
+    }
+
+    /** Applies the ReLU to {@code activations}, and adds their dot product with one row of weights to partial sums. */
+    static void addOutputLayer(Matrix activations, Matrix weights, Matrix partialSums, int rowCount, int columnCount) {
+        for (int column = 0; column < columnCount; column += LANES) {
+            int lane = column % MAX_LANES;
+            FloatVector factors = loadVector(weights, 0, column);
+            for (int row = 0; row < rowCount; row++) {
+                FloatVector inputs = loadVector(activations, row, column);
+                FloatVector outputs = inputs.blend(0f, inputs.compare(VectorOperators.LE, 0f));
+                storeVector(outputs, activations, row, column);
+                storeVector(outputs.fma(factors, loadVector(partialSums, row, lane)), partialSums, row, lane);
             }
         }
     }

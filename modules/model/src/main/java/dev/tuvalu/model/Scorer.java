@@ -20,20 +20,21 @@ public final class Scorer {
     /**
      * Writes each candidate's probability of a positive action to {@code scores}.
      *
-     * @param rows in schema feature order: one row for a request-side feature, and {@code candidateCount} consecutive
-     *     rows for a candidate-side feature
+     * @param rowIndexes indexes into {@code rows}, in schema feature order: one for a request-side feature, and
+     *     {@code candidateCount} for a candidate-side feature
      */
-    public void scoreCandidates(DenseNetwork network, RowBatch rows, int candidateCount, float[] scores) {
+    public void scoreCandidates(
+            DenseNetwork network, RowBatch rows, int[] rowIndexes, int candidateCount, float[] scores) {
         for (int first = 0; first < candidateCount; first += ForwardPass.BLOCK_SIZE) {
             int count = Math.min(ForwardPass.BLOCK_SIZE, candidateCount - first);
-            int featureRow = 0;
+            int featureOffset = 0;
             for (int feature = 0; feature < featureCount; feature++) {
                 if (forward.isRequestSide(feature)) {
-                    forward.setConsecutiveRows(feature, rows, featureRow, 1);
-                    featureRow++;
+                    forward.setRows(feature, rows, rowIndexes, featureOffset, 1);
+                    featureOffset++;
                 } else {
-                    forward.setConsecutiveRows(feature, rows, featureRow + first, count);
-                    featureRow += candidateCount;
+                    forward.setRows(feature, rows, rowIndexes, featureOffset + first, count);
+                    featureOffset += candidateCount;
                 }
             }
             forward.predictCandidates(network, count);

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Random;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -47,11 +48,12 @@ class ReproducibilityTest {
             TestModel model = TestModel.parseConfig("model.dimension = 21");
             DenseNetwork network = model.createRandomNetwork(random);
             RowBatch rows = model.createRandomRows(1 + 3 * CANDIDATE_COUNT, random);
+            int[] rowIndexes = IntStream.range(0, 1 + 3 * CANDIDATE_COUNT).toArray();
             var scorer = new Scorer(model.schema(), model.settings());
             var scores = new float[CANDIDATE_COUNT];
             var hashes = new TreeSet<Integer>();
             for (int repetition = 0; repetition < 500; repetition++) {
-                scorer.scoreCandidates(network, rows, CANDIDATE_COUNT, scores);
+                scorer.scoreCandidates(network, rows, rowIndexes, CANDIDATE_COUNT, scores);
                 hashes.add(Arrays.hashCode(scores));
             }
             System.out.println("hashes=" + hashes);

@@ -24,15 +24,17 @@ class ScorerTest {
         var scorer = new Scorer(model.schema(), model.settings());
         var forward = new ForwardPass(model.schema(), model.settings());
         for (int candidateCount : new int[] {131, 1, 64, 0, 65, 3}) {
-            RowBatch rows = model.createRandomRows(featureCount * Math.max(1, candidateCount), random);
+            int rowCount = featureCount * Math.max(1, candidateCount);
+            RowBatch rows = model.createRandomRows(rowCount, random);
+            int[] rowIndexes = random.ints(rowCount, 0, rowCount).toArray();
             var scores = new float[candidateCount];
 
-            scorer.scoreCandidates(network, rows, candidateCount, scores);
+            scorer.scoreCandidates(network, rows, rowIndexes, candidateCount, scores);
 
             for (int candidate = 0; candidate < candidateCount; candidate++) {
                 var eventRows = new double[featureCount][];
                 for (int feature = 0, firstRow = 0; feature < featureCount; feature++) {
-                    int row = model.isRequestSide(feature) ? firstRow : firstRow + candidate;
+                    int row = rowIndexes[model.isRequestSide(feature) ? firstRow : firstRow + candidate];
                     firstRow += model.isRequestSide(feature) ? 1 : candidateCount;
                     eventRows[feature] = TestModel.readRow(rows, row);
                     forward.setRows(feature, rows, new int[] {row}, 0, 1);
@@ -53,7 +55,8 @@ class ScorerTest {
         var scores = new float[1];
 
         new Scorer(model.schema(), model.settings())
-                .scoreCandidates(DenseNetwork.createInitial(model.schema(), model.settings()), rows, 1, scores);
+                .scoreCandidates(
+                        DenseNetwork.createInitial(model.schema(), model.settings()), rows, new int[4], 1, scores);
 
         assertThat(scores).containsExactly(0.5f);
     }
@@ -67,7 +70,7 @@ class ScorerTest {
         var scores = new float[2];
 
         new Scorer(model.schema(), model.settings())
-                .scoreCandidates(model.createRandomNetwork(random), rows, 2, scores);
+                .scoreCandidates(model.createRandomNetwork(random), rows, new int[] {0, 1, 2, 3, 4, 5, 6}, 2, scores);
 
         assertThat(scores[0]).isBetween(0f, 1f);
     }

@@ -19,6 +19,7 @@ import dev.tuvalu.table.TableSettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A replica's work on a private table, for {@link WarmUp}: applying steps, reading rows and scoring. */
@@ -39,6 +40,7 @@ final class ReplicaWorkload implements AutoCloseable {
     private final Scorer scorer;
     private final DenseNetwork network;
     private final RowBatch rows;
+    private final int[] rowIndexes;
 
     ReplicaWorkload(Config config) {
         Schema schema = Schema.fromConfig(config);
@@ -50,6 +52,7 @@ final class ReplicaWorkload implements AutoCloseable {
         network = DenseNetwork.createInitial(schema, modelSettings);
         rows = new RowBatch(schema.dimension());
         rows.reserveRows(featureCount * MAX_CANDIDATES);
+        rowIndexes = IntStream.range(0, featureCount * MAX_CANDIDATES).toArray();
         encodeSteps(
                 new StepEncoder(schema, tableSettings),
                 ShardTable.createEmpty(tableSettings.createLayout(schema, true), memory));
@@ -90,6 +93,6 @@ final class ReplicaWorkload implements AutoCloseable {
             keys.add(0, random.nextInt(2 * ROW_COUNT));
         }
         reader.readRows(tables, keys, rows, new long[tables.length], false);
-        scorer.scoreCandidates(network, rows, candidateCount, scores);
+        scorer.scoreCandidates(network, rows, rowIndexes, candidateCount, scores);
     }
 }

@@ -21,9 +21,10 @@ import java.util.concurrent.CompletableFuture;
 
 /** The public calls of a replica: scoring and row reads. */
 public final class ReplicaService implements ScoringService, RowService {
-    /** One thread's reusable model buffers. */
+    /** One thread's reusable buffers. */
     private final class Scratch {
         final Scorer scorer = new Scorer(schema, modelSettings);
+        final ColumnDeduplicator deduplicator = new ColumnDeduplicator();
         float[] scores = new float[0];
     }
 
@@ -57,10 +58,15 @@ public final class ReplicaService implements ScoringService, RowService {
                 request.getAllowStale(),
                 false);
         RowRead read = pool.acquireRead();
-        int candidateCount = addKeys(request, read.getKeys());
+        int idCount = 0;
+        for (Column column : request.getColumnsList()) {
+            idCount += column.getIdsCount();
+        }
+        var rowIndexes = new int[idCount];
+        int candidateCount = addKeys(request, read.getKeys(), rowIndexes);
         read.begin(options, true, context.getNanos());
         return reader.readRows(read, () -> {
-            ScoreResponse response = buildScores(read, candidateCount);
+            ScoreResponse response = buildScores(read, rowIndexes, candidateCount);
             pool.releaseRead(read);
             return response;
         });
@@ -77,16 +83,17 @@ public final class ReplicaService implements ScoringService, RowService {
                         .build());
     }
 
-    /** Adds the request's keys in schema order, and returns the number of candidates. */
-    private int addKeys(ScoreRequest request, KeyBatch keys) {
+    /** Adds the request's keys, lists the key index of each ID in schema order, and returns the candidate count. */
+    private int addKeys(ScoreRequest request, KeyBatch keys, int[] rowIndexes) {
+        ColumnDeduplicator deduplicator = scratches.get().deduplicator;
+        int offset = 0;
         int candidateCount = 0;
         for (int feature = 0; feature < schema.getFeatureCount(); feature++) {
             Schema.Feature definition = schema.features().get(feature);
             for (Column column : request.getColumnsList()) {
                 if (column.getFeature().equals(definition.name())) {
-                    for (int index = 0; index < column.getIdsCount(); index++) {
-                        keys.add(feature, column.getIds(index));
-                    }
+                    deduplicator.addKeys(feature, column, keys, rowIndexes, offset);
+                    offset += column.getIdsCount();
                     candidateCount = definition.side() == Schema.Side.CANDIDATE ? column.getIdsCount() : candidateCount;
                 }
             }
@@ -94,12 +101,13 @@ public final class ReplicaService implements ScoringService, RowService {
         return candidateCount;
     }
 
-    private ScoreResponse buildScores(RowRead read, int candidateCount) {
+    private ScoreResponse buildScores(RowRead read, int[] rowIndexes, int candidateCount) {
         Scratch scratch = scratches.get();
         if (scratch.scores.length < candidateCount) {
             scratch.scores = new float[candidateCount];
         }
-        scratch.scorer.scoreCandidates(read.getNetwork(modelSettings), read.getRows(), candidateCount, scratch.scores);
+        scratch.scorer.scoreCandidates(
+                read.getNetwork(modelSettings), read.getRows(), rowIndexes, candidateCount, scratch.scores);
         boolean isStale = reader.isStale(read);
         if (isStale) {
             staleResponses.increment();

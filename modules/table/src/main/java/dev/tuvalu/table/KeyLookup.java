@@ -1,6 +1,9 @@
 package dev.tuvalu.table;
 
+import static com.google.common.base.Preconditions.checkNotNull;
+
 import dev.tuvalu.core.data.KeyBatch;
+import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +25,8 @@ final class KeyLookup {
     /** Each key may add the row of a second matching tag after the block's own entries. */
     private static final int MAX_CANDIDATES = 2 * BLOCK_SIZE;
 
+    private static final AtomicLongArray NO_DESCRIPTORS = new AtomicLongArray(new long[] {KeyIndex.EMPTY_DESCRIPTOR});
+
     private final long[] hashes = new long[MAX_CANDIDATES];
     private final int[] shards = new int[MAX_CANDIDATES];
     private final long[] descriptors = new long[BLOCK_SIZE];
@@ -37,6 +42,7 @@ final class KeyLookup {
 
     private final long[] insertionAddresses = new long[BLOCK_SIZE];
 
+    private AtomicLongArray[] descriptorTables = new AtomicLongArray[0];
     private long[][] pageTables = new long[0][];
     private int candidateCount;
 
@@ -52,14 +58,14 @@ final class KeyLookup {
 
     /**
      * Looks up {@code count} keys from {@code start} on. The getters take an offset from {@code start}. A key whose
-     * shard has no store is absent.
+     * shard has no store is absent. There is at least one store, and all have the same layout.
      */
     void findRows(@Nullable RowStore[] storesByShard, RowFormat format, KeyBatch keys, int start, int count) {
-        hashKeys(keys, start, count);
-        locateBuckets(storesByShard, count);
+        RowPages anyPages = collectTables(storesByShard);
+        locateBuckets(keys, start, count);
         prefetchBuckets(count);
         probeBuckets(count);
-        locateCandidates(storesByShard, candidateCount);
+        locateCandidates(anyPages, candidateCount);
         prefetchRows(addresses, candidateCount, format);
         verifyCandidates(storesByShard, format, keys, start, count);
     }
@@ -94,18 +100,38 @@ final class KeyLookup {
         return addresses[offset];
     }
 
-    private void hashKeys(KeyBatch keys, int start, int count) {
-        for (int offset = 0; offset < count; offset++) {
-            hashes[offset] = KeyBatch.hashKey(keys.getFeature(start + offset), keys.getId(start + offset));
+    /** Copies the references that the loops need for every key, and returns the pages of one of the stores. */
+    private RowPages collectTables(@Nullable RowStore[] storesByShard) {
+        if (pageTables.length != storesByShard.length) {
+            descriptorTables = new AtomicLongArray[storesByShard.length];
+            pageTables = new long[storesByShard.length][];
         }
+        RowPages pages = null;
+        for (int shard = 0; shard < storesByShard.length; shard++) {
+            RowStore store = storesByShard[shard];
+            if (store == null) {
+                descriptorTables[shard] = NO_DESCRIPTORS;
+                pageTables[shard] = RowPages.NO_PAGES;
+            } else {
+                pages = store.getPages();
+                descriptorTables[shard] = store.getIndexDescriptors();
+                pageTables[shard] = pages.getPageTable();
+            }
+        }
+        return checkNotNull(pages, "storesByShard has no store");
     }
 
-    private void locateBuckets(@Nullable RowStore[] storesByShard, int count) {
+    private void locateBuckets(KeyBatch keys, int start, int count) {
+        AtomicLongArray[] tables = descriptorTables;
         for (int offset = 0; offset < count; offset++) {
-            int shard = KeyBatch.selectShard(hashes[offset], storesByShard.length);
-            RowStore store = storesByShard[shard];
-            shards[offset] = shard;
-            descriptors[offset] = store == null ? KeyIndex.EMPTY_DESCRIPTOR : store.peekIndexDescriptor(hashes[offset]);
+            long hash = keys.getHash(start + offset);
+            hashes[offset] = hash;
+            shards[offset] = KeyBatch.selectShard(hash, tables.length);
+        }
+        // No fence is needed: a reader discards its result if the writer has changed any row meanwhile.
+        for (int offset = 0; offset < count; offset++) {
+            AtomicLongArray table = tables[shards[offset]];
+            descriptors[offset] = table.getPlain((int) hashes[offset] & (table.length() - 1));
         }
         for (int offset = 0; offset < count; offset++) {
             long descriptor = descriptors[offset];
@@ -162,36 +188,22 @@ final class KeyLookup {
         return (missMask & -KeyIndex.getOverflowCount(header)) >>> 31;
     }
 
-    private void locateCandidates(@Nullable RowStore[] storesByShard, int count) {
-        long[][] tables = collectPageTables(storesByShard);
+    /** The stores share the arithmetic of {@code pages}, and differ only in their page tables. */
+    private void locateCandidates(RowPages pages, int count) {
         for (int offset = 0; offset < count; offset++) {
-            RowStore store = storesByShard[shards[offset]];
-            int position = store == null ? RowStore.NO_POSITION : store.getPosition(hashes[offset], rowIndexes[offset]);
+            int rowIndex = rowIndexes[offset];
             // NO_POSITION has all bits set, and is beyond every page table.
-            positions[offset] = position |= rowIndexes[offset] >> 31;
-            pageEntries[offset] = store == null ? 0 : store.getPages().getEntry(position);
+            int position = pages.getPosition(pages.getSegment(hashes[offset]), rowIndex) | rowIndex >> 31;
+            positions[offset] = position;
+            pageEntries[offset] = pages.getEntry(position);
         }
+        long[][] tables = pageTables;
         for (int offset = 0; offset < count; offset++) {
             addresses[offset] = RowPages.getPage(tables[shards[offset]], pageEntries[offset]);
         }
         for (int offset = 0; offset < count; offset++) {
-            RowStore store = storesByShard[shards[offset]];
-            addresses[offset] = store == null
-                    ? RowFormat.ABSENT_ROW
-                    : store.getPages().getAddressInPage(addresses[offset], positions[offset]);
+            addresses[offset] = pages.getAddressInPage(addresses[offset], positions[offset]);
         }
-    }
-
-    private long[][] collectPageTables(@Nullable RowStore[] storesByShard) {
-        if (pageTables.length != storesByShard.length) {
-            pageTables = new long[storesByShard.length][];
-        }
-        for (int shard = 0; shard < storesByShard.length; shard++) {
-            RowStore store = storesByShard[shard];
-            pageTables[shard] =
-                    store == null ? RowPages.NO_PAGES : store.getPages().getPageTable();
-        }
-        return pageTables;
     }
 
     void prefetchRows(long[] rows, int count, RowFormat format) {

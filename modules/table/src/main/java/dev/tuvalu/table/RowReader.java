@@ -29,13 +29,12 @@ public final class RowReader {
     private @Nullable RowStore[] stores = new RowStore[0];
     private @Nullable Snapshot[] snapshots = new Snapshot[0];
     private boolean[] shardsRead = new boolean[0];
-    private int[] keyShards = new int[0];
     private int[] chainHeads = new int[0];
 
     /**
      * Reads the row of each key whose shard has a table, and leaves the other rows untouched. An absent row is zeros.
      *
-     * @param tablesByShard one element per sparse shard, so that its length is the shard count
+     * @param tablesByShard one element per sparse shard, so that its length is the shard count; the tables have one layout
      * @param rows has room for all keys
      * @param versions receives the version of each shard that has a table and a key, which is at least that of every
      *     step applied before this call; or {@link ShardTable#NO_VERSION}, with undefined rows, if the table is loading
@@ -48,7 +47,7 @@ public final class RowReader {
             RowBatch rows,
             long[] versions,
             boolean withEventCounts) {
-        reserveBuffers(tablesByShard.length, keys.getSize());
+        reserveBuffers(tablesByShard.length);
         RowFormat format = takeSnapshots(tablesByShard, rows);
         if (format == null) {
             return;
@@ -56,7 +55,7 @@ public final class RowReader {
         for (int start = 0; start < keys.getSize(); start += KeyLookup.BLOCK_SIZE) {
             int count = Math.min(KeyLookup.BLOCK_SIZE, keys.getSize() - start);
             lookup.findRows(stores, format, keys, start, count);
-            copyBlock(rows, start, count, withEventCounts);
+            copyBlock(format, rows, start, count, withEventCounts);
         }
         VarHandle.loadLoadFence();
         for (int shard = 0; shard < tablesByShard.length; shard++) {
@@ -71,48 +70,50 @@ public final class RowReader {
         Arrays.fill(snapshots, null);
     }
 
-    private void reserveBuffers(int shardCount, int keyCount) {
+    private void reserveBuffers(int shardCount) {
         if (stores.length != shardCount) {
             stores = new RowStore[shardCount];
             snapshots = new Snapshot[shardCount];
             shardsRead = new boolean[shardCount];
         }
-        if (keyShards.length < keyCount) {
-            keyShards = new int[2 * keyCount];
-        }
     }
 
-    /** Returns the shortest row format among the tables, which is a prefix of the others, or null without a table. */
+    /** Returns the row format of the tables, or null without a table. */
     private @Nullable RowFormat takeSnapshots(@Nullable ShardTable[] tablesByShard, RowBatch rows) {
-        RowFormat format = null;
+        RowStore firstStore = null;
         for (int shard = 0; shard < tablesByShard.length; shard++) {
             ShardTable table = tablesByShard[shard];
             shardsRead[shard] = false;
             stores[shard] = table == null ? null : table.getStore();
             if (table != null) {
                 snapshots[shard] = table.getSnapshot();
-                RowFormat tableFormat = table.getStore().getFormat();
+                firstStore = firstStore == null ? table.getStore() : firstStore;
                 checkArgument(
-                        rows.getRowLength() == tableFormat.weightCount(),
-                        "rows has %s weights per row; expected %s",
-                        rows.getRowLength(),
-                        tableFormat.weightCount());
-                if (format == null || tableFormat.rowBytes() < format.rowBytes()) {
-                    format = tableFormat;
-                }
+                        table.getLayout().equals(firstStore.getLayout()),
+                        "tablesByShard has the layouts %s and %s; expected one",
+                        firstStore.getLayout(),
+                        table.getLayout());
             }
         }
+        if (firstStore == null) {
+            return null;
+        }
+        RowFormat format = firstStore.getFormat();
+        checkArgument(
+                rows.getRowLength() == format.weightCount(),
+                "rows has %s weights per row; expected %s",
+                rows.getRowLength(),
+                format.weightCount());
         return format;
     }
 
-    private void copyBlock(RowBatch rows, int start, int count, boolean withEventCounts) {
+    private void copyBlock(RowFormat format, RowBatch rows, int start, int count, boolean withEventCounts) {
+        @Nullable RowStore[] storesByShard = stores;
         for (int offset = 0; offset < count; offset++) {
             int shard = lookup.getShard(offset);
-            keyShards[start + offset] = shard;
-            RowStore store = stores[shard];
-            if (store != null) {
+            if (storesByShard[shard] != null) {
                 shardsRead[shard] = true;
-                copyRow(store.getFormat(), lookup.getAddress(offset), rows, start + offset, withEventCounts);
+                copyRow(format, lookup.getAddress(offset), rows, start + offset, withEventCounts);
             }
         }
     }
@@ -144,7 +145,7 @@ public final class RowReader {
     private void indexShardKeys(int shard, KeyBatch keys) {
         shardKeys.clear();
         for (int index = 0; index < keys.getSize(); index++) {
-            if (keyShards[index] == shard) {
+            if (keys.getShard(index, stores.length) == shard) {
                 shardKeys.addValue(index);
             }
         }
@@ -166,7 +167,7 @@ public final class RowReader {
             int index = shardKeys.getValue(entry);
             int feature = keys.getFeature(index);
             long id = keys.getId(index);
-            long row = store.findRowConcurrently(KeyBatch.hashKey(feature, id), feature, id);
+            long row = store.findRowConcurrently(keys.getHash(index), feature, id);
             copyRow(store.getFormat(), row, rows, index, withEventCounts);
         }
     }

@@ -69,9 +69,9 @@ final class RowStore {
         return indexDescriptors.get(pages.getSegment(hash));
     }
 
-    /** Reads without a fence, for a caller that discards the result if the writer has changed any row meanwhile. */
-    long peekIndexDescriptor(long hash) {
-        return indexDescriptors.getPlain((int) hash & (indexDescriptors.length() - 1));
+    /** Returns the descriptors by segment, which the caller must not modify. */
+    AtomicLongArray getIndexDescriptors() {
+        return indexDescriptors;
     }
 
     int getPosition(long hash, int rowIndex) {

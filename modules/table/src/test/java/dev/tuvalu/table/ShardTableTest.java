@@ -104,7 +104,7 @@ class ShardTableTest {
         rows.reserveRows(keys.size());
         Arrays.fill(rows.getWeights(), (short) -9);
         long[] versions = {-9, -9, -9};
-        new RowReader().readRows(new ShardTable[] {shard.owner, null, shard.replica}, batch, rows, versions, false);
+        new RowReader().readRows(new ShardTable[] {shard.replica, null, shard.replica}, batch, rows, versions, false);
 
         assertThat(versions).containsExactly(1, -9, 1);
         for (int index = 0; index < keys.size(); index++) {

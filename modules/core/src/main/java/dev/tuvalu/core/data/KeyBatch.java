@@ -2,10 +2,11 @@ package dev.tuvalu.core.data;
 
 import java.util.Arrays;
 
-/** A growable list of row keys. A key is a feature index and a 64-bit ID. */
+/** A growable list of row keys and their hashes. A key is a feature index and a 64-bit ID. */
 public final class KeyBatch {
     private byte[] features = new byte[64];
     private long[] ids = new long[64];
+    private long[] hashes = new long[64];
     private int size;
 
     /** Hashes a key. The upper 32 bits select the shard. Stored data depends on this function. */
@@ -24,8 +25,10 @@ public final class KeyBatch {
         if (size == ids.length) {
             features = Arrays.copyOf(features, size * 2);
             ids = Arrays.copyOf(ids, size * 2);
+            hashes = Arrays.copyOf(hashes, size * 2);
         }
         features[size] = (byte) feature;
+        hashes[size] = hashKey(feature, id);
         ids[size++] = id;
     }
 
@@ -45,7 +48,11 @@ public final class KeyBatch {
         return ids[index];
     }
 
+    public long getHash(int index) {
+        return hashes[index];
+    }
+
     public int getShard(int index, int shardCount) {
-        return selectShard(hashKey(features[index], ids[index]), shardCount);
+        return selectShard(hashes[index], shardCount);
     }
 }

@@ -18,6 +18,7 @@ import dev.tuvalu.simulation.history.History;
 import dev.tuvalu.simulation.history.RowKey;
 import dev.tuvalu.simulation.history.RowValue;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Every row and score equals that of the reference copy at the reported versions. So all copies agree, expired rows
@@ -71,7 +72,9 @@ final class EqualVersionsEqualRows implements Invariant {
         }
         ByteString network = history.getEncodedNetwork(response.getDenseVersion());
         var scores = new float[request.getColumnsList().getLast().getIdsCount()];
-        scorer.scoreCandidates(DenseNetwork.decode(schema, modelSettings, network), rows, scores.length, scores);
+        int[] rowIndexes = IntStream.range(0, rowIndex).toArray();
+        scorer.scoreCandidates(
+                DenseNetwork.decode(schema, modelSettings, network), rows, rowIndexes, scores.length, scores);
         List<Float> expected = Floats.asList(scores);
         verify(
                 response.getScoresList().equals(expected),
