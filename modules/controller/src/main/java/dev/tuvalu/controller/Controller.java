@@ -200,6 +200,9 @@ public final class Controller {
         if (!previous.getController().equals(name)) {
             LOGGER.info("{} is the acting controller from placement version {}", name, next.getVersion());
         }
+        if (previous.getCapacityError().isEmpty() && !next.getCapacityError().isEmpty()) {
+            LOGGER.error("{}", next.getCapacityError());
+        }
         List<String> removedNames = Lists.transform(listRemoved(previous, next), Member::getName);
         if (!removedNames.isEmpty()) {
             LOGGER.warn("Placement version {} omits the silent nodes {}", next.getVersion(), removedNames);

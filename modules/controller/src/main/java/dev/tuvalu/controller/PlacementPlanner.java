@@ -44,13 +44,17 @@ record PlacementPlanner(ControllerSettings settings, int shardCount, int partiti
         List<String> leaders = Lists.transform(partitions, PartitionAssignment::getLeader);
         List<String> workers = Lists.transform(partitions, PartitionAssignment::getWorker);
         NodePool trainers = createPool(observation, Role.TRAINER, workers);
+        var memory = ReplicaMemory.estimateFromReports(
+                observation.nodes(), shardCount, previous.placement().getReplicaShardBytes());
         var replicas = new ReplicaPlanner(
-                previous, observation.listNodes(Role.REPLICA), observation.reserved(), settings, shardCount);
+                previous, observation.listNodes(Role.REPLICA), observation.reserved(), settings, memory);
 
         Placement.Builder placement = Placement.newBuilder()
                 .setFormatVersion(PlanCodec.FORMAT_VERSION)
                 .setVersion(previous.getVersion())
-                .setController(observation.controller());
+                .setController(observation.controller())
+                .setReplicaShardBytes(settings.servingCopies() > 0 ? memory.shardBytes() : 0)
+                .setCapacityError(replicas.getCapacityError());
         for (LiveNode node : observation.nodes()) {
             placement.addMembers(node.getMember().toBuilder()
                     .setReady(node.getReport().getReady())

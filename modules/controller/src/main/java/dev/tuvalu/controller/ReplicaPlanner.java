@@ -4,6 +4,7 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import dev.tuvalu.controller.proto.ServingShare;
+import dev.tuvalu.core.cluster.ClusterView;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.core.proto.ShardAssignment;
@@ -24,6 +25,10 @@ import java.util.function.Predicate;
  * <p>A replica that loses a shard from its share keeps its loaded copy until every share's replica has loaded that
  * shard. A draining replica keeps the shards that every replica holds, so that it can answer its last requests, but is
  * no longer offered to its peers.
+ *
+ * <p>Those retained copies take memory too, so a replica starts loading a shard of its share only when it fits beside
+ * them. Meanwhile it gives up each retained copy that some share's replica has loaded, so that two full replicas do not
+ * wait for each other.
  */
 final class ReplicaPlanner {
     /** The replicas that hold a shard, in order of name, and those of them that are offered to peers once loaded. */
@@ -33,24 +38,33 @@ final class ReplicaPlanner {
     private final NodePool pool;
     private final boolean partitioned;
     private final int denseShard;
-    private final List<ServingShare> shares;
+    private final ReplicaMemory memory;
+    private final SharePlanner.Result result;
+    private final Map<String, BitSet> deferredShards = new HashMap<>();
     private final ListMultimap<Integer, String> shareHolders = ArrayListMultimap.create();
     private final Map<String, Integer> servingGroups = new HashMap<>();
 
     ReplicaPlanner(
-            Plan previous, List<LiveNode> replicas, Set<String> reserved, ControllerSettings settings, int shardCount) {
+            Plan previous,
+            List<LiveNode> replicas,
+            Set<String> reserved,
+            ControllerSettings settings,
+            ReplicaMemory memory) {
         this.replicas = replicas;
         this.partitioned = settings.servingCopies() > 0;
-        this.denseShard = shardCount;
+        this.denseShard = memory.shardCount();
+        this.memory = memory;
         Set<String> assigned = new HashSet<>(Lists.transform(previous.shares(), ServingShare::getReplica));
         previous.placement().getShardsList().stream()
                 .limit(1)
                 .forEach(shard -> assigned.addAll(shard.getReplicasList()));
         this.pool = NodePool.classifyNodes(replicas, Set.of(), assigned, settings);
-        this.shares = partitioned
-                ? new SharePlanner(pool, settings, shardCount).assignShares(previous.shares(), reserved)
-                : List.of();
-        for (ServingShare share : shares) {
+        this.result = partitioned
+                ? new SharePlanner(pool, settings, memory).assignShares(previous.shares(), reserved)
+                : new SharePlanner.Result(List.of(), "");
+        var previousView = new ClusterView(previous.placement());
+        for (ServingShare share : result.shares()) {
+            deferLoads(share, previousView);
             servingGroups.put(share.getReplica(), share.getServingGroup());
             share.getShardsList().forEach(shard -> shareHolders.put(shard, share.getReplica()));
         }
@@ -58,7 +72,11 @@ final class ReplicaPlanner {
     }
 
     List<ServingShare> getShares() {
-        return shares;
+        return result.shares();
+    }
+
+    String getCapacityError() {
+        return result.capacityError();
     }
 
     int getServingGroup(String name) {
@@ -73,17 +91,48 @@ final class ReplicaPlanner {
                     replicas, isReplaced ? replicas.stream().filter(isStaying).toList() : replicas);
         }
         List<String> names = shareHolders.get(shard);
-        List<LiveNode> holders = new ArrayList<>(
-                names.stream().map(pool::findUsable).filter(Objects::nonNull).toList());
-        if (holders.stream().filter(replica -> replica.hasLoaded(shard)).count() < names.size()) {
+        List<LiveNode> holders = new ArrayList<>(names.stream()
+                .filter(name -> !deferredShards.getOrDefault(name, new BitSet()).get(shard))
+                .map(pool::findUsable)
+                .filter(Objects::nonNull)
+                .toList());
+        long loadedCount =
+                holders.stream().filter(replica -> replica.hasLoaded(shard)).count();
+        if (loadedCount < Math.max(1, names.size())) {
             previous.getReplicasList().stream()
                     .filter(name -> !names.contains(name))
+                    .filter(name -> loadedCount == 0 || !deferredShards.containsKey(name))
                     .map(pool::findUsable)
                     .filter(replica -> replica != null && replica.hasLoaded(shard))
                     .forEach(holders::add);
         }
         holders.sort(Comparator.comparing(LiveNode::getName));
         return new ShardReplicas(holders, holders);
+    }
+
+    /** Defers the shards of the share that the replica has not started to load and that do not fit beside its copies. */
+    private void deferLoads(ServingShare share, ClusterView previous) {
+        LiveNode replica = pool.findUsable(share.getReplica());
+        if (replica == null) {
+            return;
+        }
+        long room = memory.computeCapacity(share.getMaxTableBytes())
+                - replica.getReport().getLoadedShardsList().stream()
+                        .filter(shard -> shard != denseShard)
+                        .count();
+        var unstarted = new BitSet();
+        for (int shard : share.getShardsList()) {
+            if (!replica.hasLoaded(shard)) {
+                boolean isLoading = previous.getShard(shard).getReplicasList().contains(share.getReplica());
+                unstarted.set(shard, !isLoading);
+                room -= isLoading ? 1 : 0;
+            }
+        }
+        unstarted.stream()
+                .skip(Math.max(0, room))
+                .forEach(shard -> deferredShards
+                        .computeIfAbsent(share.getReplica(), _ -> new BitSet())
+                        .set(shard));
     }
 
     /** A replica without a share keeps its group. When it holds every shard, that group has no other member. */

@@ -24,6 +24,7 @@ final class PlannerFixture {
         final Member.Builder member;
         Duration uptime = Duration.ofMinutes(1);
         List<Integer> loadedShards = new ArrayList<>();
+        long maxTableBytes;
 
         Node(String name) {
             member = PlacementQueries.createMember(name).toBuilder();
@@ -33,15 +34,28 @@ final class PlannerFixture {
     final Map<String, Node> nodes = new TreeMap<>();
     final Set<String> quarantined = new HashSet<>();
     final Set<String> reserved = new HashSet<>();
-    private final PlacementPlanner planner;
+    long shardBytes;
+    private final int shardCount;
+    private final int partitionCount;
+    private PlacementPlanner planner;
     private Plan plan = Plan.EMPTY;
     private int loadCount;
 
     PlannerFixture(int shardCount, int partitionCount, int servingCopies) {
+        this.shardCount = shardCount;
+        this.partitionCount = partitionCount;
+        this.planner = createPlanner(servingCopies);
+        addNode(CONTROLLER);
+    }
+
+    void setServingCopies(int servingCopies) {
+        planner = createPlanner(servingCopies);
+    }
+
+    private PlacementPlanner createPlanner(int servingCopies) {
         var config =
                 ConfigFactory.parseMap(Map.of("serving.copies", servingCopies)).withFallback(ConfigFactory.load());
-        planner = new PlacementPlanner(ControllerSettings.fromConfig(config), shardCount, partitionCount);
-        addNode(CONTROLLER);
+        return new PlacementPlanner(ControllerSettings.fromConfig(config), shardCount, partitionCount);
     }
 
     Node addNode(String name) {
@@ -69,6 +83,8 @@ final class PlannerFixture {
                         node.member.build(),
                         NodeReport.newBuilder()
                                 .addAllLoadedShards(node.loadedShards)
+                                .setMaxTableBytes(node.maxTableBytes)
+                                .setReplicaShardBytes(shardBytes)
                                 .build(),
                         node.uptime))
                 .toList();

@@ -77,7 +77,8 @@ public final class RoleAssembler {
     public NodeServices startTrainer(Storage storage, TableMemory memory) {
         var trainer = new TrainerNode(context, cluster, storage, memory);
         var probe = new StorageProbe(storage, context.controlLoop());
-        MembershipClient membership = joinAsWriter(probe, trainer::start, trainer::createReport);
+        MembershipClient membership =
+                joinAsWriter(probe, trainer::start, () -> trainer.getStore().addMemoryReport(trainer.createReport()));
         BooleanSupplier readiness = () -> probe.hasSucceeded() && trainer.isReady();
         var admin = createAdmin(membership, readiness, trainer::buildStatus, trainer.getStore());
         return new NodeServices(admin, null, null, trainer.getRowService());
@@ -85,7 +86,8 @@ public final class RoleAssembler {
 
     public NodeServices startReplica(TableMemory memory) {
         var replica = new ReplicaNode(context, cluster, memory);
-        MembershipClient membership = joinCluster(replica::start, replica::createReport);
+        MembershipClient membership =
+                joinCluster(replica::start, () -> replica.getStore().addMemoryReport(replica.createReport()));
         var admin = createAdmin(membership, replica::isReady, replica::buildStatus, replica.getStore());
         return new NodeServices(admin, null, replica.getService(), replica.getService());
     }

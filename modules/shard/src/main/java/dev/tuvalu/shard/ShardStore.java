@@ -9,11 +9,13 @@ import dev.tuvalu.api.v1.DigestResponse;
 import dev.tuvalu.api.v1.ShardStatus;
 import dev.tuvalu.api.v1.StatusResponse;
 import dev.tuvalu.core.data.Schema;
+import dev.tuvalu.core.proto.NodeReport;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.LoopBalancer;
 import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.model.DenseNetwork;
 import dev.tuvalu.model.ModelSettings;
+import dev.tuvalu.table.TableLayout;
 import dev.tuvalu.table.TableMemory;
 import dev.tuvalu.table.TableSettings;
 import io.micrometer.core.instrument.Gauge;
@@ -32,10 +34,14 @@ import org.jspecify.annotations.Nullable;
 public final class ShardStore {
     private static final Duration DIGEST_TIMEOUT = Duration.ofSeconds(60);
 
+    /** Each change of the reported shard size causes a new placement, so it is rounded up. */
+    private static final int SIZE_STEPS_PER_DOUBLING = 32;
+
     private final NodeContext context;
     private final ShardStateFactory stateFactory;
     private final long windowBytesPerShard;
     private final long maxMemoryBytes;
+    private final TableLayout replicaLayout;
     private final AtomicReferenceArray<ShardCopy> copies;
 
     /** Creates a store whose copies keep optimizer state (a trainer's) or do not (a replica's). */
@@ -50,6 +56,7 @@ public final class ShardStore {
                 schema.getDenseShard(), layout, memory, encoded -> DenseNetwork.decode(schema, modelSettings, encoded));
         this.windowBytesPerShard = Math.max(1, settings.windowBytes() / schema.shardCount());
         this.maxMemoryBytes = tableSettings.maxMemoryBytes();
+        this.replicaLayout = tableSettings.createLayout(schema, false);
         this.copies = new AtomicReferenceArray<>(schema.shardCount() + 1);
         Gauge.builder("tuvalu.table.memory.limit", () -> maxMemoryBytes)
                 .description("The value of table.max_memory, or the one derived from the machine")
@@ -92,6 +99,18 @@ public final class ShardStore {
                 .filter(ShardCopy::isComplete)
                 .map(ShardCopy::getShard)
                 .toList();
+    }
+
+    /** Returns {@code report} with the sizes by which the controller keeps each replica within its memory. */
+    public NodeReport addMemoryReport(NodeReport report) {
+        long rowCount =
+                streamSnapshots().mapToLong(ShardSnapshot::rowCount).max().orElse(0);
+        long sizeBytes = replicaLayout.estimateTableBytes(rowCount);
+        long unitBytes = Math.max(1, Long.highestOneBit(sizeBytes) / SIZE_STEPS_PER_DOUBLING);
+        return report.toBuilder()
+                .setMaxTableBytes(maxMemoryBytes)
+                .setReplicaShardBytes(Math.ceilDiv(sizeBytes, unitBytes) * unitBytes)
+                .build();
     }
 
     /** Returns the status of every copy; {@code completeStatus} adds the fields that depend on the node's role. */
@@ -147,11 +166,11 @@ public final class ShardStore {
     }
 
     private long countRows() {
-        return streamCopies()
-                .map(ShardCopy::getSnapshot)
-                .filter(Objects::nonNull)
-                .mapToLong(ShardSnapshot::rowCount)
-                .sum();
+        return streamSnapshots().mapToLong(ShardSnapshot::rowCount).sum();
+    }
+
+    private Stream<ShardSnapshot> streamSnapshots() {
+        return streamCopies().map(ShardCopy::getSnapshot).filter(Objects::nonNull);
     }
 
     private Stream<ShardCopy> streamCopies() {

@@ -78,6 +78,39 @@ class MemoryLimitTest {
         assertWithinLimit(scenario, Role.REPLICA);
     }
 
+    @Test
+    void replicasHoldOnlyTheCopiesThatFitAndSaySoUntilMoreJoin() {
+        var scenario = Scenario.startIdle(createSpec(8, 2, "serving.copies=2"));
+        List<SimulatedNode> replicas = scenario.cluster.listNodes(Role.REPLICA);
+        List<Throwable> failures = scenario.collectScoringFailures(() -> replicas);
+
+        while (getCapacityError(scenario).isEmpty()) {
+            assertThat(nextId).isLessThan(MAX_BATCH_COUNT * BATCH_SIZE);
+            sendNewIds(scenario);
+        }
+        scenario.simulator.runFor(ofSeconds(10));
+
+        assertThat(getCapacityError(scenario))
+                .matches("Only 1 of serving.copies = 2 copies fit.* 4 shards of about \\d{6} bytes.* 2000000 bytes.*");
+        assertThat(replicas).allMatch(replica -> replica.getAdmin().getStatus().getShardsCount() == 2);
+
+        scenario.cluster.addNode(Role.REPLICA);
+        scenario.cluster.addNode(Role.REPLICA);
+        for (int round = 0; round < 200; round++) {
+            scenario.simulator.runFor(ofSeconds(1).dividedBy(10));
+            assertWithinLimit(scenario, Role.REPLICA);
+            assertThat(listErrors(scenario, Role.REPLICA)).isEmpty();
+        }
+
+        assertThat(getCapacityError(scenario)).isEmpty();
+        assertThat(scenario.cluster.getView().getShard(0).getReplicasCount()).isEqualTo(2);
+        assertThat(failures).isEmpty();
+    }
+
+    private static String getCapacityError(Scenario scenario) {
+        return scenario.cluster.getNode("replica-0").getAdmin().getStatus().getCapacityError();
+    }
+
     private static ClusterSpec createSpec(int trainerCount, int replicaCount, String copies) {
         return new ClusterSpec(2, trainerCount, replicaCount, ClusterSpec.DEFAULT.overrides())
                 .withOverrides("table.max_memory=" + MAX_MEMORY_BYTES, copies);

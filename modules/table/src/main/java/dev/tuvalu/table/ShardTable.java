@@ -25,7 +25,7 @@ public final class ShardTable implements AutoCloseable {
     public static final long NO_VERSION = -1;
 
     /** About what a {@link KeyIndex} takes per entry at its maximum load. */
-    private static final int INDEX_BYTES_PER_ROW = 6;
+    static final int INDEX_BYTES_PER_ROW = 6;
 
     private final TableMemory memory;
     private final RowStore store;

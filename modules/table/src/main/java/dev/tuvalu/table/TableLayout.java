@@ -33,6 +33,12 @@ public record TableLayout(int dimension, int featureCount, int segmentCount, boo
                 MAX_SEGMENT_COUNT);
     }
 
+    /** Returns the approximate memory of a table of {@code rowCount} rows, with each segment's last page half empty. */
+    public long estimateTableBytes(long rowCount) {
+        long unusedRowCount = Math.min(rowCount, segmentCount) * RowPages.ROWS_PER_PAGE / 2;
+        return (rowCount + unusedRowCount) * (getRowBytes() + ShardTable.INDEX_BYTES_PER_ROW);
+    }
+
     /** Returns the size of one row in memory, without its index entry. */
     public int getRowBytes() {
         return RowFormat.fromLayout(this).rowBytes();

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param pid present in a local cluster
  * @param ownedRowCount the rows of the shards that a trainer owns
  * @param lagMs the largest lag of a shard; null when the node reports none
- * @param error the first error of a shard, or null
+ * @param error the cluster's capacity error, or else the first error of a shard, or null
  */
 record NodeStatus(
         String name,
@@ -78,8 +78,9 @@ record NodeStatus(
                         .mapToLong(PartitionStatus::getBacklogBytes)
                         .sum(),
                 lagMs,
-                response.getShardsList().stream()
-                        .map(ShardStatus::getError)
+                Stream.concat(
+                                Stream.of(response.getCapacityError()),
+                                response.getShardsList().stream().map(ShardStatus::getError))
                         .filter(error -> !error.isEmpty())
                         .findFirst()
                         .orElse(null),

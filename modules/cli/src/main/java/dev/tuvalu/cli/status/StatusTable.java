@@ -5,6 +5,7 @@ import dev.tuvalu.cli.local.NodeRole;
 import dev.tuvalu.cli.status.NodeStatus.State;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -75,8 +76,9 @@ public final class StatusTable {
     }
 
     private static String formatErrors(List<NodeStatus> nodes) {
+        var seenErrors = new HashSet<String>();
         return nodes.stream()
-                .filter(node -> node.error() != null)
+                .filter(node -> node.error() != null && seenErrors.add(node.error()))
                 .limit(MAX_LISTED_ERRORS)
                 .map(node -> node.name() + ": " + node.error() + "\n\n")
                 .collect(Collectors.joining());

@@ -1,0 +1,89 @@
+package dev.tuvalu.controller;
+
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * Converts the replicas' {@code table.max_memory} to numbers of sparse shards. Keys are hashed, so all shards have about
+ * the same size.
+ *
+ * @param shardBytes the estimated table memory of one shard on a replica; 0 while it is unknown
+ */
+record ReplicaMemory(int shardCount, long shardBytes) {
+    /** Leaves room for the estimate's error and for growth, below the level at which a node discards a loading copy. */
+    private static final int LOADING_PERCENT = 90;
+
+    /** Lower, so that a model whose size varies around a threshold does not add and remove a group repeatedly. */
+    private static final int NEW_GROUP_PERCENT = 80;
+
+    /** Uses the largest reported size. The previous one remains while no node has a complete copy, as after a restart. */
+    static ReplicaMemory estimateFromReports(List<LiveNode> nodes, int shardCount, long previousShardBytes) {
+        long reportedBytes = nodes.stream()
+                .mapToLong(node -> node.getReport().getReplicaShardBytes())
+                .max()
+                .orElse(0);
+        return new ReplicaMemory(shardCount, reportedBytes > 0 ? reportedBytes : previousShardBytes);
+    }
+
+    /** Returns how many shards a replica may hold, at most all of them. A {@code maxTableBytes} of 0 is unlimited. */
+    int computeCapacity(long maxTableBytes) {
+        return computeCapacity(maxTableBytes, LOADING_PERCENT);
+    }
+
+    /**
+     * Returns the number of serving groups: {@code copies}, or fewer if the machines cannot hold as many, but at least 1.
+     *
+     * @param machines for each machine, the {@code table.max_memory} of its replicas
+     */
+    int selectGroupCount(Collection<List<Long>> machines, int copies, int previousGroupCount) {
+        int fittingCount = Math.min(
+                Math.max(previousGroupCount, countGroups(machines, NEW_GROUP_PERCENT)),
+                countGroups(machines, LOADING_PERCENT));
+        return Math.clamp(fittingCount, 1, copies);
+    }
+
+    /** Explains to an operator why only {@code completeCount} of {@code copies} serving groups hold every shard. */
+    String describeShortage(List<Long> maxTableBytes, int copies, int completeCount) {
+        String problem = completeCount == 0
+                ? "The model does not fit on the replicas"
+                : "Only %d of serving.copies = %d copies fit on the replicas".formatted(completeCount, copies);
+        return ("%s: a copy has %d shards of about %d bytes. The %d replicas have table.max_memory = %d bytes in total,"
+                        + " and room for %d shards within %d%% of it, or %d within the %d%% that adding a copy requires."
+                        + " Add replicas or memory, or set table.max_rows.")
+                .formatted(
+                        problem,
+                        shardCount,
+                        shardBytes,
+                        maxTableBytes.size(),
+                        maxTableBytes.stream().mapToLong(Long::longValue).sum(),
+                        sumCapacities(maxTableBytes, LOADING_PERCENT),
+                        LOADING_PERCENT,
+                        sumCapacities(maxTableBytes, NEW_GROUP_PERCENT),
+                        NEW_GROUP_PERCENT);
+    }
+
+    private int countGroups(Collection<List<Long>> machines, int percent) {
+        int groupCount = 0;
+        int capacity = 0;
+        for (List<Long> machine : machines) {
+            capacity += sumCapacities(machine, percent);
+            if (capacity >= shardCount) {
+                groupCount++;
+                capacity = 0;
+            }
+        }
+        return groupCount;
+    }
+
+    private int sumCapacities(List<Long> maxTableBytes, int percent) {
+        return maxTableBytes.stream()
+                .mapToInt(bytes -> computeCapacity(bytes, percent))
+                .sum();
+    }
+
+    private int computeCapacity(long maxTableBytes, int percent) {
+        return maxTableBytes == 0 || shardBytes == 0
+                ? shardCount
+                : (int) Math.min(shardCount, maxTableBytes / 100 * percent / shardBytes);
+    }
+}

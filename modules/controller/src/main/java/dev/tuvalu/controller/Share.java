@@ -1,0 +1,76 @@
+package dev.tuvalu.controller;
+
+import dev.tuvalu.controller.proto.ServingShare;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/** The sparse shards of one replica while they are being planned. */
+final class Share {
+    final String replica;
+    final String machine;
+    final long maxTableBytes;
+
+    /** The number of shards that fit in the replica's memory. */
+    final int capacity;
+
+    final BitSet shards = new BitSet();
+
+    /** Null while the replica is silent and its share is reserved. */
+    final @Nullable LiveNode node;
+
+    Share(LiveNode node, ReplicaMemory memory) {
+        this(node.getName(), node.getMember().getMachine(), node.getReport().getMaxTableBytes(), node, memory);
+    }
+
+    Share(ServingShare reserved, ReplicaMemory memory) {
+        this(reserved.getReplica(), reserved.getMachine(), reserved.getMaxTableBytes(), null, memory);
+    }
+
+    private Share(String replica, String machine, long maxTableBytes, @Nullable LiveNode node, ReplicaMemory memory) {
+        this.replica = replica;
+        this.machine = machine;
+        this.maxTableBytes = maxTableBytes;
+        this.capacity = memory.computeCapacity(maxTableBytes);
+        this.node = node;
+    }
+
+    int countShards() {
+        return shards.cardinality();
+    }
+
+    boolean hasRoom() {
+        return countShards() < capacity;
+    }
+
+    boolean exceedsCapacity() {
+        return countShards() > capacity;
+    }
+
+    boolean hasLoaded(int shard) {
+        return node != null && node.hasLoaded(shard);
+    }
+
+    long countLoading() {
+        return shards.stream().filter(shard -> !hasLoaded(shard)).count();
+    }
+
+    /** Returns the shard that is cheapest to give up: one that is not loaded, if there is one. */
+    int selectShardToRemove() {
+        return shards.stream().filter(shard -> !hasLoaded(shard)).max().orElse(shards.length() - 1);
+    }
+
+    void replaceShard(int removed, int added) {
+        shards.clear(removed);
+        shards.set(added);
+    }
+
+    ServingShare describeShare(int servingGroup) {
+        return ServingShare.newBuilder()
+                .setReplica(replica)
+                .setMachine(machine)
+                .setMaxTableBytes(maxTableBytes)
+                .setServingGroup(servingGroup)
+                .addAllShards(shards.stream().boxed().toList())
+                .build();
+    }
+}
