@@ -5,9 +5,10 @@ import com.typesafe.config.Config;
 import com.typesafe.config.ConfigValueFactory;
 import java.lang.management.ManagementFactory;
 
-/** Derives the default table memory of a process from its machine. */
+/** Fits the memory settings of a process to its machine and heap. */
 public final class MemoryLimit {
     private static final String MEMORY_LIMIT_KEY = "table.max_memory";
+    private static final String WINDOW_SIZE_KEY = "catch_up.window_size";
     private static final long MIN_RESERVED_BYTES = 768L << 20;
 
     private MemoryLimit() {}
@@ -21,6 +22,12 @@ public final class MemoryLimit {
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
         long limitBytes = computeMemoryLimit(totalBytes, Runtime.getRuntime().maxMemory());
         return config.withValue(MEMORY_LIMIT_KEY, ConfigValueFactory.fromAnyRef(limitBytes));
+    }
+
+    /** Limits {@code catch_up.window_size} to a quarter of the heap, which also holds requests and garbage. */
+    static Config limitStepWindow(Config config, long maxHeapBytes) {
+        long windowBytes = Math.min(config.getBytes(WINDOW_SIZE_KEY), maxHeapBytes / 4);
+        return config.withValue(WINDOW_SIZE_KEY, ConfigValueFactory.fromAnyRef(windowBytes));
     }
 
     /** Leaves 5% to the kernel, the JVM and socket buffers. A heap limit near the total still leaves tables a tenth. */

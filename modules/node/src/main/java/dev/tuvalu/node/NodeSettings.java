@@ -13,7 +13,14 @@ import java.util.List;
 
 /** The {@code node} section of the configuration, and {@code cluster.coordinators}. */
 record NodeSettings(
-        Role role, String name, String host, int port, String machine, List<String> coordinators, Duration maxWarmUp) {
+        Role role,
+        String name,
+        String host,
+        int port,
+        String machine,
+        List<String> coordinators,
+        Duration maxWarmUp,
+        boolean warmUpRequests) {
     private static final ImmutableList<Role> ROLES =
             ImmutableList.of(Role.COORDINATOR, Role.STORAGE, Role.INGEST, Role.TRAINER, Role.REPLICA);
 
@@ -43,7 +50,8 @@ record NodeSettings(
                 config.getInt("node.port"),
                 machine.isEmpty() ? host : machine,
                 config.getStringList("cluster.coordinators"),
-                config.getDuration("node.max_warm_up"));
+                config.getDuration("node.max_warm_up"),
+                config.getBoolean("node.warm_up_requests"));
     }
 
     int getPublicPort() {

@@ -24,8 +24,6 @@ import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -38,7 +36,7 @@ public final class Nodes implements AutoCloseable {
 
     private final Config config;
     private final NodeSettings settings;
-    private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+    private final Resources resources = new Resources();
 
     private Nodes(Config config) {
         this.config = config;
@@ -47,7 +45,8 @@ public final class Nodes implements AutoCloseable {
 
     /** Starts the node that {@code config} describes, and returns once the coordinators have admitted it. */
     public static AutoCloseable startNode(Config config) {
-        var node = new Nodes(MemoryLimit.resolveMemoryLimit(config));
+        var node = new Nodes(MemoryLimit.limitStepWindow(
+                MemoryLimit.resolveMemoryLimit(config), Runtime.getRuntime().maxMemory()));
         if (node.settings.role() == Role.STORAGE) {
             return StorageServer.start(config);
         }
@@ -61,33 +60,31 @@ public final class Nodes implements AutoCloseable {
     }
 
     @Override
-    public void close() throws Exception {
-        while (!resources.isEmpty()) {
-            resources.pop().close();
-        }
+    public void close() {
+        resources.close();
     }
 
     private CompletableFuture<Void> startRole() {
         if (settings.role() == Role.COORDINATOR) {
-            addResource(CoordinatorServer.start(config));
+            resources.addResource(CoordinatorServer.start(config));
         }
         var warmUp = CompletableFuture.runAsync(
-                () -> WarmUp.compileKernels(settings.role(), config, settings.maxWarmUp()),
+                () -> WarmUp.compileRole(settings, config),
                 task -> Thread.ofPlatform().name("warm-up").daemon().start(task));
         var security = SecuritySettings.fromConfig(config);
         int coreCount =
                 settings.role() == Role.COORDINATOR ? 1 : Runtime.getRuntime().availableProcessors();
-        NettyTransport transport = addResource(NettyTransport.start(
+        NettyTransport transport = resources.addResource(NettyTransport.start(
                 settings.host(), settings.port(), security, Math.clamp(coreCount / 2, 1, MAX_TRANSPORT_THREADS)));
         PrometheusMeterRegistry metrics = createMetrics(transport);
         List<EventLoop> dataLoops = IntStream.range(0, Math.min(coreCount, MAX_DATA_LOOPS))
-                .<EventLoop>mapToObj(index -> addResource(new ThreadEventLoop("data-" + index)))
+                .<EventLoop>mapToObj(index -> resources.addResource(new ThreadEventLoop("data-" + index)))
                 .toList();
         var context = new NodeContext(
                 settings.name(),
                 config,
                 Schema.fromConfig(config),
-                addResource(new ThreadEventLoop("control")),
+                resources.addResource(new ThreadEventLoop("control")),
                 dataLoops,
                 transport,
                 metrics);
@@ -100,13 +97,16 @@ public final class Nodes implements AutoCloseable {
             return assembler.getStarted();
         }
         warmUp.join();
+        if (settings.role() == Role.REPLICA && coreCount == 1) {
+            CompilerPriority.lowerPriority();
+        }
         NodeServices services = switch (settings.role()) {
             case INGEST -> assembler.startIngest(connectStorage(metrics));
             case TRAINER -> assembler.startTrainer(connectStorage(metrics), new TableMemory());
             default -> assembler.startReplica(new TableMemory());
         };
         var frontend = FrontendSettings.fromConfig(config, settings.host(), settings.getPublicPort());
-        addResource(PublicServer.start(frontend, context.schema(), metrics, services));
+        resources.addResource(PublicServer.start(frontend, context.schema(), metrics, services));
         return assembler.getStarted();
     }
 
@@ -117,18 +117,13 @@ public final class Nodes implements AutoCloseable {
         new UptimeMetrics().bindTo(metrics);
         new ResidentMemoryMetrics().bindTo(metrics);
         new JvmMemoryMetrics().bindTo(metrics);
-        addResource(new JvmGcMetrics()).bindTo(metrics);
+        resources.addResource(new JvmGcMetrics()).bindTo(metrics);
         return metrics;
     }
 
     private Storage connectStorage(MeterRegistry metrics) {
-        StorageClient client = addResource(StorageClient.connect(config));
+        StorageClient client = resources.addResource(StorageClient.connect(config));
         client.registerMeters(metrics);
         return client.getStorage();
-    }
-
-    private <T extends AutoCloseable> T addResource(T resource) {
-        resources.push(resource);
-        return resource;
     }
 }

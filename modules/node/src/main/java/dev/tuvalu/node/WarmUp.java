@@ -1,7 +1,7 @@
 package dev.tuvalu.node;
 
 import com.google.common.base.Stopwatch;
-import com.sun.management.ThreadMXBean;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.typesafe.config.Config;
 import com.typesafe.config.ConfigFactory;
 import dev.tuvalu.core.data.Schema;
@@ -11,13 +11,16 @@ import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import javax.management.JMException;
+import javax.management.ObjectName;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs a role's vector code on synthetic rows until the JIT has compiled it, because it is several hundred times slower
- * before. Uncompiled vector code allocates an object per operation, so consecutive rounds that allocate little end the
- * warm-up. See journal/warm-up.md.
+ * Runs a role's work on synthetic rows until the JIT has compiled it. The vector code comes first, because it is several
+ * hundred times slower before. A replica then serves a {@link LoopbackCluster}; otherwise the compilers would compete
+ * with its first minutes of requests. See journal/warm-up.md.
  */
 final class WarmUp {
     private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);
@@ -25,12 +28,18 @@ final class WarmUp {
             ConfigFactory.parseString("table { segments = 4, max_rows = 0, max_memory = 0 }");
     private static final int TRAINING_ROUND_EVENTS = 250;
     private static final int TRAINING_STEP_MILLIS = 20;
-    /** Above what compiled code allocates in a round at the default model size, and below any uncompiled kernel. */
-    private static final long MAX_COMPILED_ROUND_BYTES = 256 << 10;
 
-    private static final int MIN_COMPILED_ROUNDS = 16;
+    /** The kernels loop, so few calls reach the optimizing compiler's threshold. */
+    private static final int IDLE_KERNEL_ROUNDS = 64;
+
+    /** A method without loops reaches that threshold after 5,000 calls, and a round has 16 requests. */
+    private static final int IDLE_REQUEST_ROUNDS = 320;
+
+    /** Leaves a shared core to the compilers, but is below the 50 ms after which they drop an unused method's task. */
+    private static final Duration COMPILATION_PAUSE = Duration.ofMillis(15);
 
     private final Duration timeout;
+    private final Stopwatch stopwatch = Stopwatch.createStarted();
     private final SplittableRandom random = new SplittableRandom(1);
     private long timestampMillis;
 
@@ -38,36 +47,79 @@ final class WarmUp {
         this.timeout = timeout;
     }
 
-    /** Returns within about {@code timeout}, and at once for a role without vector code. */
-    static void compileKernels(Role role, Config nodeConfig, Duration timeout) {
+    /** Returns within about {@code node.max_warm_up}, and at once for a role without vector code. */
+    static void compileRole(NodeSettings settings, Config nodeConfig) {
+        Role role = settings.role();
+        Duration timeout = settings.maxWarmUp();
+        if (timeout.isZero() || (role != Role.REPLICA && role != Role.TRAINER)) {
+            return;
+        }
         Config config = SMALL_TABLE.withFallback(nodeConfig);
         var warmUp = new WarmUp(timeout);
-        if (role == Role.REPLICA && timeout.isPositive()) {
-            try (var workload = new ReplicaWorkload(config)) {
-                warmUp.repeatUntilCompiled(workload::runRound);
-            }
-        } else if (role == Role.TRAINER && timeout.isPositive()) {
-            var ids = new long[Schema.fromConfig(config).getFeatureCount()];
-            try (var evaluator = new Evaluator(config)) {
-                warmUp.repeatUntilCompiled(() -> warmUp.trainStep(evaluator, ids));
+        if (role == Role.REPLICA) {
+            warmUp.compileReplica(config, settings.warmUpRequests());
+        } else {
+            warmUp.compileTrainer(config);
+        }
+        LOGGER.info(
+                "The warm-up {} after {}",
+                warmUp.hasTimeLeft() ? "finished" : "reached node.max_warm_up",
+                warmUp.stopwatch);
+    }
+
+    private void compileReplica(Config config, boolean withRequests) {
+        try (var workload = new ReplicaWorkload(config)) {
+            repeatKernelRound(workload::runRound);
+        }
+        if (withRequests && hasTimeLeft()) {
+            try (var cluster = new LoopbackCluster(config)) {
+                repeatUntilCompiled(cluster::runRound, IDLE_REQUEST_ROUNDS);
             }
         }
     }
 
-    private void repeatUntilCompiled(Runnable round) {
-        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-        var stopwatch = Stopwatch.createStarted();
-        int compiledRoundCount = 0;
-        while (compiledRoundCount < MIN_COMPILED_ROUNDS && stopwatch.elapsed().compareTo(timeout) < 0) {
-            long startBytes = threads.getCurrentThreadAllocatedBytes();
-            round.run();
-            long allocatedBytes = threads.getCurrentThreadAllocatedBytes() - startBytes;
-            compiledRoundCount = allocatedBytes < MAX_COMPILED_ROUND_BYTES ? compiledRoundCount + 1 : 0;
+    private void compileTrainer(Config config) {
+        var ids = new long[Schema.fromConfig(config).getFeatureCount()];
+        try (var evaluator = new Evaluator(config)) {
+            repeatKernelRound(() -> trainStep(evaluator, ids));
         }
-        LOGGER.info(
-                "The warm-up {} after {}",
-                compiledRoundCount == MIN_COMPILED_ROUNDS ? "finished" : "reached node.max_warm_up",
-                stopwatch);
+    }
+
+    private void repeatKernelRound(Runnable round) {
+        repeatUntilCompiled(
+                () -> {
+                    round.run();
+                    return true;
+                },
+                IDLE_KERNEL_ROUNDS);
+    }
+
+    /** Compilation is asynchronous, so only the rounds that succeed and leave the compilers idle are counted. */
+    private void repeatUntilCompiled(BooleanSupplier round, int requiredRoundCount) {
+        int idleRoundCount = 0;
+        while (idleRoundCount < requiredRoundCount && hasTimeLeft()) {
+            if (round.getAsBoolean() && !isCompiling()) {
+                idleRoundCount++;
+            } else {
+                Uninterruptibles.sleepUninterruptibly(COMPILATION_PAUSE);
+            }
+        }
+    }
+
+    private boolean hasTimeLeft() {
+        return stopwatch.elapsed().compareTo(timeout) < 0;
+    }
+
+    /** {@code Compiler.queue} lists each running and queued task as {@code class::method}. */
+    private static boolean isCompiling() {
+        try {
+            return ManagementFactory.getPlatformMBeanServer()
+                    .invoke(new ObjectName("com.sun.management:type=DiagnosticCommand"), "compilerQueue", null, null)
+                    .toString()
+                    .contains("::");
+        } catch (JMException error) {
+            throw new IllegalStateException("The JVM does not support the command Compiler.queue", error);
+        }
     }
 
     /** The IDs are skewed, so that a step has new, resident and repeated rows, and the JIT compiles each branch. */

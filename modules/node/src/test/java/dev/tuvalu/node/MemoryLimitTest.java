@@ -2,6 +2,7 @@ package dev.tuvalu.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.typesafe.config.Config;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -19,6 +20,16 @@ class MemoryLimitTest {
     void onlyAnUnsetMemoryLimitIsDerivedFromTheMachine() {
         assertThat(resolveMemoryLimit("table.max_memory=0")).isPositive();
         assertThat(resolveMemoryLimit("table.max_memory=1GiB")).isEqualTo(GIB);
+    }
+
+    @Test
+    void theStepWindowTakesAtMostAQuarterOfTheHeap() {
+        Config config = Configuration.loadConfig(null, List.of("catch_up.window_size=1GiB"));
+
+        assertThat(MemoryLimit.limitStepWindow(config, 8 * GIB).getBytes("catch_up.window_size"))
+                .isEqualTo(GIB);
+        assertThat(MemoryLimit.limitStepWindow(config, 2 * GIB).getBytes("catch_up.window_size"))
+                .isEqualTo(GIB / 2);
     }
 
     private static long resolveMemoryLimit(String override) {

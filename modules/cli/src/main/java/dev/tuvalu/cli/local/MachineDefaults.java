@@ -10,12 +10,15 @@ import com.typesafe.config.ConfigFactory;
  */
 final class MachineDefaults {
     private static final int MAX_CORES_OF_SMALL_MACHINE = 2;
+
+    /** The replicas share the machine's cores, so their warm-ups would add up to minutes. */
+    private static final String COMMON_DEFAULTS = "node.warm_up_requests = false\n";
+
     private static final String SMALL_MACHINE_DEFAULTS = """
             cluster.shards = 4
             cluster.partitions = 2
             controller.failure_timeout = 3s
             controller.replica_timeout = 6s
-            node.max_warm_up = 60s
             storage.election_timeout = 4s
             trainer.batch_interval = 100ms
             trainer.step_interval = 150ms
@@ -24,6 +27,7 @@ final class MachineDefaults {
     private MachineDefaults() {}
 
     static Config selectDefaults(int coreCount) {
-        return ConfigFactory.parseString(coreCount <= MAX_CORES_OF_SMALL_MACHINE ? SMALL_MACHINE_DEFAULTS : "");
+        return ConfigFactory.parseString(
+                COMMON_DEFAULTS + (coreCount <= MAX_CORES_OF_SMALL_MACHINE ? SMALL_MACHINE_DEFAULTS : ""));
     }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.typesafe.config.Config;
 import com.typesafe.config.ConfigFactory;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class MachineDefaultsTest {
@@ -13,14 +14,16 @@ class MachineDefaultsTest {
 
         assertThat(defaults.getInt("cluster.shards"))
                 .isLessThan(ConfigFactory.defaultReference().getInt("cluster.shards"));
-        assertThat(defaults.withoutPath("cluster").entrySet())
+        assertThat(defaults.withoutPath("cluster").withoutPath("node").entrySet())
                 .isNotEmpty()
                 .allSatisfy(entry -> assertThat(defaults.getDuration(entry.getKey()))
                         .isGreaterThan(ConfigFactory.defaultReference().getDuration(entry.getKey())));
     }
 
     @Test
-    void threeCoresChangeNothing() {
-        assertThat(MachineDefaults.selectDefaults(3).isEmpty()).isTrue();
+    void threeCoresChangeOnlyTheWarmUp() {
+        assertThat(MachineDefaults.selectDefaults(3).entrySet())
+                .extracting(Map.Entry::getKey)
+                .containsExactly("node.warm_up_requests");
     }
 }
