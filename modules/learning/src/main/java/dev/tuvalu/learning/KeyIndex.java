@@ -25,7 +25,7 @@ final class KeyIndex {
         int count = batch.getSize();
         reserveKeys(count);
         for (int entry = 0; entry < count; entry++) {
-            indexes[entry] = getHomeSlot(batch.getFeature(entry), batch.getId(entry));
+            indexes[entry] = getHomeSlot(batch.getHash(entry));
         }
         // The probing loop mispredicts branches, which would keep its cache misses from overlapping.
         int sink = 0;
@@ -53,13 +53,13 @@ final class KeyIndex {
         for (int index = 0; index < keys.getSize(); index++) {
             int feature = keys.getFeature(index);
             long id = keys.getId(index);
-            slots[findSlot(getHomeSlot(feature, id), feature, id)] = index + 1;
+            slots[findSlot(getHomeSlot(keys.getHash(index)), feature, id)] = index + 1;
         }
     }
 
     /** Returns the key's index, after adding the key to the reserved room if it is new. */
     int addKey(int feature, long id) {
-        return addKey(getHomeSlot(feature, id), feature, id);
+        return addKey(getHomeSlot(KeyBatch.hashKey(feature, id)), feature, id);
     }
 
     private int addKey(int homeSlot, int feature, long id) {
@@ -83,8 +83,8 @@ final class KeyIndex {
         keys.clear();
     }
 
-    private int getHomeSlot(int feature, long id) {
-        return (int) KeyBatch.hashKey(feature, id) & (capacity - 1);
+    private int getHomeSlot(long hash) {
+        return (int) hash & (capacity - 1);
     }
 
     private int findSlot(int homeSlot, int feature, long id) {

@@ -55,21 +55,20 @@ public final class DenseOptimizer {
                 next, BinaryFormat.finishMessage(BinaryFormat.startMessage(STATE_BODY_BYTES), evidence), eventCount);
     }
 
-    /** Applies {@code gradient} to a network that the caller has not shared. */
+    /** Applies {@code gradient} to a network that the caller has not shared, and overwrites the gradient. */
     void updateInPlace(DenseNetwork network, float[] evidence, DenseGradient gradient) {
         float eventCount = (float) gradient.getEventCount();
+        float[] changes = gradient.getValues();
         for (int layer = 0; layer < ModelShape.LAYER_COUNT; layer++) {
             float curvature = gradient.getCurvature(layer);
             float rate = layerRates[layer].computeRate(evidence[layer], curvature, damping.computeFactor(eventCount));
             evidence[layer] = layerRates[layer].updateEvidence(evidence[layer], curvature, eventCount);
-            VectorMath.addClipped(
-                    -rate,
-                    LearningRate.MAX_UPDATE,
-                    gradient.getValues(),
-                    network.getParameters(),
-                    MAX_WEIGHT,
-                    shape.getLayerOffset(layer),
-                    shape.getLayerOffset(layer + 1));
+            int offset = shape.getLayerOffset(layer);
+            int length = shape.getLayerOffset(layer + 1) - offset;
+            VectorMath.scaleAndClip(-rate, LearningRate.MAX_UPDATE, changes, offset, changes, offset, length);
         }
+        float[] parameters = network.getParameters();
+        VectorMath.addScaled(1, changes, 0, parameters, 0, parameters.length);
+        VectorMath.scaleAndClip(1, MAX_WEIGHT, parameters, 0, parameters, 0, parameters.length);
     }
 }

@@ -19,6 +19,10 @@ record Matrix(float[] values, int offset, int stride) {
         return new Matrix(values, offset, 0);
     }
 
+    int getOffset(int row, int column) {
+        return getRowOffset(row) + column;
+    }
+
     int getRowOffset(int row) {
         return offset + row * stride;
     }

@@ -15,6 +15,9 @@ import jdk.incubator.vector.VectorOperators;
  *
  * <p>Each output element has its own sequence of operations in a fixed order, and lanes are never combined by the
  * hardware. A result therefore depends neither on the vector width nor on its row's index.
+ *
+ * <p>No method takes or returns a vector. When the JIT inlines a kernel into a large caller, it may stop inlining such a
+ * method, and then allocates every vector that passes through it; see journal/warm-up.md.
  */
 final class MatrixMath {
     /** A product is computed in tiles of this many rows, so its operands need rows up to the next multiple. */
@@ -78,14 +81,14 @@ final class MatrixMath {
             int row,
             int column,
             int depth) {
-        FloatVector low0 = loadVector(base, row, column);
-        FloatVector high0 = loadVector(base, row, column + LANES);
-        FloatVector low1 = loadVector(base, row + 1, column);
-        FloatVector high1 = loadVector(base, row + 1, column + LANES);
-        FloatVector low2 = loadVector(base, row + 2, column);
-        FloatVector high2 = loadVector(base, row + 2, column + LANES);
-        FloatVector low3 = loadVector(base, row + 3, column);
-        FloatVector high3 = loadVector(base, row + 3, column + LANES);
+        FloatVector low0 = FloatVector.fromArray(FLOATS, base.values(), base.getOffset(row, column));
+        FloatVector high0 = FloatVector.fromArray(FLOATS, base.values(), base.getOffset(row, column + LANES));
+        FloatVector low1 = FloatVector.fromArray(FLOATS, base.values(), base.getOffset(row + 1, column));
+        FloatVector high1 = FloatVector.fromArray(FLOATS, base.values(), base.getOffset(row + 1, column + LANES));
+        FloatVector low2 = FloatVector.fromArray(FLOATS, base.values(), base.getOffset(row + 2, column));
+        FloatVector high2 = FloatVector.fromArray(FLOATS, base.values(), base.getOffset(row + 2, column + LANES));
+        FloatVector low3 = FloatVector.fromArray(FLOATS, base.values(), base.getOffset(row + 3, column));
+        FloatVector high3 = FloatVector.fromArray(FLOATS, base.values(), base.getOffset(row + 3, column + LANES));
         float[] rightValues = right.values();
         int rightOffset = right.offset() + column;
         int rightStride = right.stride();
@@ -106,14 +109,14 @@ final class MatrixMath {
             low3 = low.fma(factor, low3);
             high3 = high.fma(factor, high3);
         }
-        storeVector(low0, target, row, column);
-        storeVector(high0, target, row, column + LANES);
-        storeVector(low1, target, row + 1, column);
-        storeVector(high1, target, row + 1, column + LANES);
-        storeVector(low2, target, row + 2, column);
-        storeVector(high2, target, row + 2, column + LANES);
-        storeVector(low3, target, row + 3, column);
-        storeVector(high3, target, row + 3, column + LANES);
+        low0.intoArray(target.values(), target.getOffset(row, column));
+        high0.intoArray(target.values(), target.getOffset(row, column + LANES));
+        low1.intoArray(target.values(), target.getOffset(row + 1, column));
+        high1.intoArray(target.values(), target.getOffset(row + 1, column + LANES));
+        low2.intoArray(target.values(), target.getOffset(row + 2, column));
+        high2.intoArray(target.values(), target.getOffset(row + 2, column + LANES));
+        low3.intoArray(target.values(), target.getOffset(row + 3, column));
+        high3.intoArray(target.values(), target.getOffset(row + 3, column + LANES));
     }
 
     /**
@@ -128,7 +131,7 @@ final class MatrixMath {
             for (int row = fromRow; row < toRow; row++) {
                 var converted = (FloatVector) ShortVector.fromArray(SHORTS, source, sourceOffsets[row] + column)
                         .convertShape(VectorOperators.S2F, FLOATS, 0);
-                storeVector(converted.mul(RowBatch.WEIGHT_UNIT), target, row, column);
+                converted.mul(RowBatch.WEIGHT_UNIT).intoArray(target.values(), target.getOffset(row, column));
             }
         }
         for (; column < columnCount; column++) {
@@ -144,11 +147,9 @@ final class MatrixMath {
         FloatVector factors = FloatVector.broadcast(FLOATS, factor);
         for (int column = 0; column < columnCount; column += LANES) {
             for (int row = 0; row < rowCount; row++) {
-                storeVector(
-                        loadVector(source, row, column).fma(factors, loadVector(base, row, column)),
-                        target,
-                        row,
-                        column);
+                FloatVector.fromArray(FLOATS, source.values(), source.getOffset(row, column))
+                        .fma(factors, FloatVector.fromArray(FLOATS, base.values(), base.getOffset(row, column)))
+                        .intoArray(target.values(), target.getOffset(row, column));
             }
         }
     }
@@ -156,11 +157,12 @@ final class MatrixMath {
     /** Adds the rows of {@code source}, each multiplied by its factor, to the first row of {@code target}. */
     static void addWeightedSum(float[] factors, Matrix source, Matrix target, int rowCount, int columnCount) {
         for (int column = 0; column < columnCount; column += LANES) {
-            FloatVector sum = loadVector(target, 0, column);
+            FloatVector sum = FloatVector.fromArray(FLOATS, target.values(), target.getOffset(0, column));
             for (int row = 0; row < rowCount; row++) {
-                sum = loadVector(source, row, column).fma(FloatVector.broadcast(FLOATS, factors[row]), sum);
+                sum = FloatVector.fromArray(FLOATS, source.values(), source.getOffset(row, column))
+                        .fma(FloatVector.broadcast(FLOATS, factors[row]), sum);
             }
-            storeVector(sum, target, 0, column);
+            sum.intoArray(target.values(), target.getOffset(0, column));
         }
     }
 
@@ -168,7 +170,9 @@ final class MatrixMath {
     static void scaleRows(float[] factors, Matrix target, int rowCount, int columnCount) {
         for (int column = 0; column < columnCount; column += LANES) {
             for (int row = 0; row < rowCount; row++) {
-                storeVector(loadVector(target, row, column).mul(factors[row]), target, row, column);
+                FloatVector.fromArray(FLOATS, target.values(), target.getOffset(row, column))
+                        .mul(factors[row])
+                        .intoArray(target.values(), target.getOffset(row, column));
             }
         }
     }
@@ -177,8 +181,11 @@ final class MatrixMath {
     static void selectWherePositive(Matrix condition, Matrix source, Matrix target, int rowCount, int columnCount) {
         for (int column = 0; column < columnCount; column += LANES) {
             for (int row = 0; row < rowCount; row++) {
-                var inactive = loadVector(condition, row, column).compare(VectorOperators.LE, 0f);
-                storeVector(loadVector(source, row, column).blend(0f, inactive), target, row, column);
+                var inactive = FloatVector.fromArray(FLOATS, condition.values(), condition.getOffset(row, column))
+                        .compare(VectorOperators.LE, 0f);
+                FloatVector.fromArray(FLOATS, source.values(), source.getOffset(row, column))
+                        .blend(0f, inactive)
+                        .intoArray(target.values(), target.getOffset(row, column));
             }
         }
     }
@@ -190,10 +197,12 @@ final class MatrixMath {
             int lane = column % MAX_LANES;
             Matrix previous = column < MAX_LANES ? base : target;
             for (int row = 0; row < rowCount; row++) {
-                FloatVector sum = loadVector(left, row, column)
+                FloatVector sum = FloatVector.fromArray(FLOATS, left.values(), left.getOffset(row, column))
                         .mul(factor)
-                        .fma(loadVector(right, row, column), loadVector(previous, row, lane));
-                storeVector(sum, target, row, lane);
+                        .fma(
+                                FloatVector.fromArray(FLOATS, right.values(), right.getOffset(row, column)),
+                                FloatVector.fromArray(FLOATS, previous.values(), previous.getOffset(row, lane)));
+                sum.intoArray(target.values(), target.getOffset(row, lane));
             }
         }
     }
@@ -202,12 +211,16 @@ final class MatrixMath {
     static void addOutputLayer(Matrix activations, Matrix weights, Matrix partialSums, int rowCount, int columnCount) {
         for (int column = 0; column < columnCount; column += LANES) {
             int lane = column % MAX_LANES;
-            FloatVector factors = loadVector(weights, 0, column);
+            FloatVector factors = FloatVector.fromArray(FLOATS, weights.values(), weights.getOffset(0, column));
             for (int row = 0; row < rowCount; row++) {
-                FloatVector inputs = loadVector(activations, row, column);
+                FloatVector inputs =
+                        FloatVector.fromArray(FLOATS, activations.values(), activations.getOffset(row, column));
                 FloatVector outputs = inputs.blend(0f, inputs.compare(VectorOperators.LE, 0f));
-                storeVector(outputs, activations, row, column);
-                storeVector(outputs.fma(factors, loadVector(partialSums, row, lane)), partialSums, row, lane);
+                outputs.intoArray(activations.values(), activations.getOffset(row, column));
+                outputs.fma(
+                                factors,
+                                FloatVector.fromArray(FLOATS, partialSums.values(), partialSums.getOffset(row, lane)))
+                        .intoArray(partialSums.values(), partialSums.getOffset(row, lane));
             }
         }
     }
@@ -225,13 +238,5 @@ final class MatrixMath {
             int offset = rows.getRowOffset(row);
             norms[row] = VectorMath.computeDotProduct(rows.values(), offset, rows.values(), offset, columnCount);
         }
-    }
-
-    private static FloatVector loadVector(Matrix matrix, int row, int column) {
-        return FloatVector.fromArray(FLOATS, matrix.values(), matrix.getRowOffset(row) + column);
-    }
-
-    private static void storeVector(FloatVector vector, Matrix matrix, int row, int column) {
-        vector.intoArray(matrix.values(), matrix.getRowOffset(row) + column);
     }
 }

@@ -53,37 +53,17 @@ final class VectorMath {
             float factor, float limit, float[] source, int sourceOffset, float[] target, int targetOffset, int length) {
         int index = 0;
         for (; index != (length & -LANES); index += LANES) {
-            clipVector(
-                            FloatVector.fromArray(FLOATS, source, sourceOffset + index)
-                                    .mul(factor),
-                            limit)
+            FloatVector scaled =
+                    FloatVector.fromArray(FLOATS, source, sourceOffset + index).mul(factor);
+            // Comparisons are several times cheaper than min and max, which must order NaN and signed zeros.
+            scaled.blend(0, scaled.compare(VectorOperators.NE, scaled))
+                    .blend(limit, scaled.compare(VectorOperators.GT, limit))
+                    .blend(-limit, scaled.compare(VectorOperators.LT, -limit))
                     .intoArray(target, targetOffset + index);
         }
         for (; index < length; index++) {
             target[targetOffset + index] = clipValue(source[sourceOffset + index] * factor, limit);
         }
-    }
-
-    /** Adds the result of {@link #scaleAndClip} to a range of {@code target}, and limits the sums likewise. */
-    static void addClipped(
-            float factor, float limit, float[] source, float[] target, float targetLimit, int from, int to) {
-        int index = from;
-        for (; index <= to - LANES; index += LANES) {
-            FloatVector change =
-                    clipVector(FloatVector.fromArray(FLOATS, source, index).mul(factor), limit);
-            clipVector(FloatVector.fromArray(FLOATS, target, index).add(change), targetLimit)
-                    .intoArray(target, index);
-        }
-        for (; index < to; index++) {
-            target[index] = clipValue(target[index] + clipValue(source[index] * factor, limit), targetLimit);
-        }
-    }
-
-    /** Comparisons are several times cheaper than min and max, which must order NaN and signed zeros. */
-    private static FloatVector clipVector(FloatVector values, float limit) {
-        return values.blend(0, values.compare(VectorOperators.NE, values))
-                .blend(limit, values.compare(VectorOperators.GT, limit))
-                .blend(-limit, values.compare(VectorOperators.LT, -limit));
     }
 
     static float computeDotProduct(float[] left, int leftOffset, float[] right, int rightOffset, int length) {

@@ -57,7 +57,8 @@ final class StepWriter {
     }
 
     void writeKeyedRow(int change, int feature, long id, short[] weights, float[] update) {
-        short[] levels = rounder.roundUpdate(weights, update, 1);
+        rounder.loadUpdate(update);
+        short[] levels = rounder.roundUpdate(weights, 1);
         int offset = keyedCount * keyedRowBytes;
         keyedChanges[keyedCount++] = change;
         keyedRows[offset] = (byte) feature;

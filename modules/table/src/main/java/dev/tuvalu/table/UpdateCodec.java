@@ -30,8 +30,8 @@ record UpdateCodec(int dimension, int bits) {
 
     /** Quantizes an update of {@code weights} and writes it at {@code offset}. */
     void writeUpdate(UpdateRounder rounder, short[] weights, float[] update, byte[] output, int offset) {
-        int scaleCode = encodeScale((int) (rounder.boundChanges(update) / (getZeroCode() - 1)) + 1);
-        short[] levels = rounder.roundUpdate(weights, update, decodeScale(scaleCode));
+        int scaleCode = encodeScale((int) (rounder.loadUpdate(update) / (getZeroCode() - 1)) + 1);
+        short[] levels = rounder.roundUpdate(weights, decodeScale(scaleCode));
         output[offset] = (byte) scaleCode;
         Bytes.putShort(output, offset + Byte.BYTES, levels[dimension]);
         // From here on the levels are padded with zeros.

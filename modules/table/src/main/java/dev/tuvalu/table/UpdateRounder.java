@@ -43,27 +43,38 @@ final class UpdateRounder {
     private final int dimension;
     private final int vectorBound;
     private final short[] levels;
+    /** The loaded update, within {@link #MAX_UPDATE}. */
+    private final float[] update;
+
     private int randomCounter;
 
     UpdateRounder(int dimension) {
         this.dimension = dimension;
         this.vectorBound = FLOATS.loopBound(dimension);
         this.levels = new short[dimension + 1 + PADDING_LEVELS];
+        this.update = new float[dimension + 1];
     }
 
     void setSeed(int seed) {
         randomCounter = seed;
     }
 
-    /** Returns the largest change of an embedding weight, in fixed-point units. */
-    float boundChanges(float[] update) {
+    /** Takes the next update to round, and returns its largest change of an embedding weight in fixed-point units. */
+    float loadUpdate(float[] values) {
         int maxBits = 0;
         for (int index = 0; index != vectorBound; index += FLOATS.length()) {
-            maxBits = Math.max(maxBits, limitMagnitudes(loadBits(update, index)).reduceLanes(MAX));
+            // Works on the bits, because a floating-point minimum takes several instructions to order NaN and zeros.
+            IntVector bits = FloatVector.fromArray(FLOATS, values, index).reinterpretAsInts();
+            IntVector magnitudes = bits.and(Integer.MAX_VALUE);
+            IntVector limited = magnitudes.min(MAX_UPDATE_BITS).blend(0, magnitudes.compare(GE, INFINITY_BITS));
+            limited.or(bits.and(Integer.MIN_VALUE)).reinterpretAsFloats().intoArray(update, index);
+            maxBits = Math.max(maxBits, limited.reduceLanes(MAX));
         }
         for (int index = vectorBound; index < dimension; index++) {
-            maxBits = Math.max(maxBits, Float.floatToRawIntBits(Math.abs(limitUpdate(update[index]))));
+            update[index] = limitUpdate(values[index]);
+            maxBits = Math.max(maxBits, Float.floatToRawIntBits(Math.abs(update[index])));
         }
+        update[dimension] = limitUpdate(values[dimension]);
         return Float.intBitsToFloat(maxBits) / RowBatch.WEIGHT_UNIT;
     }
 
@@ -71,27 +82,31 @@ final class UpdateRounder {
      * Returns each embedding weight's change as a multiple of {@code scale}, followed by the bias's change in
      * fixed-point units and by {@link #PADDING_LEVELS} zeros, all modulo 2^16. The next call overwrites the array.
      */
-    short[] roundUpdate(short[] weights, float[] update, int scale) {
+    short[] roundUpdate(short[] weights, int scale) {
         float factor = FRACTIONS_PER_REAL_UNIT / scale;
         int index = 0;
-        while (index != vectorBound && roundVector(weights, update, index, factor, scale)) {
+        while (index != vectorBound && roundVector(weights, index, factor, scale)) {
             index += FLOATS.length();
         }
         for (; index < dimension; index++) {
-            levels[index] = limitLevel(roundValue(update, index, factor), weights[index], scale);
+            levels[index] = limitLevel(roundValue(index, factor), weights[index], scale);
         }
-        levels[dimension] = limitLevel(roundValue(update, dimension, FRACTIONS_PER_REAL_UNIT), weights[dimension], 1);
+        levels[dimension] = limitLevel(roundValue(dimension, FRACTIONS_PER_REAL_UNIT), weights[dimension], 1);
         randomCounter += dimension + 1;
         return levels;
     }
 
     /** Returns false if a weight may overflow, which only the scalar code prevents. */
-    private boolean roundVector(short[] weights, float[] update, int index, float factor, int scale) {
-        IntVector bits = loadBits(update, index);
-        FloatVector limited =
-                limitMagnitudes(bits).or(bits.and(Integer.MIN_VALUE)).reinterpretAsFloats();
-        IntVector fractions = (IntVector) limited.mul(factor).convert(F2I, 0);
-        IntVector rounded = fractions.add(createRandomFractions(index)).lanewise(ASHR, FRACTION_BITS);
+    private boolean roundVector(short[] weights, int index, float factor, int scale) {
+        // The lanes of createRandomFraction. A method that returned them could make the JIT allocate the vector.
+        IntVector random = IntVector.broadcast(INTS, randomCounter + index).addIndex(1);
+        random = random.lanewise(XOR, random.lanewise(LSHR, 16)).mul(0x85EBCA6B);
+        random = random.lanewise(XOR, random.lanewise(LSHR, 13)).mul(0xC2B2AE35);
+        IntVector fractions = (IntVector)
+                FloatVector.fromArray(FLOATS, update, index).mul(factor).convert(F2I, 0);
+        IntVector rounded = fractions
+                .add(random.lanewise(LSHR, Integer.SIZE - FRACTION_BITS))
+                .lanewise(ASHR, FRACTION_BITS);
         ((ShortVector) rounded.convertShape(I2S, SHORTS, 0)).intoArray(levels, index);
         IntVector current =
                 (IntVector) ShortVector.fromArray(SHORTS, weights, index).convertShape(S2I, INTS, 0);
@@ -102,8 +117,8 @@ final class UpdateRounder {
                 .allTrue();
     }
 
-    private int roundValue(float[] update, int index, float factor) {
-        return ((int) (limitUpdate(update[index]) * factor) + createRandomFraction(index)) >> FRACTION_BITS;
+    private int roundValue(int index, float factor) {
+        return ((int) (update[index] * factor) + createRandomFraction(index)) >> FRACTION_BITS;
     }
 
     /** Returns the level nearest to {@code level} at which the weight stays in range. */
@@ -113,16 +128,6 @@ final class UpdateRounder {
                 (result == (short) result
                         ? level
                         : (Math.clamp(result, Short.MIN_VALUE, Short.MAX_VALUE) - weight) / scale);
-    }
-
-    private static IntVector loadBits(float[] update, int index) {
-        return FloatVector.fromArray(FLOATS, update, index).reinterpretAsInts();
-    }
-
-    /** Works on the bits, because a floating-point minimum takes several instructions to order NaN and zeros. */
-    private static IntVector limitMagnitudes(IntVector bits) {
-        IntVector magnitudes = bits.and(Integer.MAX_VALUE);
-        return magnitudes.min(MAX_UPDATE_BITS).blend(0, magnitudes.compare(GE, INFINITY_BITS));
     }
 
     private static float limitUpdate(float value) {
@@ -137,11 +142,5 @@ final class UpdateRounder {
         int bits = randomCounter + index;
         bits = (bits ^ (bits >>> 16)) * 0x85EBCA6B;
         return ((bits ^ (bits >>> 13)) * 0xC2B2AE35) >>> (Integer.SIZE - FRACTION_BITS);
-    }
-
-    private IntVector createRandomFractions(int index) {
-        IntVector bits = IntVector.broadcast(INTS, randomCounter + index).addIndex(1);
-        bits = bits.lanewise(XOR, bits.lanewise(LSHR, 16)).mul(0x85EBCA6B);
-        return bits.lanewise(XOR, bits.lanewise(LSHR, 13)).mul(0xC2B2AE35).lanewise(LSHR, Integer.SIZE - FRACTION_BITS);
     }
 }

@@ -97,9 +97,9 @@ class UpdateEncodingTest {
             scalarRounder.setSeed(seed);
             vectorRounder.setSeed(seed);
 
-            assertThat(vectorRounder.boundChanges(update)).isEqualTo(scalarRounder.boundChanges(update));
-            assertThat(vectorRounder.roundUpdate(weights, update, scale))
-                    .startsWith(Arrays.copyOf(scalarRounder.roundUpdate(weights, update, scale), 3));
+            assertThat(vectorRounder.loadUpdate(update)).isEqualTo(scalarRounder.loadUpdate(update));
+            assertThat(vectorRounder.roundUpdate(weights, scale))
+                    .startsWith(Arrays.copyOf(scalarRounder.roundUpdate(weights, scale), 3));
         }
     }
 
