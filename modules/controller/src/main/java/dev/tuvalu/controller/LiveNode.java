@@ -36,6 +36,10 @@ final class LiveNode {
         return uptime.compareTo(minUptime) >= 0;
     }
 
+    boolean isStorageStalled(Duration timeout) {
+        return report.getStorageStallMillis() > timeout.toMillis();
+    }
+
     boolean hasLoaded(int shard) {
         return loadedShards.get(shard);
     }

@@ -33,7 +33,8 @@ record NodePool(
         boolean hasWork = !assigned.isEmpty();
         List<LiveNode> stable = eligible.stream()
                 .filter(node -> node.hasUptime(settings.stableDelay())
-                        && !node.getReport().getStorageProbePending())
+                        && !node.getReport().getStorageProbePending()
+                        && !node.isStorageStalled(settings.failureTimeout()))
                 .toList();
         boolean isJoining = eligible.stream().anyMatch(node -> !node.hasUptime(settings.failureTimeout()));
         if (!hasWork && isJoining && stable.isEmpty()) {

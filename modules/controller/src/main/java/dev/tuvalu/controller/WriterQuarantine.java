@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Finds log writers that send heartbeats but cannot work: most ingest nodes or most trainers cannot reach them, or they
- * cannot reach the storage nodes while most other writers can.
+ * have waited for the storage for the failure timeout while at least half of the writers get much faster answers.
  *
  * <p>Without work such a node shows no symptom, so it is released after a time that doubles with each quarantine. One
  * node is quarantined at a time, and at most half of a role, because the two sides of a partition report each other.
@@ -31,6 +31,9 @@ final class WriterQuarantine {
 
     private static final Duration MIN_DURATION = Duration.ofSeconds(15);
     private static final Duration MAX_DURATION = Duration.ofMinutes(8);
+
+    /** A stall below this multiple of the other writers' latency may be slow storage, which no move would cure. */
+    private static final int MIN_STALL_TO_LATENCY_RATIO = 8;
 
     private record Term(long startedAtNanos, long durationNanos) {
         boolean isActive(long nowNanos) {
@@ -46,7 +49,10 @@ final class WriterQuarantine {
      */
     private final Duration confirmationDelay;
 
+    private final Duration failureTimeout;
+
     WriterQuarantine(Duration failureTimeout) {
+        this.failureTimeout = failureTimeout;
         this.confirmationDelay = failureTimeout.dividedBy(2);
     }
 
@@ -88,13 +94,17 @@ final class WriterQuarantine {
         return nodes.stream().filter(node -> names.contains(node.getName())).toList();
     }
 
-    private static boolean isStorageUnreachable(LiveNode writer, List<LiveNode> writers) {
-        return writer.getReport().getStorageUnreachable()
-                && writers.size()
-                        >= 2
-                                * writers.stream()
-                                        .filter(other -> other.getReport().getStorageUnreachable())
-                                        .count();
+    private boolean isStorageUnreachable(LiveNode writer, List<LiveNode> writers) {
+        if (!writer.isStorageStalled(failureTimeout)) {
+            return false;
+        }
+        long maxDelayMillis = writer.getReport().getStorageStallMillis() / MIN_STALL_TO_LATENCY_RATIO;
+        long fastWriterCount = writers.stream()
+                .map(LiveNode::getReport)
+                .filter(report ->
+                        Math.max(report.getStorageStallMillis(), report.getAppendLatencyMillis()) <= maxDelayMillis)
+                .count();
+        return 2 * fastWriterCount >= writers.size();
     }
 
     private static boolean isUnreachable(LiveNode writer, List<LiveNode> nodes) {

@@ -181,15 +181,28 @@ final class ControllerTest {
     }
 
     @Test
-    void doublesTheQuarantineOfWriterThatStillCannotReachStorage() {
-        fixture.nodes.get("ingest-0").symptoms.setStorageUnreachable(true);
+    void doublesTheQuarantineOfWriterThatLosesStorageAgain() {
+        var symptoms = fixture.nodes.get("ingest-0").symptoms;
 
         for (long expectedSeconds : List.of(15, 30, 60)) {
+            symptoms.setStorageStallMillis(1100);
             fixture.runUntil(() -> !isLeader("ingest-0"));
+            symptoms.clearStorageStallMillis();
             simulator.runFor(Duration.ofSeconds(expectedSeconds - 1));
             assertThat(isLeader("ingest-0")).isFalse();
             assertThat(fixture.runUntil(() -> isLeader("ingest-0"))).isLessThan(Duration.ofSeconds(2));
         }
+    }
+
+    @Test
+    void returnsNoWorkToWriterThatStillCannotReachStorage() {
+        fixture.nodes.get("ingest-0").symptoms.setStorageStallMillis(1100);
+        fixture.runUntil(() -> !isLeader("ingest-0"));
+        Placement quarantined = fixture.getPlacement();
+
+        simulator.runFor(Duration.ofSeconds(60));
+
+        assertThat(fixture.getPlacement().getPartitionsList()).isEqualTo(quarantined.getPartitionsList());
     }
 
     @Test
@@ -198,7 +211,7 @@ final class ControllerTest {
         for (String name : List.of("ingest-0", "ingest-1", "trainer-0", "trainer-1", "trainer-2")) {
             simulator.schedule(
                     Duration.ofMillis(delayMillis),
-                    () -> fixture.nodes.get(name).symptoms.setStorageUnreachable(true));
+                    () -> fixture.nodes.get(name).symptoms.setStorageStallMillis(1100));
             delayMillis += 50;
         }
         simulator.runFor(Duration.ofSeconds(10));

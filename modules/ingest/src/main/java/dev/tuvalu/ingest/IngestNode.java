@@ -31,6 +31,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
@@ -41,7 +42,6 @@ import java.util.stream.IntStream;
  */
 public final class IngestNode implements IngestService {
     private static final Duration FORWARD_TIMEOUT = Duration.ofSeconds(2);
-    private static final Duration STORAGE_TIMEOUT = Duration.ofSeconds(1);
 
     private final NodeContext context;
     private final Cluster cluster;
@@ -99,14 +99,15 @@ public final class IngestNode implements IngestService {
 
     public NodeReport createReport() {
         long nowNanos = context.getNanos();
-        boolean storageUnreachable = partitions.stream()
+        long stallNanos = partitions.stream()
                 .map(Partition::getProgress)
-                .anyMatch(progress -> progress.state() != State.UNASSIGNED
-                        && nowNanos - progress.advancedAtNanos() > STORAGE_TIMEOUT.toNanos());
+                .filter(progress -> progress.state() == State.RECOVERING)
+                .mapToLong(progress -> nowNanos - progress.advancedAtNanos())
+                .reduce(0, Math::max);
         return NodeReport.newBuilder()
                 .setReady(isReady())
                 .addAllUnreachableNodes(probes.listUnreachableLeaders())
-                .setStorageUnreachable(storageUnreachable)
+                .setStorageStallMillis(TimeUnit.NANOSECONDS.toMillis(stallNanos))
                 .build();
     }
 

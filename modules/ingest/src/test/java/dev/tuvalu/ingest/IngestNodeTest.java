@@ -148,16 +148,16 @@ final class IngestNodeTest {
         conditions.setDisconnected(leader.process, true);
         var response = follower.ingest.sendEvents(createBatch(0));
         cluster.runForMillis(700);
-        assertThat(leader.ingest.createReport().getStorageUnreachable()).isFalse();
+        assertThat(leader.ingest.createReport().getStorageStallMillis()).isLessThan(1000);
         cluster.runForMillis(4000);
-        assertThat(leader.ingest.createReport().getStorageUnreachable()).isTrue();
+        assertThat(leader.ingest.createReport().getStorageStallMillis()).isGreaterThan(1000);
         assertThat(leader.ingest.isReady()).isFalse();
 
         conditions.heal();
 
         cluster.awaitToken(response);
         cluster.awaitLeadership(leader);
-        assertThat(leader.ingest.createReport().getStorageUnreachable()).isFalse();
+        assertThat(leader.ingest.createReport().getStorageStallMillis()).isZero();
         assertThat(readDataEntries()).hasSize(1);
     }
 

@@ -12,7 +12,7 @@ import dev.tuvalu.frontend.NodeServices;
 import dev.tuvalu.ingest.IngestNode;
 import dev.tuvalu.log.LedgerCollector;
 import dev.tuvalu.log.LogSettings;
-import dev.tuvalu.log.StorageProbe;
+import dev.tuvalu.log.StorageHealth;
 import dev.tuvalu.monitoring.ClusterGauges;
 import dev.tuvalu.monitoring.NodeSampler;
 import dev.tuvalu.monitoring.OverviewCollector;
@@ -65,21 +65,21 @@ public final class RoleAssembler {
     }
 
     public NodeServices startIngest(Storage storage) {
-        var ingest = new IngestNode(context, cluster, storage);
-        var probe = new StorageProbe(storage, context.controlLoop());
-        MembershipClient membership = joinAsWriter(probe, ingest::start, ingest::createReport);
+        var health = new StorageHealth(storage, context.controlLoop());
+        var ingest = new IngestNode(context, cluster, health.getMonitoredStorage());
+        MembershipClient membership = joinAsWriter(health, ingest::start, ingest::createReport);
         Supplier<StatusResponse.Builder> status =
                 () -> StatusResponse.newBuilder().addAllPartitions(ingest.listPartitions());
-        var admin = createAdmin(membership, () -> probe.hasSucceeded() && ingest.isReady(), status, null);
+        var admin = createAdmin(membership, () -> health.isProbed() && ingest.isReady(), status, null);
         return new NodeServices(admin, ingest, null, null);
     }
 
     public NodeServices startTrainer(Storage storage, TableMemory memory) {
-        var trainer = new TrainerNode(context, cluster, storage, memory);
-        var probe = new StorageProbe(storage, context.controlLoop());
+        var health = new StorageHealth(storage, context.controlLoop());
+        var trainer = new TrainerNode(context, cluster, health.getMonitoredStorage(), memory);
         MembershipClient membership =
-                joinAsWriter(probe, trainer::start, () -> trainer.getStore().addMemoryReport(trainer.createReport()));
-        BooleanSupplier readiness = () -> probe.hasSucceeded() && trainer.isReady();
+                joinAsWriter(health, trainer::start, () -> trainer.getStore().addMemoryReport(trainer.createReport()));
+        BooleanSupplier readiness = () -> health.isProbed() && trainer.isReady();
         var admin = createAdmin(membership, readiness, trainer::buildStatus, trainer.getStore());
         return new NodeServices(admin, null, null, trainer.getRowService());
     }
@@ -104,16 +104,9 @@ public final class RoleAssembler {
         return admin;
     }
 
-    private MembershipClient joinAsWriter(StorageProbe probe, Runnable startRole, Supplier<NodeReport> createReport) {
-        probe.start();
-        return joinCluster(
-                startRole,
-                () -> probe.hasSucceeded()
-                        ? createReport.get()
-                        : createReport.get().toBuilder()
-                                .setReady(false)
-                                .setStorageProbePending(true)
-                                .build());
+    private MembershipClient joinAsWriter(StorageHealth health, Runnable startRole, Supplier<NodeReport> createReport) {
+        health.start();
+        return joinCluster(startRole, () -> health.completeReport(createReport.get()));
     }
 
     private MembershipClient joinCluster(Runnable startRole, Supplier<NodeReport> createReport) {

@@ -4,13 +4,16 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tuvalu.core.proto.Placement;
 import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.simulator.SimulatedProcess;
+import dev.tuvalu.simulator.StoreConditions;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -71,7 +74,53 @@ class FailoverTest {
                 .setDisconnected(scenario.cluster.getNode(nodeName).getProcess(), true);
 
         assertThat(scenario.measureMaxVisibility(scenario.cluster.listNodes(Role.REPLICA), ofSeconds(6)))
-                .isLessThan(ofSeconds(5));
+                .isLessThan(ofSeconds(3));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ingest-0", "trainer-0"})
+    void writerWhoseAppendsGetNoAnswerLosesItsWorkWithin3SecondsAndDoesNotGetItBack(String nodeName) {
+        var scenario = Scenario.startWithTraffic(ClusterSpec.DEFAULT);
+        List<SimulatedNode> replicas = scenario.cluster.listNodes(Role.REPLICA);
+
+        scenario.simulator
+                .getLedgerStore()
+                .getConditions()
+                .suspendClient(scenario.cluster.getNode(nodeName).getProcess());
+
+        assertThat(scenario.measureMaxVisibility(replicas, ofSeconds(4))).isLessThan(ofSeconds(3));
+        assertThat(scenario.measureMaxVisibility(replicas, ofSeconds(20))).isLessThan(ofSeconds(1));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ingest-0", "trainer-0"})
+    void writerGetsWorkAgainOnceItReachesStorage(String nodeName) {
+        var scenario = Scenario.startWithTraffic(ClusterSpec.DEFAULT);
+        StoreConditions conditions = scenario.simulator.getLedgerStore().getConditions();
+        conditions.setDisconnected(scenario.cluster.getNode(nodeName).getProcess(), true);
+        scenario.simulator.runFor(ofSeconds(25));
+        assertThat(writesLog(scenario, nodeName)).isFalse();
+
+        conditions.heal();
+
+        scenario.cluster.runUntil("the writer has work", () -> writesLog(scenario, nodeName), ofSeconds(10));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 400", "1, 1000", "1, 2500", "700, 800"})
+    void slowStorageMovesNoLog(int minDelayMillis, int maxDelayMillis) {
+        var scenario = Scenario.startWithTraffic(ClusterSpec.DEFAULT);
+        Placement before = scenario.cluster.getView().getPlacement();
+
+        scenario.simulator
+                .getLedgerStore()
+                .getConditions()
+                .setDelayRange(ofMillis(minDelayMillis), ofMillis(maxDelayMillis));
+        scenario.simulator.runFor(ofSeconds(60));
+
+        Placement after = scenario.cluster.getView().getPlacement();
+        assertThat(after.getPartitionsList()).isEqualTo(before.getPartitionsList());
+        assertThat(after.getShardsList()).isEqualTo(before.getShardsList());
     }
 
     @ParameterizedTest
@@ -115,6 +164,14 @@ class FailoverTest {
 
         scenario.simulator.runFor(ofSeconds(5));
         scenario.verifyConvergence();
+    }
+
+    private static boolean writesLog(Scenario scenario, String nodeName) {
+        Placement placement = scenario.cluster.getView().getPlacement();
+        return placement.getPartitionsList().stream()
+                        .anyMatch(partition -> partition.getLeader().equals(nodeName))
+                || placement.getShardsList().stream()
+                        .anyMatch(shard -> shard.getOwner().equals(nodeName));
     }
 
     private static void injectFault(Scenario scenario, SimulatedProcess process, Fault fault) {

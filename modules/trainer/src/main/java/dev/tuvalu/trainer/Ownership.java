@@ -23,7 +23,6 @@ final class Ownership {
     private static final Logger LOGGER = LoggerFactory.getLogger(Ownership.class);
     private static final long MIN_RETRY_MILLIS = 25;
     private static final long MAX_RETRY_MILLIS = 400;
-    private static final long STORAGE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final TrainerContext context;
     private final ShardCopy copy;
@@ -57,9 +56,12 @@ final class Ownership {
         return active;
     }
 
-    boolean isStorageUnreachable() {
+    /** Returns the time since the first of the current run of failures, or 0. */
+    long getFailingMillis() {
         OptionalLong since = failingSinceNanos;
-        return since.isPresent() && copy.getLoop().getNanos() - since.getAsLong() > STORAGE_TIMEOUT_NANOS;
+        return since.isEmpty()
+                ? 0
+                : TimeUnit.NANOSECONDS.toMillis(copy.getLoop().getNanos() - since.getAsLong());
     }
 
     void start() {

@@ -98,9 +98,11 @@ public final class TrainerNode {
                 .setReady(isReady())
                 .addAllLoadedShards(store.listCompleteShards())
                 .addAllUnreachableNodes(reachability.listUnreachableNodes())
-                .setStorageUnreachable(shards.values().stream()
+                .setStorageStallMillis(shards.values().stream()
                         .map(TrainerShard::getOwnership)
-                        .anyMatch(ownership -> ownership != null && ownership.isStorageUnreachable()))
+                        .mapToLong(ownership -> ownership == null ? 0 : ownership.getFailingMillis())
+                        .max()
+                        .orElse(0))
                 .build();
     }
 

@@ -1,0 +1,147 @@
+package dev.tuvalu.log;
+
+import com.google.common.collect.Comparators;
+import com.google.protobuf.ByteString;
+import dev.tuvalu.core.storage.LedgerStore;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A ledger store that times the appends of one process. An append to unreachable storage nodes fails only after
+ * seconds, so the process reports how long it has waited, and the controller compares that with the other writers.
+ *
+ * <p>Appends are timed where they complete, so a busy event loop does not look like slow storage. Thread-safe.
+ */
+final class AppendMonitor implements LedgerStore {
+    /** A latency is remembered for this multiple of itself, which spans the next appends of equally slow storage. */
+    private static final int LATENCY_RETENTION_FACTOR = 4;
+
+    /** Compared by identity. */
+    private final class Append {
+        final long startNanos = clockNanos.getAsLong();
+    }
+
+    private final LedgerStore ledgers;
+    private final LongSupplier clockNanos;
+    private final SequencedSet<Append> pendingAppends = new LinkedHashSet<>();
+
+    /** The first append that has failed since the latest success. */
+    private @Nullable Append failedAppend;
+
+    private long peakLatencyNanos;
+    private long peakAtNanos;
+
+    AppendMonitor(LedgerStore ledgers, LongSupplier clockNanos) {
+        this.ledgers = ledgers;
+        this.clockNanos = clockNanos;
+        this.peakAtNanos = clockNanos.getAsLong();
+    }
+
+    /** Returns the age of the oldest append that is pending, or that has failed without a later success. */
+    synchronized Duration getStall() {
+        return Comparators.max(
+                getAge(failedAppend), getAge(pendingAppends.isEmpty() ? null : pendingAppends.getFirst()));
+    }
+
+    /** Returns the peak latency of successful appends, which decays linearly to zero. */
+    synchronized Duration getRecentLatency() {
+        return Duration.ofNanos(computeDecayedPeak(clockNanos.getAsLong()));
+    }
+
+    /** Returns whether the append that completed last has failed. */
+    synchronized boolean isFailing() {
+        return failedAppend != null;
+    }
+
+    @Override
+    public CompletableFuture<LedgerWriter> create(LedgerLabel label) {
+        return ledgers.create(label).thenApply(MonitoredWriter::new);
+    }
+
+    @Override
+    public CompletableFuture<Long> recover(long ledgerId) {
+        return ledgers.recover(ledgerId);
+    }
+
+    @Override
+    public CompletableFuture<Boolean> isOpen(long ledgerId) {
+        return ledgers.isOpen(ledgerId);
+    }
+
+    @Override
+    public CompletableFuture<List<ByteString>> read(long ledgerId, long firstEntry, int maxCount, int maxBytes) {
+        return ledgers.read(ledgerId, firstEntry, maxCount, maxBytes);
+    }
+
+    @Override
+    public CompletableFuture<Void> delete(long ledgerId) {
+        return ledgers.delete(ledgerId);
+    }
+
+    @Override
+    public CompletableFuture<List<LabeledLedger>> listLedgers() {
+        return ledgers.listLedgers();
+    }
+
+    private synchronized Append recordStart() {
+        var append = new Append();
+        pendingAppends.add(append);
+        return append;
+    }
+
+    private synchronized void recordCompletion(Append append, boolean succeeded) {
+        pendingAppends.remove(append);
+        if (succeeded) {
+            long nowNanos = clockNanos.getAsLong();
+            peakLatencyNanos = Math.max(computeDecayedPeak(nowNanos), nowNanos - append.startNanos);
+            peakAtNanos = nowNanos;
+            failedAppend = null;
+        } else if (failedAppend == null) {
+            failedAppend = append;
+        }
+    }
+
+    private long computeDecayedPeak(long nowNanos) {
+        return Math.max(0, peakLatencyNanos - (nowNanos - peakAtNanos) / LATENCY_RETENTION_FACTOR);
+    }
+
+    private Duration getAge(@Nullable Append append) {
+        return append == null ? Duration.ZERO : Duration.ofNanos(clockNanos.getAsLong() - append.startNanos);
+    }
+
+    private final class MonitoredWriter implements LedgerWriter {
+        private final LedgerWriter writer;
+
+        MonitoredWriter(LedgerWriter writer) {
+            this.writer = writer;
+        }
+
+        @Override
+        public long getLedgerId() {
+            return writer.getLedgerId();
+        }
+
+        @Override
+        public CompletableFuture<Long> append(ByteString entry) {
+            Append append = recordStart();
+            CompletableFuture<Long> result = writer.append(entry);
+            var _ = result.whenComplete((_, error) -> recordCompletion(append, error == null));
+            return result;
+        }
+
+        @Override
+        public boolean isDegraded() {
+            return writer.isDegraded();
+        }
+
+        @Override
+        public CompletableFuture<Void> close() {
+            return writer.close();
+        }
+    }
+}
