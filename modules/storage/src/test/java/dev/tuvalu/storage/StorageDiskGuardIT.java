@@ -9,51 +9,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tuvalu.core.runtime.FatalErrors;
-import dev.tuvalu.core.storage.LedgerStore;
 import dev.tuvalu.core.storage.LedgerStore.LedgerWriter;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.bookkeeper.net.BookieId;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
-import org.junit.jupiter.api.io.CleanupMode;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Storage nodes that return with an empty, old, copied or foreign disk. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
-class StorageDiskGuardIT {
-    @AutoClose
-    private static TestCluster cluster;
-
-    private LedgerStore ledgers;
-
+class StorageDiskGuardIT extends StorageNodeFixture {
     enum Damage {
         EMPTY_DISK,
         OLD_SNAPSHOT
     }
 
-    @BeforeAll
-    static void createCluster(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
-        cluster = new TestCluster(directory, 1, 4, "storage.repair_delay = 1s");
-    }
-
-    @BeforeEach
-    void startNodes() throws Exception {
-        ledgers = cluster.startAll().connect().ledgers();
-    }
-
-    @AfterEach
-    void closeClients() throws Exception {
-        cluster.closeClients();
+    StorageDiskGuardIT() {
+        super(/* repairDelay= */ "1s");
     }
 
     /** Entries 100 to 199 are on two nodes. One is damaged and the other is down, so two running nodes lack them. */

@@ -11,7 +11,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
-import dev.tuvalu.core.storage.LedgerStore;
 import dev.tuvalu.core.storage.LedgerStore.LedgerWriter;
 import io.netty.buffer.PooledByteBufAllocator;
 import java.io.IOException;
@@ -20,36 +19,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.CleanupMode;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Storage nodes that pause, die, restart, fill up or corrupt an entry, and keep their identity. */
-class StorageNodeFailureIT {
+class StorageNodeFailureIT extends StorageNodeFixture {
     private static final ByteString ONE_MIB = ByteString.copyFrom(new byte[1 << 20]);
 
-    @AutoClose
-    private static TestCluster cluster;
-
-    private LedgerStore ledgers;
-
-    @BeforeAll
-    static void createCluster(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws IOException {
-        cluster = new TestCluster(directory, 1, 4, "storage.repair_delay = 1h");
-    }
-
-    @BeforeEach
-    void startNodes() throws Exception {
-        ledgers = cluster.startAll().connect().ledgers();
-    }
-
-    @AfterEach
-    void closeClients() throws Exception {
-        cluster.closeClients();
+    StorageNodeFailureIT() {
+        super(/* repairDelay= */ "1h");
     }
 
     @Test
@@ -161,7 +138,7 @@ class StorageNodeFailureIT {
     }
 
     /** Keeps auto-recovery from moving a ledger's copies while its nodes restart. */
-    private static void killSpareNodes(List<NodeProcess> ensemble) throws InterruptedException {
+    private void killSpareNodes(List<NodeProcess> ensemble) throws InterruptedException {
         for (NodeProcess node : cluster.getStorageNodes()) {
             if (!ensemble.contains(node)) {
                 node.kill();
