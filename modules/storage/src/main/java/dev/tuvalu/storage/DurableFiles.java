@@ -53,7 +53,7 @@ final class DurableFiles {
         return channel;
     }
 
-    private static void syncPath(Path path) throws IOException {
+    static void syncPath(Path path) throws IOException {
         try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
             channel.force(true);
         }

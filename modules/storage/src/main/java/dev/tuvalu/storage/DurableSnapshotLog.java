@@ -20,6 +20,9 @@ final class DurableSnapshotLog extends FileTxnSnapLog {
     @Override
     public File save(DataTree dataTree, ConcurrentHashMap<Long, Integer> sessionTimeouts, boolean syncSnap)
             throws IOException {
-        return super.save(dataTree, sessionTimeouts, /* syncSnap= */ true);
+        File snapshot = super.save(dataTree, sessionTimeouts, /* syncSnap= */ true);
+        // ZooKeeper does not sync the rename.
+        DurableFiles.syncPath(getSnapDir().toPath());
+        return snapshot;
     }
 }
