@@ -16,6 +16,7 @@ import dev.tuvalu.core.storage.MetadataStore.VersionedValue;
 import dev.tuvalu.model.ModelSettings;
 import dev.tuvalu.node.proto.FixedSettings;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.SortedMap;
@@ -29,7 +30,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a node out of a cluster whose stored data has another shape. The first coordinator stores the settings that are
- * fixed at creation; every node compares its own with them before it starts its role.
+ * fixed at creation, with a new cluster ID; every node compares its own with them before it starts its role.
  */
 public final class FixedSettingsGuard {
     private static final Logger LOGGER = LoggerFactory.getLogger(FixedSettingsGuard.class);
@@ -68,16 +69,12 @@ public final class FixedSettingsGuard {
 
     /** Checks a coordinator against the stored settings, storing its own in a new cluster, and then serves them. */
     static CompletableFuture<FixedSettings> checkCoordinator(NodeContext context, MetadataStore store) {
-        var own = FixedSettings.newBuilder()
-                .setFormatVersion(FORMAT_VERSION)
-                .putAllValues(listFixedValues(context.config()))
-                .build();
         Function<VersionedValue, CompletableFuture<FixedSettings>> parseOrCreate =
                 stored -> stored.version() == MetadataStore.ABSENT_VERSION
-                        ? store.compareAndSet(PATH, stored.version(), own.toByteString())
-                                .thenApply(version -> own)
+                        ? createSettings(context, store)
                         : completedFuture(parseMessage("fixed settings", FixedSettings.parser(), stored.value()));
-        return checkSettings(context, attempt -> store.read(PATH).thenCompose(parseOrCreate))
+        return checkSettings(
+                        context, attempt -> store.read(PATH).thenComposeAsync(parseOrCreate, context.controlLoop()))
                 .thenApply(settings -> {
                     context.transport().register(GET_FIXED_SETTINGS, request -> completedFuture(settings));
                     return settings;
@@ -87,13 +84,23 @@ public final class FixedSettingsGuard {
     /** Checks any other node against the settings that a coordinator serves. */
     static CompletableFuture<FixedSettings> checkMember(NodeContext context, List<String> coordinators) {
         return checkSettings(
-                context,
-                attempt -> context.transport()
-                        .call(
-                                coordinators.get(attempt % coordinators.size()),
-                                GET_FIXED_SETTINGS,
-                                Empty.getDefaultInstance(),
-                                Duration.ofMillis(500)));
+                context, attempt -> fetchSettings(context, coordinators.get(attempt % coordinators.size())));
+    }
+
+    static CompletableFuture<FixedSettings> fetchSettings(NodeContext context, String coordinator) {
+        return context.transport()
+                .call(coordinator, GET_FIXED_SETTINGS, Empty.getDefaultInstance(), Duration.ofMillis(500));
+    }
+
+    private static CompletableFuture<FixedSettings> createSettings(NodeContext context, MetadataStore store) {
+        var settings = FixedSettings.newBuilder()
+                .setFormatVersion(FORMAT_VERSION)
+                .putAllValues(listFixedValues(context.config()))
+                .setClusterId(HexFormat.of()
+                        .toHexDigits(context.controlLoop().getRandom().nextLong()))
+                .build();
+        return store.compareAndSet(PATH, MetadataStore.ABSENT_VERSION, settings.toByteString())
+                .thenApply(_ -> settings);
     }
 
     private static CompletableFuture<FixedSettings> checkSettings(

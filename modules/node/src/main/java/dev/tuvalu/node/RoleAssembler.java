@@ -16,6 +16,7 @@ import dev.tuvalu.log.StorageHealth;
 import dev.tuvalu.monitoring.ClusterGauges;
 import dev.tuvalu.monitoring.NodeSampler;
 import dev.tuvalu.monitoring.OverviewCollector;
+import dev.tuvalu.node.proto.FixedSettings;
 import dev.tuvalu.serving.ReplicaNode;
 import dev.tuvalu.shard.ShardStore;
 import dev.tuvalu.table.TableMemory;
@@ -29,17 +30,23 @@ import org.jspecify.annotations.Nullable;
 
 /** Connects the protocols of each role. It does no I/O, so real processes and the simulator share it. */
 public final class RoleAssembler {
+    /** Reaches the nodes of any cluster, and so serves only to learn and watch the cluster's ID. */
+    private final NodeContext unboundContext;
+
+    private final ClusterTransport transport;
     private final NodeContext context;
     private final Member self;
     private final List<String> coordinators;
     private final Cluster cluster;
     private final CompletableFuture<Void> started = new CompletableFuture<>();
 
-    public RoleAssembler(NodeContext context, Member self, List<String> coordinators) {
-        this.context = context;
+    public RoleAssembler(NodeContext unboundContext, Member self, List<String> coordinators) {
+        this.unboundContext = unboundContext;
+        this.transport = new ClusterTransport(unboundContext.transport());
+        this.context = unboundContext.withTransport(transport);
         this.self = self;
         this.coordinators = coordinators;
-        this.cluster = new Cluster(context.transport());
+        this.cluster = new Cluster(transport);
     }
 
     public Cluster getCluster() {
@@ -55,7 +62,7 @@ public final class RoleAssembler {
         var controller = new Controller(context, cluster, storage.metadata(), self, coordinators);
         var sealer = new LogSealer(context, cluster, storage);
         var collector = new LedgerCollector(storage, context.controlLoop(), LogSettings.fromConfig(context.config()));
-        startAfter(FixedSettingsGuard.checkCoordinator(context, storage.metadata()), () -> {
+        startAfter(FixedSettingsGuard.checkCoordinator(unboundContext, storage.metadata()), () -> {
             sealer.start();
             controller.start();
             collector.start(controller::isActing);
@@ -111,18 +118,20 @@ public final class RoleAssembler {
 
     private MembershipClient joinCluster(Runnable startRole, Supplier<NodeReport> createReport) {
         var membership = new MembershipClient(context, cluster, self, coordinators, createReport);
-        startAfter(FixedSettingsGuard.checkMember(context, coordinators), () -> {
+        startAfter(FixedSettingsGuard.checkMember(unboundContext, coordinators), () -> {
             startRole.run();
             membership.start();
         });
         return membership;
     }
 
-    private void startAfter(CompletableFuture<?> settingsCheck, Runnable startRole) {
+    private void startAfter(CompletableFuture<FixedSettings> settingsCheck, Runnable startRole) {
         context.controlLoop()
                 .onComplete(
                         settingsCheck,
                         settings -> {
+                            transport.bindCluster(settings.getClusterId());
+                            new ClusterIdWatcher(unboundContext, coordinators, settings.getClusterId()).start();
                             startRole.run();
                             started.complete(null);
                         },

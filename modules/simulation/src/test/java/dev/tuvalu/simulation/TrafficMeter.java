@@ -1,5 +1,6 @@
 package dev.tuvalu.simulation;
 
+import com.google.common.base.Splitter;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -27,7 +28,9 @@ final class TrafficMeter {
         this.cluster = cluster;
         this.startNanos = cluster.getSimulator().getNanos();
         cluster.getSimulator().getNetwork().setMessageListener((source, target, methodName, sizeBytes) -> {
-            Map<String, Cost> costs = costsByMethodAndNode.computeIfAbsent(methodName, _ -> new HashMap<>());
+            String nameWithoutClusterId =
+                    Splitter.on('@').splitToList(methodName).getFirst();
+            Map<String, Cost> costs = costsByMethodAndNode.computeIfAbsent(nameWithoutClusterId, _ -> new HashMap<>());
             costs.merge(source, new Cost(1, sizeBytes), Cost::add);
             costs.merge(target, new Cost(1, sizeBytes), Cost::add);
         });

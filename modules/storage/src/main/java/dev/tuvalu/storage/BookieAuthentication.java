@@ -28,10 +28,14 @@ import org.jspecify.annotations.Nullable;
  *   <li>The client sends its HMAC of both nonces; the bookie verifies it and answers with its own HMAC.
  * </ol>
  *
+ * <p>The key includes BookKeeper's instance ID, so a writer of a deleted cluster cannot append to a new bookie that has
+ * the same address and secret.
+ *
  * <p>BookKeeper instantiates the two factories by reflection.
  */
 final class BookieAuthentication {
     static final String SECRET_FILE_PROPERTY = "tuvaluSecretFile";
+    static final String INSTANCE_ID_PROPERTY = "tuvaluInstanceId";
 
     private static final String PLUGIN_NAME = "tuvalu-hmac-v1";
     private static final String CLIENT_PURPOSE = "bookie-client";
@@ -48,7 +52,8 @@ final class BookieAuthentication {
         boolean usesTls;
 
         void loadSettings(AbstractConfiguration<?> configuration) {
-            key = new ClusterKey(SecretFiles.readSecret(Path.of(configuration.getString(SECRET_FILE_PROPERTY))));
+            key = new ClusterKey(SecretFiles.readSecret(Path.of(configuration.getString(SECRET_FILE_PROPERTY)))
+                    + configuration.getString(INSTANCE_ID_PROPERTY, ""));
             usesTls = configuration.getTLSProviderFactoryClass() != null;
         }
 

@@ -57,6 +57,7 @@ final class BookieDisk {
         Optional<DiskRecord> stored = DiskRecord.read(directory);
         DiskRecord record = stored.isPresent() && keepsIdentity(stored.get()) ? stored.get() : replaceIdentity(stored);
         configuration.setBookieId(record.node());
+        configuration.setProperty(BookieAuthentication.INSTANCE_ID_PROPERTY, record.cluster());
         writeCookies(configuration, record.cluster());
         DiskCounter counter = new DiskCounter(directory, record, metadata);
         // The disk may have been one ahead, so a single increment would not outdate an earlier copy.

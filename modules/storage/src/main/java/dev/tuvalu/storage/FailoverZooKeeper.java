@@ -27,13 +27,15 @@ import org.jspecify.annotations.Nullable;
  * a second before each reconnection.
  *
  * <p>Sessions are disposable because clients own no ephemeral znodes. Reads stay monotonic across a replacement:
- * creating a session is a write, which its server applies after every earlier write.
+ * creating a session is a write, which its server applies after every earlier write. No session is used that fails
+ * the {@link MetadataIdentity} check.
  */
 final class FailoverZooKeeper extends ZooKeeperClient {
     private static final Duration RETRY_DEADLINE = Duration.ofSeconds(5);
     private static final Duration PROBE_INTERVAL = Duration.ofMillis(200);
 
     private final List<String> servers;
+    private final MetadataIdentity identity;
     private final ZooKeeperWatcherBase watchers;
     private final ProbeTimeout probeTimeout = new ProbeTimeout();
     private final PeriodicTask stallDetector;
@@ -60,6 +62,7 @@ final class FailoverZooKeeper extends ZooKeeperClient {
                 /* rate= */ 0,
                 /* allowReadOnlyMode= */ false);
         this.servers = settings.zooKeeperServers();
+        this.identity = new MetadataIdentity(settings.metadataRoot());
         this.watchers = watchers;
         watchers.addChildWatcher(event -> {
             if (event.getState() == KeeperState.Disconnected) {
@@ -82,7 +85,7 @@ final class FailoverZooKeeper extends ZooKeeperClient {
         session.set(null);
         DisposableSession winner;
         try {
-            winner = SessionRace.connectToAny(servers, closed)
+            winner = SessionRace.connectToAny(servers, identity, closed)
                     .orElseThrow(() -> new InterruptedIOException("The client is closed"));
         } catch (InterruptedException e) {
             throw new InterruptedIOException("The client is closed");
@@ -116,7 +119,7 @@ final class FailoverZooKeeper extends ZooKeeperClient {
         try {
             answered.get(probeTimeout.getNanos(), TimeUnit.NANOSECONDS);
         } catch (TimeoutException e) {
-            var fasterSession = SessionRace.connectToAny(servers, answered);
+            var fasterSession = SessionRace.connectToAny(servers, identity, answered);
             if (fasterSession.isPresent()) {
                 expireSession(probedSession);
                 fasterSession.get().close();
@@ -130,7 +133,9 @@ final class FailoverZooKeeper extends ZooKeeperClient {
      */
     private void probeSession(DisposableSession probedSession, CompletableFuture<Void> answered) {
         try {
-            probedSession.exists("/", false);
+            if (!identity.verifySession(probedSession)) {
+                expireSession(probedSession);
+            }
         } catch (KeeperException | InterruptedException e) {
             expireSession(probedSession);
         }

@@ -10,7 +10,7 @@ import org.apache.zookeeper.KeeperException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Connects to every ZooKeeper server at once and keeps the first session that works. */
+/** Connects to every ZooKeeper server at once and keeps the first session that has this client's metadata. */
 final class SessionRace {
     private static final Logger LOGGER = LoggerFactory.getLogger(SessionRace.class);
     /** Frequent attempts cover the duration of an election; a longer outage gets one attempt per second. */
@@ -22,12 +22,13 @@ final class SessionRace {
     private SessionRace() {}
 
     /** Blocks until a session works, or returns empty once {@code cancellation} completes. */
-    static Optional<DisposableSession> connectToAny(List<String> servers, CompletableFuture<?> cancellation)
+    static Optional<DisposableSession> connectToAny(
+            List<String> servers, MetadataIdentity identity, CompletableFuture<?> cancellation)
             throws InterruptedException {
         CompletableFuture<Optional<DisposableSession>> winner = new CompletableFuture<>();
         var _ = winner.applyToEither(
                 cancellation.thenApply(_ -> Optional.<DisposableSession>empty()), winner::complete);
-        servers.forEach(server -> Thread.startVirtualThread(() -> connectUntilDecided(server, winner)));
+        servers.forEach(server -> Thread.startVirtualThread(() -> connectUntilDecided(server, identity, winner)));
         try {
             return winner.get();
         } catch (ExecutionException e) {
@@ -37,9 +38,10 @@ final class SessionRace {
         }
     }
 
-    private static void connectUntilDecided(String server, CompletableFuture<Optional<DisposableSession>> winner) {
+    private static void connectUntilDecided(
+            String server, MetadataIdentity identity, CompletableFuture<Optional<DisposableSession>> winner) {
         try {
-            for (int attempt = 0; !winner.isDone() && !offerSession(server, winner); attempt++) {
+            for (int attempt = 0; !winner.isDone() && !offerSession(server, identity, winner); attempt++) {
                 Thread.sleep(attempt < FREQUENT_ATTEMPT_COUNT ? SHORT_RETRY_DELAY : LONG_RETRY_DELAY);
             }
         } catch (IOException | InterruptedException e) {
@@ -47,12 +49,16 @@ final class SessionRace {
         }
     }
 
-    /** Returns whether {@code server} created a session. */
-    private static boolean offerSession(String server, CompletableFuture<Optional<DisposableSession>> winner)
+    /** Returns whether {@code server} created a usable session. */
+    private static boolean offerSession(
+            String server, MetadataIdentity identity, CompletableFuture<Optional<DisposableSession>> winner)
             throws IOException, InterruptedException {
         DisposableSession candidate = new DisposableSession(server);
         try {
-            candidate.exists("/", false);
+            if (!identity.verifySession(candidate)) {
+                candidate.close();
+                return false;
+            }
         } catch (KeeperException e) {
             if (e.code() == KeeperException.Code.AUTHFAILED
                     || e.code() == KeeperException.Code.SESSIONCLOSEDREQUIRESASLAUTH) {

@@ -1,6 +1,7 @@
 package dev.tuvalu.storage;
 
 import static dev.tuvalu.storage.BlockingCalls.await;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.net.HostAndPort;
 import com.typesafe.config.Config;
@@ -116,12 +117,23 @@ public final class StorageClient implements AutoCloseable {
                 .register(registry);
     }
 
+    /** Returns an empty ID for external bookies whose metadata has none. */
+    private String readInstanceId(String ledgerRoot) throws InterruptedException, KeeperException {
+        try {
+            return new String(zooKeeper.getData(ledgerRoot + "/" + BookKeeperConstants.INSTANCEID, false, null), UTF_8);
+        } catch (KeeperException.NoNodeException e) {
+            return "";
+        }
+    }
+
     private void connectToBookKeeper(String ledgerRoot) {
         try {
             while (!connection.isDone()) {
                 try {
                     // The first storage node creates this znode last.
                     if (zooKeeper.exists(ledgerRoot + "/" + BookKeeperConstants.LAYOUT_ZNODE, false) != null) {
+                        configuration.setProperty(
+                                BookieAuthentication.INSTANCE_ID_PROPERTY, readInstanceId(ledgerRoot));
                         BookKeeperConnection opened = BookKeeperConnection.open(configuration, zooKeeper);
                         if (!connection.complete(opened)) {
                             opened.close();

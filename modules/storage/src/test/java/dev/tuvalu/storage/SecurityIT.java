@@ -56,6 +56,8 @@ class SecurityIT {
         readWithPlainClient(ledgerId, _ -> {});
         assertBookiesRefuse(ledgerId, client -> client.setClientAuthProviderFactoryClass(""));
         assertBookiesRefuse(ledgerId, this::useAnotherSecret);
+        assertBookiesRefuse(
+                ledgerId, client -> client.setProperty(BookieAuthentication.INSTANCE_ID_PROPERTY, "another-cluster"));
 
         ZKClientConfig withoutSasl = new ZKClientConfig();
         withoutSasl.setProperty(ZKClientConfig.ENABLE_CLIENT_SASL_KEY, "false");
@@ -119,6 +121,9 @@ class SecurityIT {
     private void readWithPlainClient(long ledgerId, Consumer<ClientConfiguration> change) throws Exception {
         ClientConfiguration configuration =
                 BookKeeperConfigurations.createClientConfiguration(StorageSettings.fromConfig(cluster.getConfig()));
+        configuration.setProperty(
+                BookieAuthentication.INSTANCE_ID_PROPERTY,
+                cluster.getStorageNodes().getFirst().readDiskRecord().cluster());
         change.accept(configuration);
         try (BookKeeper client = new BookKeeper(configuration);
                 var ledger = client.openLedgerNoRecovery(ledgerId, DigestType.CRC32C, new byte[0])) {

@@ -19,6 +19,10 @@ public record NodeContext(
         List<EventLoop> dataLoops,
         Transport transport,
         MeterRegistry metrics) {
+    public NodeContext withTransport(Transport newTransport) {
+        return new NodeContext(name, config, schema, controlLoop, dataLoops, newTransport, metrics);
+    }
+
     public long getNanos() {
         return controlLoop.getNanos();
     }

@@ -1,0 +1,68 @@
+package dev.tuvalu.node;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.google.protobuf.MessageLite;
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.core.runtime.RpcMethod;
+import dev.tuvalu.core.runtime.Transport;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Confines calls to one cluster, by appending {@code @} and the cluster's ID to every method name. A node of another
+ * cluster has no handler for such a name, even when it has the same address and secret as a former peer. Until {@link
+ * #bindCluster}, calls fail and no handler is reachable. Thread-safe.
+ */
+final class ClusterTransport implements Transport {
+    private final Transport transport;
+    private final Map<String, String> qualifiedNames = new ConcurrentHashMap<>();
+    private final List<Runnable> deferredRegistrations = new ArrayList<>();
+    private volatile @Nullable String clusterId;
+
+    ClusterTransport(Transport transport) {
+        this.transport = transport;
+    }
+
+    synchronized void bindCluster(String id) {
+        clusterId = id;
+        deferredRegistrations.forEach(Runnable::run);
+        deferredRegistrations.clear();
+    }
+
+    @Override
+    public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
+            String address, RpcMethod<Q, R> method, Q request, Duration timeout) {
+        if (clusterId == null) {
+            return failedFuture(new TuvaluException(
+                    ErrorCode.UNAVAILABLE,
+                    "Cannot call %s: the node has not joined a cluster".formatted(method.name())));
+        }
+        return transport.call(address, qualifyMethod(method), request, timeout);
+    }
+
+    @Override
+    public synchronized <Q extends MessageLite, R extends MessageLite> void register(
+            RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
+        if (clusterId == null) {
+            deferredRegistrations.add(() -> register(method, handler));
+        } else {
+            transport.register(qualifyMethod(method), handler);
+        }
+    }
+
+    private <Q extends MessageLite, R extends MessageLite> RpcMethod<Q, R> qualifyMethod(RpcMethod<Q, R> method) {
+        return new RpcMethod<>(
+                qualifiedNames.computeIfAbsent(method.name(), name -> name + "@" + clusterId),
+                method.requestParser(),
+                method.responseParser(),
+                method.trafficClass());
+    }
+}
