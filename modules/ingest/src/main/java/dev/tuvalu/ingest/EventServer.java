@@ -21,6 +21,9 @@ final class EventServer {
     private final EntryWindow<ByteString> window;
     private int fetchCount;
 
+    /** The log's committed end at the latest takeover, which the window reaches only at the end of the recovery. */
+    private long takeoverEndOffset;
+
     EventServer(PartitionContext context) {
         this.context = context;
         this.window = new EntryWindow<>(context.loop(), WINDOW_BYTES, WINDOW_ENTRIES, ByteString::size);
@@ -29,6 +32,16 @@ final class EventServer {
     /** Returns the window, every offset below whose end must be committed. */
     EntryWindow<ByteString> getWindow() {
         return window;
+    }
+
+    /**
+     * Serves the previous leader's last entries from now on, so that their training does not wait for the fingerprints.
+     * Must be called before the recovery adds an entry to the window.
+     */
+    void recordTakeover(long endOffset) {
+        takeoverEndOffset = endOffset;
+        // Ends the waiting polls, which the workers then repeat.
+        window.reset(window.getEndOffset());
     }
 
     CompletableFuture<List<ByteString>> fetchEntries(FetchEventsRequest request) {
@@ -41,8 +54,10 @@ final class EventServer {
         long fromOffset = request.getFromOffset();
         int maxBytes = Math.clamp(Integer.toUnsignedLong(request.getMaxBytes()), 1, MAX_RESPONSE_BYTES);
         int maxWaitMillis = Math.clamp(Integer.toUnsignedLong(request.getMaxWaitMillis()), 0, MAX_WAIT_MILLIS);
-        CompletableFuture<List<ByteString>> entries = fromOffset < window.getStartOffset()
-                ? context.eventLog().readEntries(fromOffset, window.getEndOffset(), maxBytes)
+        boolean awaitsReplay = window.getEndOffset() <= fromOffset && fromOffset < takeoverEndOffset;
+        CompletableFuture<List<ByteString>> entries = fromOffset < window.getStartOffset() || awaitsReplay
+                ? context.eventLog()
+                        .readEntries(fromOffset, Math.max(window.getEndOffset(), takeoverEndOffset), maxBytes)
                 : window.awaitEntries(fromOffset, maxBytes, Duration.ofMillis(maxWaitMillis));
         fetchCount++;
         context.loop().onComplete(entries, _ -> fetchCount--, _ -> fetchCount--);

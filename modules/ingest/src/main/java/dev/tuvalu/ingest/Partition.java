@@ -118,7 +118,7 @@ final class Partition {
     private void startRecovery() {
         // Repeated attempts that each read a little and then fail must not look like progress.
         boolean reportsProgress = backoffMillis <= 2 * MIN_BACKOFF_MILLIS;
-        var attempt = PartitionRecovery.recoverPartition(context, epoch, eventServer.getWindow(), () -> {
+        var attempt = PartitionRecovery.recoverPartition(context, epoch, eventServer, () -> {
             if (reportsProgress) {
                 publishState(State.RECOVERING, loop.getNanos());
             }

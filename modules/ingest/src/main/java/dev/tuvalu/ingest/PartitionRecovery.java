@@ -42,8 +42,10 @@ final class PartitionRecovery {
      * @param onProgress runs after each successful storage operation
      */
     static CompletableFuture<Result> recoverPartition(
-            PartitionContext context, long epoch, EntryWindow<ByteString> window, Runnable onProgress) {
+            PartitionContext context, long epoch, EventServer eventServer, Runnable onProgress) {
+        EntryWindow<ByteString> window = eventServer.getWindow();
         var recovery = new PartitionRecovery(context, epoch, window, onProgress);
+        recovery.continueAfter(recovery.takeover, writer -> eventServer.recordTakeover(writer.getNextOffset()));
         recovery.continueAfter(
                 context.checkpoints().readLatest(),
                 checkpoint -> checkpoint.ifPresentOrElse(

@@ -230,6 +230,19 @@ final class IngestNodeTest {
     }
 
     @Test
+    void newLeaderServesAcknowledgedEntriesBeforeItHasLoadedTheFingerprints() {
+        startCluster("");
+        cluster.sendBatch(leader, createBatch(0));
+        follower.gate.closePaths("/checkpoints/");
+
+        cluster.assignLeader(0, follower);
+        cluster.publishPlacement();
+
+        assertThat(readDataEntries()).hasSize(1);
+        assertThat(follower.ingest.isReady()).isFalse();
+    }
+
+    @Test
     void refusesEntryOfNewerFormat() {
         ByteString entry = EventEntry.newBuilder().setFormatVersion(2).build().toByteString();
 
