@@ -1,5 +1,6 @@
 package dev.tuvalu.shard;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.ImmutableList;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PeerRowReader {
     private static final int MAX_ATTEMPTS_PER_SHARD = 4;
+
+    /** A paused peer looks like one that waits for a token, but a token is normally reflected within this time. */
+    private static final Duration MAX_UNHEDGED_WAIT = Duration.ofMillis(500);
 
     /** Whom a read may ask, and for what. */
     public enum Mode {
@@ -119,10 +123,14 @@ public final class PeerRowReader {
                                     .build());
                 }
             };
-            EventLoop.Timer hedgeTimer = loop.schedule(wait.plus(hedgeDelay), () -> {
+            Duration unhedgedWait = Comparators.min(wait, MAX_UNHEDGED_WAIT);
+            EventLoop.Timer hedgeTimer = loop.schedule(unhedgedWait.plus(hedgeDelay), () -> {
                 if (!finished && hedgeBudget.tryAcquireHedge(loop.getNanos())) {
-                    // Later reads avoid the peer until it answers, so a paused peer needs few hedges.
-                    penalties.penalizePeer(peer);
+                    if (unhedgedWait.equals(wait)) {
+                        // The peer is overdue. Later reads avoid it until it answers, so a paused peer needs few
+                        // hedges.
+                        penalties.penalizePeer(peer);
+                    }
                     askNextPeers.run();
                 }
             });

@@ -94,6 +94,27 @@ class MembershipChangeTest {
         }
     }
 
+    @Test
+    void pausedReplicaDelaysAReadThatMayWaitForItsTokenByLessThan1Second() {
+        var scenario = Scenario.startIdle(SPEC.withOverrides("serving.copies=2"));
+        SimulatedNode paused = scenario.cluster.getNode("replica-0");
+        ScoreRequest request = scenario.requests
+                .createFullScoreRequest()
+                .setMinToken(scenario.sendBatch(1).encode())
+                .setMaxWaitMs(10_000)
+                .build();
+
+        paused.getProcess().pause();
+
+        scenario.listReplicasExcept(paused).stream()
+                .map(replica -> scenario.cluster.getClient().scoreCandidates(replica, request))
+                .toList()
+                .forEach(response -> assertThat(scenario.cluster
+                                .awaitResult(response, ofSeconds(1))
+                                .getTokenReflected())
+                        .isTrue());
+    }
+
     private static void assertFreshness(Scenario scenario, List<SimulatedNode> replicas, String phase) {
         assertThat(scenario.simulator.getNanos())
                 .as(phase)
