@@ -22,7 +22,7 @@ count_serving_shards() {
 }
 
 measure_scoring() {
-  run_bench --rows "$row_count" --event-rate 0 --score-rate 12000 --seconds 10 "$@" >&2
+  run_bench --rows "$row_count" --event-rate 0 --score-rate 12000 --seconds 10 --no-failover "$@" >&2
   jq --raw-output --arg options "$*" \
     '"Tuvalu (\($options)): \(.scores_per_second / .servers.roles.replica.busy_cores | round) requests per CPU second"' \
     "$report_file"

@@ -29,6 +29,14 @@ final class ReadRouter<R> implements CallPolicy.Feedback<R> {
     private final HedgeDelay hedgeDelay;
     private final AttemptBudget budget = new AttemptBudget();
 
+    /** The latency of a call that waits for a token says nothing about its replica's load, but a refusal does. */
+    private final CallPolicy.Feedback<R> waitingCallFeedback = new CallPolicy.Feedback<>() {
+        @Override
+        public void recordRefusal(Endpoint endpoint) {
+            ReadRouter.this.recordRefusal(endpoint);
+        }
+    };
+
     ReadRouter(ClientSettings settings, Supplier<EndpointGroup> replicas, ToLongFunction<R> getAgeMillis) {
         this.replicas = replicas;
         this.getAgeMillis = getAgeMillis;
@@ -38,8 +46,6 @@ final class ReadRouter<R> implements CallPolicy.Feedback<R> {
 
     /** Returns the policy of a new call, for which a replica may wait {@code waitMillis} before it answers. */
     CallPolicy<R> createPolicy(long waitMillis) {
-        // The latency of a call that waits for a token says nothing about its replica's load.
-        boolean adapts = waitMillis == 0;
         long delayNanos =
                 hedgeDelay.getDelayNanos() + MILLISECONDS.toNanos(Math.min(waitMillis, MAX_EXPECTED_WAIT_MILLIS));
         return new CallPolicy<>(
@@ -49,7 +55,7 @@ final class ReadRouter<R> implements CallPolicy.Feedback<R> {
                 true,
                 delayNanos,
                 timeoutNanos + MILLISECONDS.toNanos(waitMillis),
-                adapts ? this : new CallPolicy.Feedback<R>() {});
+                waitMillis == 0 ? this : waitingCallFeedback);
     }
 
     @Override

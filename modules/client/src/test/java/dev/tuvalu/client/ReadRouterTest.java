@@ -37,6 +37,11 @@ class ReadRouterTest {
     }
 
     @Test
+    void avoidsReplicaThatRefusesCallsWithToken() {
+        assertAvoided(_ -> router.createPolicy(100).feedback().recordRefusal(target));
+    }
+
+    @Test
     void avoidsLaggingReplicaThatAnswersFast() {
         ScoreResponse response = ScoreResponse.newBuilder().setAgeMs(20_000).build();
         assertAvoided(feedback -> feedback.recordResponse(target, response, NORMAL_LATENCY_NANOS));
