@@ -31,6 +31,14 @@ run_bench() {
   rm "$work_directory/bench.log"
 }
 
+# Runs a load without events, and prints its scoring requests per CPU second of the whole replica processes.
+measure_scoring() {
+  run_bench --event-rate 0 "$@"
+  jq --raw-output --arg options "$*" \
+    '"Tuvalu (\($options)): \(.scores_per_second / .servers.roles.replica.busy_cores | round) requests per CPU second"' \
+    "$report_file"
+}
+
 # Usage: get_node_field NODE FIELD, where the fields are those of cluster.json.
 get_node_field() {
   jq --raw-output --arg name "$1" ".nodes[] | select(.name == \$name).$2" "$cluster_directory/cluster.json"

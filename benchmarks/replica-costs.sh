@@ -21,13 +21,6 @@ count_serving_shards() {
   call_node replica-1 /v1/status | jq '[.shards[] | select(.state == "serving")] | length'
 }
 
-measure_scoring() {
-  run_bench --rows "$row_count" --event-rate 0 --score-rate 12000 --seconds 10 --no-failover "$@" >&2
-  jq --raw-output --arg options "$*" \
-    '"Tuvalu (\($options)): \(.scores_per_second / .servers.roles.replica.busy_cores | round) requests per CPU second"' \
-    "$report_file"
-}
-
 measure_apply() {
   local cpu_nanos changed_row_count
   cpu_nanos=$(get_replica_cpu_nanos)
@@ -55,8 +48,8 @@ measure_catch_up() {
 }
 
 start_cluster --set frontend.io_threads=2
-measure_scoring --popularity zipf
-measure_scoring --popularity uniform --warmup-seconds 3
+measure_scoring --rows "$row_count" --score-rate 12000 --seconds 10 --popularity zipf
+measure_scoring --rows "$row_count" --score-rate 12000 --seconds 10 --popularity uniform --warmup-seconds 3
 run_bench --rows "$row_count" --event-rate 1000000 --score-rate 0 --freshness-rate 1 --auc-rate 0 --faulted replica-1 \
   --warmup-seconds 10 --seconds 25 >&2 &
 wait_for_bench_load

@@ -58,8 +58,11 @@ public final class TableBenchmark {
         long[] versions = new long[SHARD_COUNT];
         long nanos = 0;
         for (int request = 0; request < REQUEST_COUNT; request++) {
-            fixture.drawKeys(keys, REQUEST_KEY_COUNT, random);
-            nanos += measureNanos(() -> reader.readRows(fixture.replicas, keys, rows, versions, false));
+            // Adding a key hashes it, which is part of a lookup.
+            nanos += measureNanos(() -> {
+                fixture.drawKeys(keys, REQUEST_KEY_COUNT, random);
+                reader.readRows(fixture.replicas, keys, rows, versions, false);
+            });
         }
         System.out.printf(" lookup %.1f", (double) nanos / REQUEST_COUNT / REQUEST_KEY_COUNT);
     }
