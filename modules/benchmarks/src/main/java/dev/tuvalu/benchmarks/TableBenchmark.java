@@ -52,15 +52,20 @@ public final class TableBenchmark {
 
     private void measureLookups() {
         var reader = new RowReader();
+        var drawnKeys = new KeyBatch();
         var keys = new KeyBatch();
         var rows = new RowBatch(TableFixture.DIMENSION);
         rows.reserveRows(REQUEST_KEY_COUNT);
         long[] versions = new long[SHARD_COUNT];
         long nanos = 0;
         for (int request = 0; request < REQUEST_COUNT; request++) {
+            fixture.drawKeys(drawnKeys, REQUEST_KEY_COUNT, random);
             // Adding a key hashes it, which is part of a lookup.
             nanos += measureNanos(() -> {
-                fixture.drawKeys(keys, REQUEST_KEY_COUNT, random);
+                keys.clear();
+                for (int index = 0; index < REQUEST_KEY_COUNT; index++) {
+                    keys.add(drawnKeys.getFeature(index), drawnKeys.getId(index));
+                }
                 reader.readRows(fixture.replicas, keys, rows, versions, false);
             });
         }
