@@ -47,13 +47,18 @@ measure_catch_up() {
     "$((row_count * 1000000000 / (end_nanos - launch_nanos))) with the start of the process"
 }
 
-start_cluster --set frontend.io_threads=2
+# The default donor rate protects a small machine's network, and limits one donor to 6M rows/s.
+start_cluster --set frontend.io_threads=2 --set catch_up.donor_rate=4GiB
 measure_scoring --rows "$row_count" --score-rate 12000 --seconds 10 --popularity zipf
 measure_scoring --rows "$row_count" --score-rate 12000 --seconds 10 --popularity uniform --warmup-seconds 3
 run_bench --rows "$row_count" --event-rate 1000000 --score-rate 0 --freshness-rate 1 --auc-rate 0 --faulted replica-1 \
-  --warmup-seconds 10 --seconds 25 >&2 &
+  --warmup-seconds 10 --seconds 65 >&2 &
 wait_for_bench_load
 sleep 14
-measure_apply
-measure_catch_up
+for _ in 1 2 3; do
+  measure_apply
+done
+for _ in 1 2 3; do
+  measure_catch_up
+done
 wait
