@@ -68,9 +68,8 @@ public final class Nodes implements AutoCloseable {
         if (settings.role() == Role.COORDINATOR) {
             resources.addResource(CoordinatorServer.start(config));
         }
-        var warmUp = CompletableFuture.runAsync(
-                () -> WarmUp.compileRole(settings, config),
-                task -> Thread.ofPlatform().name("warm-up").daemon().start(task));
+        var warmUp = new WarmUp(settings, config);
+        CompletableFuture<Void> kernels = warmUp.compileKernels();
         var security = SecuritySettings.fromConfig(config);
         int coreCount =
                 settings.role() == Role.COORDINATOR ? 1 : Runtime.getRuntime().availableProcessors();
@@ -96,18 +95,23 @@ public final class Nodes implements AutoCloseable {
             assembler.startCoordinator(connectStorage(metrics));
             return assembler.getStarted();
         }
-        warmUp.join();
-        if (settings.role() == Role.REPLICA && coreCount == 1) {
-            CompilerPriority.lowerPriority();
-        }
+        kernels.join();
         NodeServices services = switch (settings.role()) {
             case INGEST -> assembler.startIngest(connectStorage(metrics));
             case TRAINER -> assembler.startTrainer(connectStorage(metrics), new TableMemory());
-            default -> assembler.startReplica(new TableMemory());
+            default -> startReplica(assembler, warmUp, coreCount);
         };
         var frontend = FrontendSettings.fromConfig(config, settings.host(), settings.getPublicPort());
         resources.addResource(PublicServer.start(frontend, context.schema(), metrics, services));
         return assembler.getStarted();
+    }
+
+    private static NodeServices startReplica(RoleAssembler assembler, WarmUp warmUp, int coreCount) {
+        CompletableFuture<Void> compiled = warmUp.compileRequestPath();
+        if (coreCount == 1) {
+            compiled = compiled.thenRun(CompilerPriority::lowerPriority);
+        }
+        return assembler.startReplica(new TableMemory(), compiled::isDone);
     }
 
     private PrometheusMeterRegistry createMetrics(NettyTransport transport) {

@@ -91,11 +91,16 @@ public final class RoleAssembler {
         return new NodeServices(admin, null, null, trainer.getRowService());
     }
 
-    public NodeServices startReplica(TableMemory memory) {
+    /** Until {@code isWarm}, the replica loads its shards but reports none, so no client, peer or follower uses it. */
+    public NodeServices startReplica(TableMemory memory, BooleanSupplier isWarm) {
         var replica = new ReplicaNode(context, cluster, memory);
-        MembershipClient membership =
-                joinCluster(replica::start, () -> replica.getStore().addMemoryReport(replica.createReport()));
-        var admin = createAdmin(membership, replica::isReady, replica::buildStatus, replica.getStore());
+        MembershipClient membership = joinCluster(
+                replica::start,
+                () -> replica.getStore()
+                        .addMemoryReport(
+                                isWarm.getAsBoolean() ? replica.createReport() : NodeReport.getDefaultInstance()));
+        var admin = createAdmin(
+                membership, () -> isWarm.getAsBoolean() && replica.isReady(), replica::buildStatus, replica.getStore());
         return new NodeServices(admin, null, replica.getService(), replica.getService());
     }
 

@@ -1,16 +1,18 @@
 package dev.tuvalu.node;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.typesafe.config.Config;
 import com.typesafe.config.ConfigFactory;
 import dev.tuvalu.core.data.Schema;
-import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.learning.Evaluator;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import javax.management.JMException;
 import javax.management.ObjectName;
@@ -19,8 +21,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs a role's work on synthetic rows until the JIT has compiled it. The vector code comes first, because it is several
- * hundred times slower before. A replica then serves a {@link LoopbackCluster}; otherwise the compilers would compete
- * with its first minutes of requests. See journal/warm-up.md.
+ * hundred times slower before. While a replica loads its shards, it then serves a {@link LoopbackCluster}; otherwise the
+ * compilers would compete with its first minutes of requests. See journal/warm-up.md.
  */
 final class WarmUp {
     private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);
@@ -38,50 +40,66 @@ final class WarmUp {
     /** Leaves a shared core to the compilers, but is below the 50 ms after which they drop an unused method's task. */
     private static final Duration COMPILATION_PAUSE = Duration.ofMillis(15);
 
-    private final Duration timeout;
+    private final NodeSettings settings;
+    private final Config config;
     private final Stopwatch stopwatch = Stopwatch.createStarted();
     private final SplittableRandom random = new SplittableRandom(1);
     private long timestampMillis;
 
-    private WarmUp(Duration timeout) {
-        this.timeout = timeout;
+    /** Starts the time limit {@code node.max_warm_up}, which covers both phases. */
+    WarmUp(NodeSettings settings, Config nodeConfig) {
+        this.settings = settings;
+        this.config = SMALL_TABLE.withFallback(nodeConfig);
     }
 
-    /** Returns within about {@code node.max_warm_up}, and at once for a role without vector code. */
-    static void compileRole(NodeSettings settings, Config nodeConfig) {
-        Role role = settings.role();
-        Duration timeout = settings.maxWarmUp();
-        if (timeout.isZero() || (role != Role.REPLICA && role != Role.TRAINER)) {
-            return;
-        }
-        Config config = SMALL_TABLE.withFallback(nodeConfig);
-        var warmUp = new WarmUp(timeout);
-        if (role == Role.REPLICA) {
-            warmUp.compileReplica(config, settings.warmUpRequests());
-        } else {
-            warmUp.compileTrainer(config);
-        }
-        LOGGER.info(
-                "The warm-up {} after {}",
-                warmUp.hasTimeLeft() ? "finished" : "reached node.max_warm_up",
-                warmUp.stopwatch);
+    /** Compiles the role's vector code, if it has any. */
+    CompletableFuture<Void> compileKernels() {
+        return switch (settings.role()) {
+            case REPLICA -> startPhase("vector code", this::compileReplicaKernels);
+            case TRAINER -> startPhase("vector code", this::compileTrainerKernels);
+            default -> completedFuture(null);
+        };
     }
 
-    private void compileReplica(Config config, boolean withRequests) {
+    /** Compiles the rest of a replica's request path, after {@link #compileKernels} has completed. */
+    CompletableFuture<Void> compileRequestPath() {
+        return settings.warmUpRequests()
+                ? startPhase("request path", this::serveLoopbackCluster)
+                : completedFuture(null);
+    }
+
+    private CompletableFuture<Void> startPhase(String name, Runnable phase) {
+        if (!hasTimeLeft()) {
+            return completedFuture(null);
+        }
+        return CompletableFuture.runAsync(
+                () -> {
+                    phase.run();
+                    String outcome = hasTimeLeft() ? "finished" : "reached node.max_warm_up";
+                    LOGGER.info("The warm-up of the {} {} after {}", name, outcome, stopwatch);
+                },
+                task -> Thread.ofPlatform().name("warm-up").daemon().start(task));
+    }
+
+    private void compileReplicaKernels() {
         try (var workload = new ReplicaWorkload(config)) {
             repeatKernelRound(workload::runRound);
         }
-        if (withRequests && hasTimeLeft()) {
-            try (var cluster = new LoopbackCluster(config)) {
-                repeatUntilCompiled(cluster::runRound, IDLE_REQUEST_ROUNDS);
-            }
-        }
     }
 
-    private void compileTrainer(Config config) {
+    private void compileTrainerKernels() {
         var ids = new long[Schema.fromConfig(config).getFeatureCount()];
         try (var evaluator = new Evaluator(config)) {
             repeatKernelRound(() -> trainStep(evaluator, ids));
+        }
+    }
+
+    /** The node has already joined, and a failure here only costs latency. */
+    private void serveLoopbackCluster() {
+        try (var cluster = new LoopbackCluster(config)) {
+            repeatUntilCompiled(cluster::runRound, IDLE_REQUEST_ROUNDS);
+        } catch (RuntimeException error) {
+            LOGGER.warn("The warm-up cannot serve its synthetic requests", error);
         }
     }
 
@@ -107,7 +125,7 @@ final class WarmUp {
     }
 
     private boolean hasTimeLeft() {
-        return stopwatch.elapsed().compareTo(timeout) < 0;
+        return stopwatch.elapsed().compareTo(settings.maxWarmUp()) < 0;
     }
 
     /** {@code Compiler.queue} lists each running and queued task as {@code class::method}. */

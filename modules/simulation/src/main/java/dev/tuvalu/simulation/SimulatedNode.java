@@ -115,7 +115,7 @@ public final class SimulatedNode {
             case COORDINATOR -> assembler.startCoordinator(started.getStorage());
             case INGEST -> services = assembler.startIngest(started.getStorage());
             case TRAINER -> services = assembler.startTrainer(started.getStorage(), new TableMemory());
-            default -> services = assembler.startReplica(new TableMemory());
+            default -> services = assembler.startReplica(new TableMemory(), () -> true);
         }
     }
 }
