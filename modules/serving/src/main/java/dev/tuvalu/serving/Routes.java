@@ -1,5 +1,7 @@
 package dev.tuvalu.serving;
 
+import com.google.common.hash.HashFunction;
+import com.google.common.hash.Hashing;
 import dev.tuvalu.core.cluster.ClusterView;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.ShardAssignment;
@@ -36,18 +38,16 @@ final class Routes {
                 List.of(peers, assignment.getStandbysList(), List.of(assignment.getOwner())));
     }
 
-    /**
-     * Lists the other replicas with a complete copy: ready ones first, and those of the nearest serving group first.
-     */
+    /** Lists the other replicas with a complete copy: ready ones first, in an order that differs for each shard. */
     List<String> listPeers(int shard) {
-        Member member = view.findMember(self);
-        int ownGroup = member == null ? 0 : member.getServingGroup();
+        HashFunction hash = Hashing.murmur3_32_fixed(shard);
         return listHolders(shard).stream()
                 .filter(holder -> !holder.equals(self))
                 .map(view::findMember)
                 .filter(Objects::nonNull)
                 .sorted(Comparator.comparing((Member peer) -> !peer.getReady())
-                        .thenComparingLong(peer -> Integer.toUnsignedLong(peer.getServingGroup() - ownGroup)))
+                        .thenComparingInt(peer ->
+                                hash.hashUnencodedChars(self + peer.getName()).asInt()))
                 .map(Member::getName)
                 .toList();
     }
