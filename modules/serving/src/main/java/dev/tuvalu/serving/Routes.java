@@ -1,7 +1,5 @@
 package dev.tuvalu.serving;
 
-import com.google.common.hash.HashFunction;
-import com.google.common.hash.Hashing;
 import dev.tuvalu.core.cluster.ClusterView;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.ShardAssignment;
@@ -38,16 +36,18 @@ final class Routes {
                 List.of(peers, assignment.getStandbysList(), List.of(assignment.getOwner())));
     }
 
-    /** Lists the other replicas with a complete copy: ready ones first, in an order that differs for each shard. */
+    /**
+     * Lists the other replicas with a complete copy: ready ones first, and those of the nearest serving group first.
+     */
     List<String> listPeers(int shard) {
-        HashFunction hash = Hashing.murmur3_32_fixed(shard);
+        Member member = view.findMember(self);
+        int ownGroup = member == null ? 0 : member.getServingGroup();
         return listHolders(shard).stream()
                 .filter(holder -> !holder.equals(self))
                 .map(view::findMember)
                 .filter(Objects::nonNull)
                 .sorted(Comparator.comparing((Member peer) -> !peer.getReady())
-                        .thenComparingInt(peer ->
-                                hash.hashUnencodedChars(self + peer.getName()).asInt()))
+                        .thenComparingLong(peer -> Integer.toUnsignedLong(peer.getServingGroup() - ownGroup)))
                 .map(Member::getName)
                 .toList();
     }
