@@ -45,7 +45,10 @@ final class ShardPlanner {
         planner.shards.forEach(planner::ensureStandby);
         planner.shards.forEach(planner::finishMove);
         pool.stable().stream().sorted(planner.compareByCopies()).forEach(planner::startMove);
-        OwnerBalancer.balanceOwners(planner.shards, pool.stable());
+        // Each exchange interrupts a shard, and the remaining moves would undo some of them.
+        if (planner.shards.stream().allMatch(holders -> holders.leaving.isEmpty())) {
+            OwnerBalancer.balanceOwners(planner.shards, pool.stable());
+        }
         return planner.shards.stream().map(holders -> holders.trainers).toList();
     }
 

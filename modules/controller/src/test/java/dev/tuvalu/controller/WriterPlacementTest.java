@@ -117,6 +117,18 @@ final class WriterPlacementTest {
         assertBalanced(fixture.getPlacement());
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void interruptsOnlyTheShardsThatANewTrainerTakesOver(int trainerCount) {
+        Placement before = createCluster(trainerCount);
+        fixture.addNode("trainer-9");
+
+        fixture.converge();
+
+        assertThat(sumEpochs(fixture.getPlacement()) - sumEpochs(before))
+                .isLessThanOrEqualTo(Math.ceilDiv(16, trainerCount + 1));
+    }
+
     @Test
     void drainsTrainerAndKeepsTwoCopiesLoaded() {
         int copyCount = listAssignedShards(createCluster(5), "trainer-0").size();
@@ -192,6 +204,12 @@ final class WriterPlacementTest {
                 .allSatisfy(shard -> assertThat(shard.getLoadedList())
                         .hasSizeGreaterThanOrEqualTo(2)
                         .contains(shard.getOwner()));
+    }
+
+    private static long sumEpochs(Placement placement) {
+        return placement.getShardsList().stream()
+                .mapToLong(ShardAssignment::getEpoch)
+                .sum();
     }
 
     private static void assertBalanced(Placement placement) {
