@@ -41,6 +41,8 @@
           <!-- Nodes start in any order, and Tuvalu logs what each is waiting for. -->
           <RegexFilter regex="Failed to create zookeeper client|Not enough bookies to create ledger"
                        onMatch="DENY" onMismatch="NEUTRAL"/>
+          <!-- Every new storage node tries to create BookKeeper's metadata, and only the first succeeds. -->
+          <RegexFilter regex="Ledger root path already exists" onMatch="DENY" onMismatch="NEUTRAL"/>
           <!-- A coordinator closes its election connections when it begins to vote. -->
           <RegexFilter regex="Exception while submitting quorum connection request|Failed to send last message.*"
                        onMatch="DENY" onMismatch="NEUTRAL"/>

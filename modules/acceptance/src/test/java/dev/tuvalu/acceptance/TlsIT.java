@@ -43,8 +43,7 @@ class TlsIT {
                     CommandResult.runTuvalu("status", url, apiToken, "--ca-certificate", directory.resolve("node.pem"));
             status.assertSuccess();
             assertThat(status.output()).contains("4 of 4 registered storage nodes are writable");
-            assertThat(CommandResult.runTuvalu("status", url, apiToken).exitStatus())
-                    .isEqualTo(1);
+            CommandResult.runTuvalu("status", url, apiToken).assertFailure("certification path");
         }
     }
 

@@ -1,6 +1,7 @@
 package dev.tuvalu.api;
 
 import com.google.common.base.Enums;
+import com.google.common.base.Throwables;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import java.util.Objects;
@@ -35,8 +36,12 @@ public final class GrpcErrors {
         ErrorCode code = Enums.getIfPresent(ErrorCode.class, Objects.requireNonNullElse(codeName, ""))
                 .or(toErrorCode(status.getCode()));
         String description = Objects.requireNonNullElse(status.getDescription(), "no description");
-        return new TuvaluException(
-                code, codeName == null ? status.getCode() + ": " + description : description, status.getCause());
+        Throwable cause = status.getCause();
+        if (cause != null) {
+            // gRPC describes a refused connection and an untrusted certificate alike, as "io exception".
+            description += " (" + Throwables.getRootCause(cause).getMessage() + ")";
+        }
+        return new TuvaluException(code, codeName == null ? status.getCode() + ": " + description : description, cause);
     }
 
     private static ErrorCode toErrorCode(Status.Code code) {

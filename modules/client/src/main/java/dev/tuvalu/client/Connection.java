@@ -37,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One gRPC connection to a node, and unary calls over it. Thread-safe. */
 final class Connection implements AutoCloseable {
+    private static final String URL_ERROR = "url is \"%s\"; expected http://HOST:PORT or https://HOST:PORT";
     private static final Metadata.Key<String> AUTHORIZATION_KEY =
             Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
     private static final long RECONNECT_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
@@ -68,12 +69,10 @@ final class Connection implements AutoCloseable {
     Connection(String url, ClientSettings settings) {
         this.url = url;
         authorization = "Bearer " + settings.apiToken();
+        boolean usesTls = url.startsWith("https://");
+        checkArgument(usesTls || url.startsWith("http://"), URL_ERROR, url);
         URI uri = URI.create(url);
-        boolean usesTls = "https".equals(uri.getScheme());
-        checkArgument(
-                (usesTls || "http".equals(uri.getScheme())) && uri.getHost() != null && uri.getPort() > 0,
-                "url is \"%s\"; expected http://HOST:PORT or https://HOST:PORT",
-                url);
+        checkArgument(uri.getHost() != null && uri.getPort() > 0, URL_ERROR, url);
         ChannelCredentials credentials =
                 usesTls ? createTlsCredentials(settings.trustManagers()) : InsecureChannelCredentials.create();
         channel = createChannel(uri, credentials);

@@ -62,11 +62,11 @@ public final class StatusCollector {
                     NodeClient.connect(url, endpoint.createSettingsBuilder().build())) {
                 return client.getTopology().join();
             } catch (CompletionException e) {
-                failures.add("%s (%s)".formatted(url, EventLoop.unwrapFailure(e).getMessage()));
+                failures.add(String.valueOf(EventLoop.unwrapFailure(e).getMessage()));
             }
         }
         throw new TuvaluException(
-                ErrorCode.UNAVAILABLE, "No node returned the topology: " + String.join(", ", failures));
+                ErrorCode.UNAVAILABLE, "No node returned the topology: " + String.join("; ", failures));
     }
 
     private static ClusterStatus joinStatuses(Stream<CompletableFuture<NodeStatus>> calls) {
