@@ -197,10 +197,14 @@ final class TestCluster implements AutoCloseable {
     private static ServerSocket reservePortBlock() throws IOException {
         int firstBlock = ThreadLocalRandom.current().nextInt(PORT_BLOCK_COUNT);
         for (int attempt = 0; ; attempt++) {
-            int block = (firstBlock + attempt) % PORT_BLOCK_COUNT;
+            int firstPort = FIRST_PORT + (firstBlock + attempt) % PORT_BLOCK_COUNT * PORTS_PER_CLUSTER;
+            int lastPort = firstPort + PORTS_PER_CLUSTER - 1;
             try {
-                return new ServerSocket(
-                        FIRST_PORT + (block + 1) * PORTS_PER_CLUSTER - 1, 1, InetAddress.ofLiteral(HOST));
+                // The last port comes first, so that a reserved block is not probed while its nodes bind.
+                for (int port = lastPort; port >= firstPort; port--) {
+                    new ServerSocket(port, 1, InetAddress.ofLiteral(HOST)).close();
+                }
+                return new ServerSocket(lastPort, 1, InetAddress.ofLiteral(HOST));
             } catch (IOException e) {
                 if (attempt == PORT_BLOCK_COUNT) {
                     throw e;
