@@ -58,6 +58,8 @@ final class ZooKeeperSecurity {
         tls.createTrustManagerFactory();
         System.setProperty("zookeeper.client.secure", "true");
         System.setProperty("zookeeper.clientCnxnSocket", ClientCnxnSocketNetty.class.getName());
+        // Without a named provider, a server decrypts both stores again for every connection. See journal/two-cores.md.
+        System.setProperty("zookeeper.ssl.authProvider", "x509");
         for (String prefix : List.of("zookeeper.ssl.", "zookeeper.ssl.quorum.")) {
             Map.of("keyStore", tls.keyStore(), "trustStore", tls.trustStore()).forEach((store, file) -> {
                 System.setProperty(prefix + store + ".location", file.toString());
