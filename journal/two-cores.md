@@ -18,3 +18,24 @@ trainer's shard loop received 2.6 s of CPU in 64 s, and the JIT compilers took a
 For a while `scripts/test-history` sent an eighth of its load on two cores, and the check of training outages ended as soon
 as any trainer answered, on every machine. The second change left a single trainer's failure, and every takeover after an
 outage, without a comparison. Both are reverted, and `--require-coverage` now fails a run in which a check compares nothing.
+
+The runs below all sent the full load. Each is one run, on two cores of a 32-core virtual machine at a load of 50 to 160,
+where the speed of a core varied visibly with that load. They show mechanisms, and are too few to size a gain.
+
+| Cluster | `max_lag` | Start, s | Result |
+|---|--:|--:|---|
+| 16 shards, 4 partitions | 5 s | about 140 | Both cores were saturated before the first event. Stopped during the first fault. |
+| 4 shards, 2 partitions; Serial collector, and only C1 on ingest nodes | 5 s | 77 | 275 `STALE` refusals in the trainers' outage; no other violation until it was stopped. |
+| The same, with only C1 everywhere and no warm-up | 5 s | about 85 | The first fault took 37 s instead of 49 s. Stopped; the flags were not kept. |
+| 4 shards, 2 partitions, partitioned serving | 15 s | about 110 | No violation until it was stopped, but 40 s of `STALE` after every node restarted. |
+| 4 shards, 2 partitions, warm-up of up to 120 s | 15 s | 175 | Passed, with no `STALE` at all. Two replicas used the whole 120 s. |
+
+- **An idle log is not free.** Each appends five heartbeats a second to three cold storage nodes, so a cluster on two cores
+  now has 7 logs instead of 21.
+- **The warm-up was cut short.** Five seconds of wall time are half a second of CPU here. A restarted trainer then ran its
+  backlog through uncompiled vector code, and one shard advanced by one step in 6 to 18 s, too slowly to confirm its head.
+  The limit on two cores is now 60 s. Trainers needed 19 to 55 s.
+- **A `max_lag` of 5 s is wrong for a failure timeout of 3 s.** The last proof can be 0.7 s older than the outage, and a
+  coordinator begins to seal the logs only after the timeout, which leaves 1.3 s. In the second run the controller reacted
+  after 3 s, and replicas refused until about 7 s. That is the documented behavior, so the test keeps the ratio of five to one
+  that it has elsewhere. Its outages last longer than `max_lag` in either case, so the staleness checks lose nothing.
