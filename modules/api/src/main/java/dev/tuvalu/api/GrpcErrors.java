@@ -39,7 +39,8 @@ public final class GrpcErrors {
         Throwable cause = status.getCause();
         if (cause != null) {
             // gRPC describes a refused connection and an untrusted certificate alike, as "io exception".
-            description += " (" + Throwables.getRootCause(cause).getMessage() + ")";
+            description = description.lines().findFirst().orElse("") + " ("
+                    + Throwables.getRootCause(cause).getMessage() + ")";
         }
         return new TuvaluException(code, codeName == null ? status.getCode() + ": " + description : description, cause);
     }
