@@ -39,3 +39,17 @@ where the speed of a core varied visibly with that load. They show mechanisms, a
   coordinator begins to seal the logs only after the timeout, which leaves 1.3 s. In the second run the controller reacted
   after 3 s, and replicas refused until about 7 s. That is the documented behavior, so the test keeps the ratio of five to one
   that it has elsewhere. Its outages last longer than `max_lag` in either case, so the staleness checks lose nothing.
+
+## A TLS cluster never started
+
+`TlsIT` was still not ready after four minutes. The coordinators spent 1.2 cores in ZooKeeper's Netty threads, with over 100
+abandoned connections waiting on one port. Thread dumps showed PBKDF2: ZooKeeper decrypts both PKCS12 stores for every
+connection, and a coordinator has no SHA-256 intrinsic because it runs only C1. Clients timed out and connected again.
+
+| Change, one run each | Failed ZooKeeper handshakes | Result |
+|---|--:|---|
+| The server loads its key once (`ssl.authProvider`) | 230 | No storage node had started after 150 s |
+| That, and OpenSSL for the handshakes | 72 | **Ready after 149 s** |
+| Both, and C2 in every node | 0 | The first storage node started later than without C2; stopped there |
+
+Each new client session still decrypts the stores, which ZooKeeper offers no way to avoid.

@@ -1,6 +1,7 @@
 package dev.tuvalu.storage;
 
 import dev.tuvalu.core.security.TlsSettings;
+import io.netty.handler.ssl.OpenSsl;
 import java.util.List;
 import java.util.Map;
 import javax.security.auth.login.AppConfigurationEntry;
@@ -60,6 +61,8 @@ final class ZooKeeperSecurity {
         System.setProperty("zookeeper.clientCnxnSocket", ClientCnxnSocketNetty.class.getName());
         // Without a named provider, a server decrypts both stores again for every connection. See journal/two-cores.md.
         System.setProperty("zookeeper.ssl.authProvider", "x509");
+        // The JDK's handshakes are slow without the optimizing compiler, which coordinators do not run.
+        System.setProperty("zookeeper.ssl.sslProvider", OpenSsl.isAvailable() ? "OPENSSL" : "JDK");
         for (String prefix : List.of("zookeeper.ssl.", "zookeeper.ssl.quorum.")) {
             Map.of("keyStore", tls.keyStore(), "trustStore", tls.trustStore()).forEach((store, file) -> {
                 System.setProperty(prefix + store + ".location", file.toString());
