@@ -3,6 +3,7 @@ package dev.tuvalu.transport;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.FatalErrors;
 import io.netty.channel.DefaultEventLoop;
+import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Future;
 import java.time.Duration;
 import java.util.SplittableRandom;
@@ -18,7 +19,7 @@ import java.util.random.RandomGenerator;
 public final class ThreadEventLoop implements EventLoop, AutoCloseable {
     private static final long CLOSE_TIMEOUT_SECONDS = 5;
 
-    private final DefaultEventLoop executor;
+    private final EventExecutor executor;
     private final Consumer<Throwable> fatalErrorHandler;
     private final RandomGenerator random = new SplittableRandom();
     private volatile boolean closed;
@@ -28,8 +29,11 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
     }
 
     ThreadEventLoop(String threadName, Consumer<Throwable> fatalErrorHandler) {
-        this.executor = new DefaultEventLoop(
-                Thread.ofPlatform().name(threadName).daemon().factory());
+        this(new DefaultEventLoop(Thread.ofPlatform().name(threadName).daemon().factory()), fatalErrorHandler);
+    }
+
+    ThreadEventLoop(EventExecutor executor, Consumer<Throwable> fatalErrorHandler) {
+        this.executor = executor;
         this.fatalErrorHandler = fatalErrorHandler;
     }
 
