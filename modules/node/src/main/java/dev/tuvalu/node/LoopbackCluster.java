@@ -95,7 +95,7 @@ final class LoopbackCluster implements AutoCloseable {
                 config,
                 Schema.fromConfig(config),
                 controlLoop,
-                List.of(loops.addResource(DataLoops.createLoop(name, role, transport))),
+                List.of(loops.addResource(new ThreadEventLoop(name))),
                 transport,
                 createMetrics());
     }

@@ -77,8 +77,7 @@ public final class Nodes implements AutoCloseable {
                 settings.host(), settings.port(), security, Math.clamp(coreCount / 2, 1, MAX_TRANSPORT_THREADS)));
         PrometheusMeterRegistry metrics = createMetrics(transport);
         List<EventLoop> dataLoops = IntStream.range(0, Math.min(coreCount, MAX_DATA_LOOPS))
-                .<EventLoop>mapToObj(index ->
-                        resources.addResource(DataLoops.createLoop("data-" + index, settings.role(), transport)))
+                .<EventLoop>mapToObj(index -> resources.addResource(new ThreadEventLoop("data-" + index)))
                 .toList();
         var context = new NodeContext(
                 settings.name(),

@@ -7,7 +7,6 @@ import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.MessageLite;
-import dev.tuvalu.core.runtime.FatalErrors;
 import dev.tuvalu.core.runtime.RpcMethod;
 import dev.tuvalu.core.runtime.RpcMethod.TrafficClass;
 import dev.tuvalu.core.runtime.Transport;
@@ -67,11 +66,6 @@ public final class NettyTransport implements Transport, MeterBinder, AutoCloseab
         } catch (IOException e) {
             throw new UncheckedIOException(e.getMessage(), e);
         }
-    }
-
-    /** Returns a loop on an I/O thread, whose tasks delay its connections. Closing the loop stops the thread. */
-    public ThreadEventLoop createIoLoop() {
-        return new ThreadEventLoop(sockets.selectLoop(), FatalErrors::haltProcess);
     }
 
     /** Returns the {@code host:port} under which other nodes call this one. */

@@ -3,7 +3,6 @@ package dev.tuvalu.transport;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.FatalErrors;
 import io.netty.channel.DefaultEventLoop;
-import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Future;
 import java.time.Duration;
 import java.util.SplittableRandom;
@@ -19,7 +18,7 @@ import java.util.random.RandomGenerator;
 public final class ThreadEventLoop implements EventLoop, AutoCloseable {
     private static final long CLOSE_TIMEOUT_SECONDS = 5;
 
-    private final EventExecutor executor;
+    private final DefaultEventLoop executor;
     private final Consumer<Throwable> fatalErrorHandler;
     private final RandomGenerator random = new SplittableRandom();
     private volatile boolean closed;
@@ -29,11 +28,8 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
     }
 
     ThreadEventLoop(String threadName, Consumer<Throwable> fatalErrorHandler) {
-        this(new DefaultEventLoop(Thread.ofPlatform().name(threadName).daemon().factory()), fatalErrorHandler);
-    }
-
-    ThreadEventLoop(EventExecutor executor, Consumer<Throwable> fatalErrorHandler) {
-        this.executor = executor;
+        this.executor = new DefaultEventLoop(
+                Thread.ofPlatform().name(threadName).daemon().factory());
         this.fatalErrorHandler = fatalErrorHandler;
     }
 
