@@ -55,6 +55,61 @@ On an idle VM, commit `95d5ee8` against `26e624d`, alternated three times with t
 | Encode, ns | 284 (276-322) | 204 (190-239) |
 | Events per CPU second | 491,000 (410,000-564,000) | 592,000 (521,000-680,000) |
 
+## Training: the working set of a step
+
+A second profile of training, by stage, showed that summing a step's pushes took 16% of the time, most of it in cache misses
+of the key index. The in-process model had one shard, so a step's sums were one array of about 80,000 rows, and three steps
+were open at once. A cluster's shard has a sixteenth of that. The model now keeps each push encoded until its step is due,
+and then sums, encodes and applies one shard at a time. This gains nothing in a cluster; the second change below does.
+
+Thousands of events per CPU second, with the three builds side by side on a machine whose load moved between 55 and 110.
+Each cell is the median of one process's three rounds:
+
+| Build | Run 1 | Run 2 | Run 3 |
+|---|--:|--:|--:|
+| One shard | 652 | 608 | 974 |
+| 16 shards | 735 | 761 | 1,176 |
+| Also: the factorization machine's derivative in one pass instead of 14; small indexes grow by 128 rows; the rounder limits an update once instead of twice | 767 | 767 | 1,027 |
+
+The last row's gain is within this noise. The profile is flat again: the matrix products have 10%, and no other method more
+than 4.2%.
+
+## Vectors that were allocated for good
+
+On two cores, some replicas never finished their warm-up, although the compiler was idle. Repeating the warm-up's round in new
+JVMs gave two outcomes: 104 KB allocated per round, or 1,570 KB and about a quarter fewer rounds, for the life of the process.
+The second occurred in 4 of 14 JVMs. An allocation profile put it in `loadVector`, a one-line helper of the matrix kernels.
+The Vector API's own methods are always inlined, but ours are not: depending on the order of compilation, C2 inlines a kernel
+into a large caller and leaves the helper out, and a vector that crosses a call is an object. With the helpers written out,
+it occurred in 0 of 12 JVMs, and in 0 of 8 after the other changes to scoring. The rounder lost its helpers too.
+
+## Applying steps in a real replica
+
+A replica's process takes about three times the CPU per row that the table benchmark does. A profile of one that also relays,
+at 20M rows, 1M events/s and steps of 10 ms (1,610 samples, 0.53 cores):
+
+| Part | Share |
+|---|--:|
+| The table: cache misses of the rows, and the vector update | 22% |
+| The table: checksum, copy, parsing and undo log | 9% |
+| Waking threads and system calls, three wake-ups and one request per step | 31% |
+| Allocating each frame, while the heap still grows into untouched memory | 14% |
+| Garbage collection | 4% |
+
+The guess was that the undo log or the decoder would stand out. They do not, and the misses are near the roofline, so the
+kernel was left as it is. Larger steps are what divides the cost of the wake-ups.
+
+Reading the code for this profile found one waste in catch-up. After each chunk of segments, a loading copy repeats the recent
+steps for those segments, and it prefetched every row of each step before it selected the hundredth that applied. It now
+selects first. This was not measured by itself.
+
+## The sequential reference
+
+The fp32 reference took about 10 us an event, or four hours for the peak run's traffic. It allocated and transposed the dense
+network after every event, and waited for each row's cache misses in turn. It now updates the network in place, and locates and
+prefetches the rows of 256 events together, while each event still reads the current weights. At 200M rows it takes 3.2 to 4.5 us
+an event, depending on the machine's load. The two changes were not measured separately.
+
 ## What failed
 
 The faster packing of an update left the bias in the unused codes of a word. The new decoder ignores those, so every test

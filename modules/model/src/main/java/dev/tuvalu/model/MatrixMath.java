@@ -17,7 +17,7 @@ import jdk.incubator.vector.VectorOperators;
  * hardware. A result therefore depends neither on the vector width nor on its row's index.
  *
  * <p>No method takes or returns a vector. When the JIT inlines a kernel into a large caller, it may stop inlining such a
- * method, and then allocates every vector that passes through it; see journal/warm-up.md.
+ * method, and then allocates every vector that passes through it; see journal/kernel-speed.md.
  */
 final class MatrixMath {
     /** A product is computed in tiles of this many rows, so its operands need rows up to the next multiple. */
