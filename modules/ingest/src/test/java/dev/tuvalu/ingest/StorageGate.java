@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.tuvalu.core.storage.LedgerStore;
 import dev.tuvalu.core.storage.MetadataStore;
 import dev.tuvalu.core.storage.Storage;
+import dev.tuvalu.log.AppendInterceptor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -64,60 +65,11 @@ final class StorageGate {
     }
 
     private LedgerStore wrapLedgers(LedgerStore store) {
-        return new LedgerStore() {
+        return new AppendInterceptor(store) {
             @Override
-            public CompletableFuture<LedgerWriter> create(LedgerLabel label) {
-                return store.create(label).thenApply(writer -> wrapWriter(label.path(), writer));
-            }
-
-            @Override
-            public CompletableFuture<Long> recover(long ledgerId) {
-                return store.recover(ledgerId);
-            }
-
-            @Override
-            public CompletableFuture<Boolean> isOpen(long ledgerId) {
-                return store.isOpen(ledgerId);
-            }
-
-            @Override
-            public CompletableFuture<List<ByteString>> read(
-                    long ledgerId, long firstEntry, int maxCount, int maxBytes) {
-                return store.read(ledgerId, firstEntry, maxCount, maxBytes);
-            }
-
-            @Override
-            public CompletableFuture<Void> delete(long ledgerId) {
-                return store.delete(ledgerId);
-            }
-
-            @Override
-            public CompletableFuture<List<LabeledLedger>> listLedgers() {
-                return store.listLedgers();
-            }
-        };
-    }
-
-    private LedgerStore.LedgerWriter wrapWriter(String path, LedgerStore.LedgerWriter writer) {
-        return new LedgerStore.LedgerWriter() {
-            @Override
-            public long getLedgerId() {
-                return writer.getLedgerId();
-            }
-
-            @Override
-            public CompletableFuture<Long> append(ByteString entry) {
-                return runWhenOpen(path, () -> writer.append(entry));
-            }
-
-            @Override
-            public boolean isDegraded() {
-                return writer.isDegraded();
-            }
-
-            @Override
-            public CompletableFuture<Void> close() {
-                return writer.close();
+            protected CompletableFuture<Long> interceptAppend(
+                    LedgerLabel label, LedgerWriter writer, ByteString entry) {
+                return runWhenOpen(label.path(), () -> writer.append(entry));
             }
         };
     }

@@ -5,7 +5,6 @@ import com.google.protobuf.ByteString;
 import dev.tuvalu.core.storage.LedgerStore;
 import java.time.Duration;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
@@ -17,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Appends are timed where they complete, so a busy event loop does not look like slow storage. Thread-safe.
  */
-final class AppendMonitor implements LedgerStore {
+final class AppendMonitor extends AppendInterceptor {
     /** A latency is remembered for this multiple of itself, which spans the next appends of equally slow storage. */
     private static final int LATENCY_RETENTION_FACTOR = 4;
 
@@ -26,7 +25,6 @@ final class AppendMonitor implements LedgerStore {
         final long startNanos = clockNanos.getAsLong();
     }
 
-    private final LedgerStore ledgers;
     private final LongSupplier clockNanos;
     private final SequencedSet<Append> pendingAppends = new LinkedHashSet<>();
 
@@ -37,7 +35,7 @@ final class AppendMonitor implements LedgerStore {
     private long peakAtNanos;
 
     AppendMonitor(LedgerStore ledgers, LongSupplier clockNanos) {
-        this.ledgers = ledgers;
+        super(ledgers);
         this.clockNanos = clockNanos;
         this.peakAtNanos = clockNanos.getAsLong();
     }
@@ -59,33 +57,11 @@ final class AppendMonitor implements LedgerStore {
     }
 
     @Override
-    public CompletableFuture<LedgerWriter> create(LedgerLabel label) {
-        return ledgers.create(label).thenApply(MonitoredWriter::new);
-    }
-
-    @Override
-    public CompletableFuture<Long> recover(long ledgerId) {
-        return ledgers.recover(ledgerId);
-    }
-
-    @Override
-    public CompletableFuture<Boolean> isOpen(long ledgerId) {
-        return ledgers.isOpen(ledgerId);
-    }
-
-    @Override
-    public CompletableFuture<List<ByteString>> read(long ledgerId, long firstEntry, int maxCount, int maxBytes) {
-        return ledgers.read(ledgerId, firstEntry, maxCount, maxBytes);
-    }
-
-    @Override
-    public CompletableFuture<Void> delete(long ledgerId) {
-        return ledgers.delete(ledgerId);
-    }
-
-    @Override
-    public CompletableFuture<List<LabeledLedger>> listLedgers() {
-        return ledgers.listLedgers();
+    protected CompletableFuture<Long> interceptAppend(LedgerLabel label, LedgerWriter writer, ByteString entry) {
+        Append append = recordStart();
+        CompletableFuture<Long> result = writer.append(entry);
+        var _ = result.whenComplete((_, error) -> recordCompletion(append, error == null));
+        return result;
     }
 
     private synchronized Append recordStart() {
@@ -112,36 +88,5 @@ final class AppendMonitor implements LedgerStore {
 
     private Duration getAge(@Nullable Append append) {
         return append == null ? Duration.ZERO : Duration.ofNanos(clockNanos.getAsLong() - append.startNanos);
-    }
-
-    private final class MonitoredWriter implements LedgerWriter {
-        private final LedgerWriter writer;
-
-        MonitoredWriter(LedgerWriter writer) {
-            this.writer = writer;
-        }
-
-        @Override
-        public long getLedgerId() {
-            return writer.getLedgerId();
-        }
-
-        @Override
-        public CompletableFuture<Long> append(ByteString entry) {
-            Append append = recordStart();
-            CompletableFuture<Long> result = writer.append(entry);
-            var _ = result.whenComplete((_, error) -> recordCompletion(append, error == null));
-            return result;
-        }
-
-        @Override
-        public boolean isDegraded() {
-            return writer.isDegraded();
-        }
-
-        @Override
-        public CompletableFuture<Void> close() {
-            return writer.close();
-        }
     }
 }
