@@ -11,6 +11,5 @@ options=(--rows "${1:-20000000}" --seconds 4)
 start_cluster --replicas 1 --set frontend.io_threads=2
 # The first load also compiles the request path.
 measure_scoring "${options[@]}" --warmup-seconds 16 --score-rate 12000
-measure_scoring "${options[@]}" --warmup-seconds 1 --score-rate 6000
-measure_scoring "${options[@]}" --warmup-seconds 1 --score-rate 6000 --popularity uniform
-measure_scoring "${options[@]}" --warmup-seconds 1 --score-rate 20000
+measure_scoring "${options[@]}" --warmup-seconds 6 --score-rate 6000 --popularity uniform
+measure_scoring "${options[@]}" --warmup-seconds 6 --score-rate 20000
