@@ -20,6 +20,19 @@ ZGC was expected to cost more CPU, and did not. `-Xms` helps a little, but would
 full, so it is left to `TUVALU_JAVA_OPTS`. The coordinators' Serial collector and the storage nodes' G1 were not compared
 with alternatives: their heaps are small and their bulk data is off-heap.
 
+### One core
+
+I expected ZGC's concurrent threads to hurt a replica with one core. Two groups of eight such replicas ran side by side on an
+idle 32-core machine, at 100 requests/s each and 200,000 events/s, three times, with the warm-up of the request path:
+
+| Collector | Scoring p50, ms | p99, ms | Cores of the eight |
+|---|---|---|---|
+| **ZGC** | 1.9, 1.4, 1.5 | 71, 43, 81 | 2.6, 2.2, 2.4 |
+| Serial, `-Xmn32m -XX:MaxTenuringThreshold=1` | 1.7, 1.4, 1.5 | 115, 56, 203 | 2.5, 2.4, 2.5 |
+
+The generator shared cores with cold trainers and ran up to 122 ms late at p99, so the tails mean little. Serial gained
+nothing, and the flags stay independent of the core count.
+
 ## Class data sharing: rejected
 
 `tuvalu status` loads 5,700 classes. A static archive of them cut its CPU time from 2.7 s to 2.0 s, but took 6.9 s to dump

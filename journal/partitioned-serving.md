@@ -8,8 +8,26 @@ machines, a request that touches all 16 shards calls 15 peers, and one that touc
 ## Decision
 
 The controller arranges replicas in serving groups that each hold every shard once, and a request stays in its group. The
-fan-out is then the group size, which memory alone dictates: 7 calls here. Scattered placement, removing repeated keys from
-a request, and scoring at the peers were not built or measured; they remain the obvious ways to cut the cost.
+fan-out is then the group size, which memory alone dictates: 7 calls here. Each distinct key is sent once.
+
+## Cutting the calls and the bytes
+
+Six replicas on three cores held two copies of 16 shards, and served 900 requests/s of 200 Zipf candidates. A temporary
+switch changed the policy in the running processes every 9 s, three times each, on a machine that other work kept busy.
+CPU is the replicas' total without the compilers, which still ran during the first round.
+
+| Policy | Code | Bytes between replicas per request | CPU per request, us |
+|---|---|---|---|
+| Own group, every key | Before `a7a58ed` | 17,520, 17,443, 17,806 | 1,433, 1,393, 1,344 |
+| **Own group, distinct keys** | Current | 10,443, 10,714, 10,466 | 1,546, 1,371, 1,337 |
+| A random holder per shard, distinct keys | `1642a44` | 10,600, 11,041, 11,246 | 1,492, 1,436, 1,458 |
+
+Distinct keys save 40% of the bytes and no measurable CPU at this rate. The third row imitates scattered copies: with only
+five peers it raises the calls from 2 to between 4 and 5, and the CPU by 5 to 9% in the compiled rounds. At 200 replicas it
+would make 14 calls instead of 7.
+
+Scoring at the peers was not built. A candidate's three rows are on different peers, and a row's contribution to the first
+dense layer is 32 floats, which is almost four times the row's 34 bytes.
 
 ## What failed on one-core machines
 
@@ -19,12 +37,30 @@ byte budget did not bound them; my reading is that a call which the client has g
 is still queued. Each late call was also repeated on up to three more peers. Peer reads now have a fixed number of permits,
 hedges are limited to a tenth of the calls, and the example deployment allows a 60 s warm-up, which took 5 to 10 s on most
 machines. These changes were made together and the load was lowered to 100 requests/s, so their separate effects are
-unknown, and the overload itself has not been repeated.
+unknown. The overload was later repeated locally: 12,000 requests/s for 20 s on six replicas with 200 MB heaps and two
+cores in all. They answered 2,346 a second, refused 75%, and failed 1% as `UNAVAILABLE`. No process exited, and the next run
+had no error.
 
 **Raising `serving.copies` while replicas joined** gave some replicas twice their share for a while, and the kernel killed
 at least one of them; three in all disappeared without a log line. See `memory-limit.md`. The first run at the largest size
-failed its audit, because two replicas were still loading a shard. The planner does not know a replica's memory, which
-it should.
+failed its audit, because two replicas were still loading a shard. The planner now knows each replica's memory.
+
+**At 100 requests/s, scoring took 57 to 77 ms at p50, and 2.5 to 3.5 ms of CPU.** The suspects, with replicas pinned to cores:
+
+| Suspect | Finding |
+|---|---|
+| The JIT | The main cause. C2 took 16% of the core, as much as the threads that served requests, and needs thousands of requests to finish. See `warm-up.md`. |
+| ZGC | No. Its threads took 1 to 2% of the core, and Serial was no faster. See `jvm-flags.md`. |
+| Thread hand-offs | Minor. `88584e5` ran the data loop on the transport's thread. Side by side, that halved the context switches per request, from about 10 to 6, and saved 3 to 10% of the CPU once compiled. It was reverted, because a long task would delay heartbeats. |
+| Background work | An idle replica takes 3.4% of the core at a step interval of 20 ms. Its growth with the cluster was not measured. |
+| Hedges | Not examined. A hedge's response can raise a version floor above the usual peer's version, which then delays the next read by up to 15 ms. |
+
+The profile of a compiled replica is flat. Socket writes take 21% and `epoll_wait` 12%, against 7% for the table, so the
+cost follows the number of messages: smaller groups and longer steps reduce it.
+
+**A read with `min_token` waited 6 s for a paused peer.** Its hedge was due only after `max_wait_ms`, because a peer that
+waits for a token is not late. Such a call is now hedged after 500 ms, and the same pause delays it by 0.57 s. That hedge
+does not penalize the peer, which would move scoring to another group whenever training is slow.
 
 ## Result
 

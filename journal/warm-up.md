@@ -21,11 +21,44 @@ scores 200 candidates; a batch trains 1,000 events.
 These warm-ups ran to their end, which took 7 s for the replica and 11 s for the trainer. In a local cluster at a load of 95,
 one of the two finished after 2.2 s and the other reached the limit of 5 s.
 
-## Decisions
+## When it ends
 
-- **The warm-up ends when rounds stop allocating.** Compilation is asynchronous, so a number of rounds proves nothing, and a
-  threshold on speed would depend on the machine. The first version accepted one quiet round, and ended at once on a
-  trainer, whose first round only buffers events. It now needs 16 in a row.
-- **It is limited by wall time** (`node.max_warm_up`), so that it adds at most 5 s to a start on two cores. A node that reaches
-  the limit joins partly compiled. So does one with a much larger model, whose compiled rounds allocate above the threshold.
-- **It covers only vector code.** The gRPC and protocol paths are ordinary Java and still start in the interpreter.
+Compilation is asynchronous, so a number of rounds proves nothing, and a threshold on speed would depend on the machine.
+
+| Criterion | Result |
+|---|---|
+| One round that allocates little | Ended at once on a trainer, whose first round only buffers events. |
+| 16 such rounds in a row | Three of eight one-core replicas had not met it after 60 s: some orders of compilation left a kernel allocating. |
+| **A number of rounds after which `Compiler.queue` is empty** | Covers code without vectors too. The other rounds pause for 15 ms, to leave the core to the compilers. |
+
+`node.max_warm_up` was 5 s, which one core exceeds. It is now 60 s, since the warm-up ends by itself.
+
+## The request path
+
+With only the vector code compiled, a one-core replica at 100 requests/s spent 16% of its core in C2 and ran gRPC, Netty and
+the protocols in profiling code. A method without loops reaches C2 after 5,000 calls, which at that rate is 50 s. A replica
+therefore also runs two replicas, a synthetic owner and a gRPC client inside its process, over loopback.
+
+An early version of `benchmarks/one-core-replicas.sh` measured eight such replicas at 800 requests/s and 200,000 events/s,
+from 5 s after their first request, alternately on an idle 32-core machine:
+
+| Version | Scoring p50, ms | p99, ms | Cores of the eight |
+|---|---|---|---|
+| Vector code only | 5.2, 3.0, 3.1 | 627, 242, 218 | 4.1, 3.9, 4.0 |
+| Request path too, with the nice value below and the loop of `88584e5` | 1.9, 1.4, 1.5 | 71, 43, 81 | 2.6, 2.2, 2.4 |
+
+The generator shared its cores with cold trainers. It ran 132 to 1,638 ms late at p99 in the first row and 15 to 21 ms in the
+second, so only the medians and the cores compare the replicas.
+
+On four cores, two replicas with this phase and two without ran side by side at 1,250 requests/s each. In the first seconds
+of load they took 0.5 and 1.1 cores. Afterwards their scoring threads took 41 to 44% and 43 to 44%, so the client's
+classes in the profiles cost nothing measurable.
+
+- **Running it before the join was a mistake.** It takes 17 s on four cores and over 20 s on one, which lengthened every
+  restart and outlasted `controller.replica_grace`. It now runs while the replica loads, and the replica reports no shard
+  until it ends.
+- **It cannot predict every branch.** With the warm-up before the join, the first real requests discarded about 140 compiled
+  methods. On one core the C2 thread therefore gets a nice value of 10 afterwards. Toggling that every 3 s in one run, 1.4 to
+  2.6% of the requests took over 5 ms at the default priority, and 0.1 to 1.5% at the lower one.
+- **`tuvalu up` turns it off**, because its replicas share the machine's cores. The loopback cluster uses neither TLS nor
+  HTTP/JSON, so those paths still start cold.
