@@ -71,7 +71,9 @@ Each cell is the median of one process's three rounds:
 | 16 shards | 735 | 761 | 1,176 |
 | Also: the factorization machine's derivative in one pass instead of 14; small indexes grow by 128 rows; the rounder limits an update once instead of twice | 767 | 767 | 1,027 |
 
-The last row's gain is within this noise. The profile is flat again: the matrix products have 10%, and no other method more
+The last row's gain is within this noise. On an idle VM, commit `4cab441` against `c383d33`, alternated three times with three
+rounds each, went from 609,000 (557,000-690,000) to 714,000 (613,000-798,000). With steps of 200,000 events/s, whose sums fit
+in the cache anyway, sharding neither gained nor lost. The profile is flat again: the matrix products have 10%, and no other method more
 than 4.2%.
 
 ## Vectors that were allocated for good
@@ -102,6 +104,12 @@ kernel was left as it is. Larger steps are what divides the cost of the wake-ups
 Reading the code for this profile found one waste in catch-up. After each chunk of segments, a loading copy repeats the recent
 steps for those segments, and it prefetched every row of each step before it selected the hundredth that applied. It now
 selects first. This was not measured by itself.
+
+## What bounds catch-up
+
+Catch-up of 20M rows was reported as 2.3M rows/s, and the guess was page faults or the rebuilding of indexes. Timing the first
+request for a segment showed that 6.1 of the 8.6 s pass before it. The transfer runs at 8.0M to 8.2M rows/s once
+`catch_up.donor_rate` is lifted. The script now prints both rates; the total did not change.
 
 ## The sequential reference
 
