@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# Measures one replica's scoring requests per CPU second, with idle I/O threads and near their saturation. Requires jq.
+# Measures one replica's scoring requests per CPU second, below and beyond the capacity of two I/O threads.
+# Requires jq.
 #
 #   benchmarks/scoring-cost.sh [ROW_COUNT]
 set -euo pipefail

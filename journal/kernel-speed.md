@@ -131,7 +131,7 @@ reports 27 us or more for the same code on an idle VM; that difference is unexpl
 ## Not tried
 
 - **Removing a request's repeated keys.** A repeat already hits the cache, and hashing all 601 keys once more would cost
-  about what a third fewer lookups save.
+  about what a third fewer lookups save. That guess was wrong; see [scoring-path.md](scoring-path.md).
 - **Larger row pages**, for a smaller page table. At 512 rows, the first row of each segment would allocate 512 MB in all.
 - **Faster insertion.** Rebuilding an index now walks whole pages, which was not measured by itself. The first touch of
   memory is at least 190 ns of the 0.6 us per row.
