@@ -40,6 +40,9 @@ where the speed of a core varied visibly with that load. They show mechanisms, a
   after 3 s, and replicas refused until about 7 s. That is the documented behavior, so the test keeps the ratio of five to one
   that it has elsewhere. Its outages last longer than `max_lag` in either case, so the staleness checks lose nothing.
 
+With these defaults both schedules passed on two cores, with 9,562 and 6,667 acknowledged batches and comparisons in all 24
+checks. Ten time limits were missed, so two cores show safety only. On 28 cores both passed without a missed limit.
+
 ## A TLS cluster never started
 
 `TlsIT` was still not ready after four minutes. The coordinators spent 1.2 cores in ZooKeeper's Netty threads, with over 100
