@@ -8,14 +8,31 @@ a tunnel that uses their own cores. Each is a single run, so small differences m
 Every replica needs every changed row. At peak that is 4.3M rows/s, or 56 MB/s per replica with `int4` rows and 3.4 GB/s
 in all. A trainer VM never sent more than 330 MB/s, so 8 trainers cannot serve 60 replicas directly even with compact
 rows, and keyed absolute rows (43 B, 11 GB/s in all) are out of reach. Direct subscription stays available as
-`serving.relay_fanout = 0`; it was not run with 60 replicas, because the preload below showed what happens when all of
-them read from the owners: 44 MB/s each, which is below the live rate.
+`serving.relay_fanout = 0`.
+
+## Direct subscription against relays
+
+Both ran on the same machines, minutes apart: 15 four-core trainers with one shard each, 60 four-core replicas, 20 s timed.
+Fifteen trainers can just send the bytes, which eight could not. The direct run had 20M rows, which favours it: its replicas
+received 13% fewer bytes.
+
+| Fan-out | Trainers send | Freshness p50, p99 | Until the first replica, p50 | Pull, push (mean) | Replica processes |
+|---|--:|--:|--:|--:|--:|
+| Relays, two runs | 1.0 GB/s | 344, 713 and 311, 590 ms | 90 and 95 ms | 10.9, 5.9 ms | 112 and 110 cores |
+| Direct | 3.5 GB/s | 651, 1,761 ms | 258 ms | 34.7, 26.7 ms | 96 cores |
+
+Direct subscription halves the relay stage, from 31 to 15 ms, and saves the replicas 14 cores. It loses more than that before
+the commit, because pulls and pushes queue behind 250 MB/s of steps in each trainer's tunnel.
 
 ## The tree
 
 Each replica derives each shard's tree from the placement: 8 children of the owner, and the other 52 dealt out among
 them. The replica list is rotated by shard, so every replica is a first-level relay of about two shards. Replicas sent
 30 to 76 MB/s each, and the trainers 1.0 GB/s in all, pulls and pushes included.
+
+The spread had two causes: the dense shard took a position in the rotation although its steps are tiny, and 16 x 8 first-level
+positions do not divide among 60 replicas. `RelayTree` now ends each first level where that of a later shard begins. With
+15 shards, the sampled replicas that were not starved sent 54 to 59 MB/s. Its effect on freshness is below the noise.
 
 ## What failed under overload
 
@@ -59,3 +76,61 @@ result: it was read from the partial reports with those four failures removed.
 My guess at the cause is new standbys loading at the default `catch_up.donor_rate` of 256 MiB/s from owners that already sent
 200 MB/s. The second run used 64 MiB/s, faulted the trainers first so that the moves ended before the audit, and passed it
 with 2.2 s for that fault. It also had newer code, so the rate's own gain is unknown.
+
+## The floor under this network
+
+A server that only echoes, with the packets of one replica at peak (`NetworkBenchmark` is its tidied form), on four otherwise
+idle six-core VMs for 10 s at a time:
+
+| Traffic per machine | Round trip p50 | p99 | Maximum |
+|---|--:|--:|--:|
+| 600 small requests/s, and nothing else | 2.0-3.7 ms | 4.5-8.6 ms | 8-26 ms |
+| 5,000 small requests/s beside 800 steps/s of 70 kB: the requests | 2.6-6.9 ms | 7-27 ms | 17-93 ms |
+| The same: the steps | 3.7-8.8 ms | 9-41 ms | 18-104 ms |
+
+The ranges are the same test at different minutes. Halving the number of steps at the same bytes, or halving their size at
+twice the number, changed less than that. I had suspected TCP's 200 ms retransmission timeout, because the median second's
+freshness p99 was 221 ms. That was wrong: there were no timeouts, only a few spurious tail loss probes.
+
+## Starved machines
+
+Rehearsals with the full event rate and 12 replicas showed what sets the p99. At any time, about one VM in seven had 1 to
+3 cores withheld by its host, for 20 s to several minutes. Such a VM ran about 2 cores whatever its size.
+
+| Trainers | Condition | Freshness p50, p99 |
+|---|---|--:|
+| 8 x 6 cores, 8 shards, 10 ms steps | None lost more than 0.9 cores | 118, 270 ms |
+| The same cluster | All 8 checkpoints at once, and one trainer lost 1.0-2.2 cores | 332, 803 ms |
+| Another such cluster | One trainer lost 2.0 cores, and one replica 3.1 | 373, 1,221 ms |
+| The same | One trainer lost 2.6 cores, and two replicas 2.9 | 549, 1,147 ms |
+
+Every batch needs every shard, so one saturated shard thread delays all of them. Three changes followed. Their gains were not
+measured separately, because two runs of the same code differ by more.
+
+- **Fifteen small trainers with one shard each** need 1.9 cores each, which a contended host still supplies. The time until
+  the first replica then had a p99 of 145 ms, against over 1 s in the last two rows.
+- **A checkpoint is paced by the growth of its log.** At a fixed 16 MiB/s, each one added 48 MB/s to its trainer's traffic,
+  and all began together, because all logs reach their size limit together.
+- **A pull is repeated at the standby after 25 ms** instead of 100.
+
+Not built:
+
+- **Moving shards off a starved trainer.** Starvation moves between machines within a minute, and each move loads a new
+  standby for about as long.
+- **Several polls or pushes in flight.** By estimate that saves one round trip per stage after a stall, or a tenth of the p99.
+  A single request in flight batches by itself under congestion, which matters more on this network.
+
+Raising the priority of the threads that apply and relay steps cut their time in the run queue from about 1 s per second to
+0.02 with `SCHED_FIFO`, and by a third with `nice -10`. Freshness did not visibly improve, but a starved trainer dominated
+that run, so the test was inconclusive. It would also invert the rule that scoring comes first.
+
+The relay stage first compared wall clocks. Their offsets of up to 70 ms made me look for a 100 ms delay in the relays that
+did not exist. The stage is now a sum of durations on single clocks, with half of the round trip for each hop.
+
+## 350 cores
+
+Four-core replicas fit the target: 60 x 4, 15 x 4 for trainers, 16 x 2 for storage, 4 x 3 for ingest and 3 x 2 for
+coordinators. They no longer collapse, because the client steers requests away from slow replicas, and a request needs a third
+fewer lookups. The two relay runs in the first table had that layout and held the full rate, but scoring p99 was 105 and 76 ms, so
+they miss the 50 ms bound. Their three-core generators share the blame: acknowledgements took 110 and 74 ms at p99, although
+the `log` stage averaged 5.6 ms, and the generators' threads waited two to three times as long as they ran.

@@ -64,4 +64,20 @@ does not penalize the peer, which would move scoring to another group whenever t
 
 ## Result
 
-`docs/performance-cluster.md` has the figures. The cost per request did not grow from 56 to 197 replicas.
+`docs/performance-cluster.md` has the figures. Before the request-path warm-up, distinct keys, the routing client and 50 ms
+steps, the same 100 requests/s per replica gave these; the four changes were not separated on the cluster:
+
+| Replicas | Freshness p50, p99 | Scoring p50, p99 | Process CPU per request |
+|--:|--:|--:|--:|
+| 56 | 354, 594 ms | 77, 277 ms | 3.5 ms |
+| 102 | 449, 1,114 ms | 68, 251 ms | 2.9 ms |
+| 197 | 408, 860 ms | 57, 234 ms | 2.5 ms |
+
+The two failures of that series did not recur: all 200 replicas survived two regroupings, and an overload that made them
+refuse up to 31% of the requests.
+
+**A period of 2 s remains unexplained.** The scoring p99 alternates between about 65 and 180 ms from one second to the next.
+Sampling five replicas every 250 ms showed the busy intervals at the same even seconds on all of them, with 30 to 150 ms
+withheld by the host, and mostly without a burst in any of the JVM's threads. Neither the nodes nor the generator have a
+timer with that period. My guess is periodic work of the tunnel or the hosts, but UDP round trips between six idle machines
+of that cluster did not show it (p99 6 to 11 ms).
