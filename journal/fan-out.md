@@ -12,7 +12,7 @@ rows, and keyed absolute rows (43 B, 11 GB/s in all) are out of reach. Direct su
 
 ## Direct subscription against relays
 
-Both ran on the same machines, minutes apart: 15 four-core trainers with one shard each, 60 four-core replicas, 20 s timed.
+Both ran on the same machines, minutes apart: 15 four-core trainers with one shard each, 60 four-core replicas, 20 to 40 s timed.
 Fifteen trainers can just send the bytes, which eight could not. The direct run had 20M rows, which favours it: its replicas
 received 13% fewer bytes.
 
@@ -32,7 +32,7 @@ them. The replica list is rotated by shard, so every replica is a first-level re
 
 The spread had two causes: the dense shard took a position in the rotation although its steps are tiny, and 16 x 8 first-level
 positions do not divide among 60 replicas. `RelayTree` now ends each first level where that of a later shard begins. With
-15 shards, the sampled replicas that were not starved sent 54 to 59 MB/s. Its effect on freshness is below the noise.
+15 shards, the sampled replicas sent 54 to 59 MB/s, except two slow ones that their children had left. Its effect on freshness is below the noise.
 
 ## What failed under overload
 
@@ -94,8 +94,9 @@ freshness p99 was 221 ms. That was wrong: there were no timeouts, only a few spu
 
 ## Starved machines
 
-Rehearsals with the full event rate and 12 replicas showed what sets the p99. At any time, about one VM in seven had 1 to
-3 cores withheld by its host, for 20 s to several minutes. Such a VM ran about 2 cores whatever its size.
+Rehearsals with the full event rate and 12 replicas showed what sets the p99. Much of the time, two to four of the 20
+trainers and replicas had 1 to 3 cores withheld by their hosts, for 20 s to several minutes. Such a VM ran about 2 cores
+whatever its size.
 
 | Trainers | Condition | Freshness p50, p99 |
 |---|---|--:|
@@ -107,8 +108,8 @@ Rehearsals with the full event rate and 12 replicas showed what sets the p99. At
 Every batch needs every shard, so one saturated shard thread delays all of them. Three changes followed. Their gains were not
 measured separately, because two runs of the same code differ by more.
 
-- **Fifteen small trainers with one shard each** need 1.9 cores each, which a contended host still supplies. The time until
-  the first replica then had a p99 of 145 ms, against over 1 s in the last two rows.
+- **Fifteen small trainers with one shard each** need 1.9 cores each, which a contended host should still supply. The time
+  until the first replica then had a p99 of 145 ms, against over 1 s in the last two rows, but no trainer was starved in that run.
 - **A checkpoint is paced by the growth of its log.** At a fixed 16 MiB/s, each one added 48 MB/s to its trainer's traffic,
   and all began together, because all logs reach their size limit together.
 - **A pull is repeated at the standby after 25 ms** instead of 100.
