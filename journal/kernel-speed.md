@@ -115,8 +115,13 @@ request for a segment showed that 6.1 of the 8.6 s pass before it. The transfer 
 
 The fp32 reference took about 10 us an event, or four hours for the peak run's traffic. It allocated and transposed the dense
 network after every event, and waited for each row's cache misses in turn. It now updates the network in place, and locates and
-prefetches the rows of 256 events together, while each event still reads the current weights. At 200M rows it takes 3.2 to 4.5 us
-an event, depending on the machine's load. The two changes were not measured separately.
+prefetches the rows of 256 events together, while each event still reads the current weights. At 200M rows it averaged 4.1 us
+an event on a loaded machine. The two changes were not measured separately. At 20M rows without decay, its
+first two intervals have an AUC of 0.6622 and 0.6993, against 0.6623 and 0.6993 before.
+
+The reference was expected to be the upper bound, and came out 0.008 below the cluster at 200M rows. The first suspect was the
+order of the preload, which 40 generators interleave. Interleaving it in one process at 20M rows gained only 0.0004 to 0.0017.
+Training in steps is above the reference in one process too, by 0.008 to 0.009 at 200M rows.
 
 ## What failed
 

@@ -63,5 +63,5 @@ segments, at the price of longer pauses for growth and export. [kernel-speed.md]
 
 ## Large shards
 
-`benchmarks/run.sh LargeShardCheck 50000000` grew one shard to 2.5 GB, beyond 2^31 bytes, and read every row back. Two runs
-of 800M rows on a shared machine did not finish, because it ran out of memory.
+`benchmarks/run.sh LargeShardCheck` grew one shard to 800M rows in 294 s, which is 39.8 GB or 49.8 bytes per row, and read every
+row back. Two earlier runs on a shared machine did not finish, because it ran out of memory.
