@@ -81,4 +81,5 @@ it first starts. The wrong guess was that every file ZooKeeper needs is synced.
 
 The first fix synced the latest snapshot before each election. With the same fault schedule the followers then survived, but
 the first leader did not: on taking office it overwrites that snapshot in place, again without an fsync. `DurableSnapshotLog`
-now makes every snapshot synced and atomic. `docs/guarantees.md` has the result of the third run.
+now makes every snapshot synced and atomic. The third run, at `64c73f3`, recovered from both power losses
+and lost none of its 17,114 acknowledged batches.

@@ -62,3 +62,11 @@ classes in the profiles cost nothing measurable.
   2.6% of the requests took over 5 ms at the default priority, and 0.1 to 1.5% at the lower one.
 - **`tuvalu up` turns it off**, because its replicas share the machine's cores. The loopback cluster uses neither TLS nor
   HTTP/JSON, so those paths still start cold.
+
+## The cost after a power loss of all machines
+
+A replica reports no shard until it is warm, which keeps traffic off cold code while warm peers exist. When all replicas
+restart together, none does. In the history check at `8913874` (five two-core replicas in two serving groups, 1,000
+requests/s), the warm-ups took 25 to 53 s, against 17 to 32 s at the cluster's start. Acknowledgements resumed 14 s after the
+power loss and the Java client's scoring after 45 s, and each shard's `UNAVAILABLE` errors ended within a second of a
+holder's warm-up. Offering a cold copy when no warm one exists was not tried.
