@@ -4,7 +4,7 @@ The tag `baseline` is commit `1cb307c`, the first on which the whole data path p
 absolute rows, and every replica subscribes to the owners directly. Later versions are compared with it in
 [Performance on one machine](../docs/performance-single-machine.md).
 
-## Figures
+## First measurements
 
 20M rows and 3 replicas on an otherwise idle 32-vCPU AMD EPYC VM, with `benchmarks/cases.sh` and timed intervals of 10 to 15 s.
 Every run passed its audit. Latencies are p50 / p99 in ms; "inf" means that more than 1% of the operations failed.
@@ -26,3 +26,12 @@ Every run passed its audit. Latencies are p50 / p99 in ms; "inf" means that more
 The highest rate that held in every undisturbed run is 500,000 events/s with 15,000 requests/s. Twice that held in one run of
 four. In the two slowest, the `log` stage took 0.7 and 1.2 s. The likely cause is the one disk that the four storage nodes
 share, to which absolute rows write three times the row bytes; the disk itself was not measured.
+
+## Comparisons
+
+The first comparison alternated the three 500,000 runs above, and the three with refusals at 1M, with the
+[version of that time](single-machine.md#earlier-figures). At 1M events/s, the baseline's median scoring p99 was 385 ms against
+75 ms. At 500,000, it had higher medians, but the lower freshness and acknowledgement p99 in two pairs of three. That result did
+not recur against `8913874`, with longer warm-ups and timed intervals.
+
+The tag has no `benchmarks/cases.sh`. To measure it, run the current script with `TUVALU` set to the `tuvalu` of its checkout.

@@ -48,3 +48,47 @@ limited to 2 GB; that change was not timed by itself. Pre-touching is left to `T
 
 Table slabs of 64 MiB are now faulted in by other threads. Inserting 50M rows into one shard took 21 s instead of 30 s, in one
 run each. Catch-up of those rows took 6.7 s instead of 6.0 s, so no gain was shown there.
+
+## Earlier figures
+
+These runs predate routed and hedged scoring, the cheaper request path and checkpoint pacing. Their timed intervals were 6 to
+16 s, and the 500,000 case had only 3 s of warm-up. Latencies are p50 / p99 in ms.
+
+| Offered events/s, requests/s | Achieved events/s | Freshness | Acknowledgement | Scoring | Replica vCPUs |
+|---|---|---|---|---|---|
+| 1M, 30,000 | 1,000,000 | 51 / 133 | 8.6 / 55 | 5.7 / 75 | 8.0 |
+| | 999,467 | 73 / 241 | 15 / 139 | 9.3 / 164 | 8.1 |
+| | 999,700 | 49 / 133 | 9.1 / 74 | 5.2 / 66 | 8.4 |
+| 500,000, 15,000 | 497,800 | 22 / 144 | 4.8 / 96 | 1.0 / 11 | 5.6 |
+| | 497,800 | 21 / 115 | 4.3 / 75 | 1.0 / 8.4 | 5.8 |
+| | 500,000 | 19 / 39 | 3.6 / 22 | 0.8 / 4.2 | 5.7 |
+| 1.5M, 45,000 | 1,279,313 | 408 / inf | 1,368 / 2,802 | 8.8 / 270 | 10.4 |
+| 2M, none | 2,000,000 | 41 / 299 | 5.3 / 26 | | 2.2 |
+
+| Workload | Events/s | Requests/s | Freshness | Acknowledgement | Scoring |
+|---|---|---|---|---|---|
+| `--viral-rate 500000 --popularity shifting` | 1M | 15,000 | 31 / 169 | 6.6 / 128 | 1.0 / 7.7 |
+| `--popularity uniform` | 500,000 | 15,000 | 20 / 37 | 3.7 / 20 | 0.9 / 13 |
+| `--batch-size 1 --candidates 1` | 20,000 | 30,000 | 17 / 42 | 5.2 / 31 | 1.4 / 23 |
+| `--batch-size 50000 --candidates 5000` | 1M | 600 | 103 / 157 | 36 / 58 | 5.4 / 13 |
+
+| Work | Rate |
+|---|---|
+| `tuvalu evaluate` | 369,000 events/s |
+| `tuvalu replay` | 472,000 events/s |
+| Events over HTTP/JSON, in batches of 5,000, with `frontend.io_threads=1` | 1.04M events/s |
+| One repeated 200-candidate request over HTTP/JSON, with `frontend.io_threads=1` | 5,600 requests/s, p99 2 ms |
+
+The overload case accepted 579,000 events/s and refused 223,236 attempts in 10 s, with scoring at 0.8 / 5.7 ms.
+
+## Open questions at `8913874`
+
+The [current figures](../docs/performance-single-machine.md) have much shorter scoring tails. They were not alternated with the
+earlier ones, so a difference can also come from the VM or the longer run.
+
+- **Long acknowledgement tails coincide with a slow `log` stage.** At 1M events/s, its mean was 15 to 24 ms in the three
+  undisturbed runs with an acknowledgement p99 above 100 ms, and 3.4 to 4.2 ms in the four with 30 ms or less. Two of the slow
+  runs were tuned ones with a scoring p99 of 10 and 12 ms, so CPU contention is an unlikely cause. The shared disk is the
+  suspect, despite the single tmpfs run above; it was not measured.
+- **2M events/s without scoring held once before, and in none of three runs now.** The `log` stage took 0.2 to 2.2 s.
+- **The overload case accepts about 20% fewer events.** The cause was not examined.
