@@ -79,7 +79,7 @@ with 2.2 s for that fault. It also had newer code, so the rate's own gain is unk
 
 ## The floor under this network
 
-A server that only echoes, with the packets of one replica at peak (`NetworkBenchmark` is its tidied form), on four otherwise
+A server that only echoes, with the packets of one replica at peak (`NetworkBenchmark` is a later form of it), on four otherwise
 idle six-core VMs for 10 s at a time:
 
 | Traffic per machine | Round trip p50 | p99 | Maximum |
@@ -91,6 +91,10 @@ idle six-core VMs for 10 s at a time:
 The ranges are the same test at different minutes. Halving the number of steps at the same bytes, or halving their size at
 twice the number, changed less than that. I had suspected TCP's 200 ms retransmission timeout, because the median second's
 freshness p99 was 221 ms. That was wrong: there were no timeouts, only a few spurious tail loss probes.
+
+`NetworkBenchmark` itself ran once, on the 60 replicas' machines, and gave no usable floor. It started just as their 14 GB
+processes had been killed, and on 11 machines it failed because a peer had already exited. The others had a p50 of 2 to 5 ms and a
+p99 of 96 to 138 ms for the small requests, three times that of scoring under the real load.
 
 ## Starved machines
 
@@ -116,8 +120,8 @@ measured separately, because two runs of the same code differ by more.
 
 Not built:
 
-- **Moving shards off a starved trainer.** Starvation moves between machines within a minute, and each move loads a new
-  standby for about as long.
+- **Moving shards off a starved trainer.** In the rehearsals, starvation moved between machines within a minute, and each move
+  loads a new standby for about as long. That judgement was wrong; see the last section.
 - **Several polls or pushes in flight.** By estimate that saves one round trip per stage after a stall, or a tenth of the p99.
   A single request in flight batches by itself under congestion, which matters more on this network.
 
@@ -135,3 +139,26 @@ coordinators. They no longer collapse, because the client steers requests away f
 fewer lookups. The two relay runs in the first table had that layout and held the full rate, but scoring p99 was 105 and 76 ms, so
 they miss the 50 ms bound. Their three-core generators share the blame: acknowledgements took 110 and 74 ms at p99, although
 the `log` stage averaged 5.6 ms, and the generators' threads waited two to three times as long as they ran.
+
+## The two ten-minute runs
+
+| Commit | Trainers, scoring client | Freshness p50, p99 | Acknowledgement p50, p99 | Scoring p50, p99, worst 10 s | Scoring p99 at twice the events |
+|---|---|--:|--:|--:|--:|
+| `5702ea2` | 8 x 6 cores, round robin | 144, 1,589 ms | 8.7, 29 ms | 3.2, 25, 120 ms | 202 ms |
+| `8913874` | 15 x 4 cores, routed and hedged | 143, 506 ms | 11.4, 48 ms | 4.4, 33, 61 ms | 45 ms |
+
+They ran on different VMs, hours apart, so neither the better tails nor the worse medians are established as effects of the
+code. The runs at twice the rate also differ: the first had a viral row at 500,000 events/s and shifting popularity. The
+replicas' processes took 122 and 124 cores, so the cheaper request paid for the hedges and no more. My suspect for the slower
+acknowledgements is the client's two I/O threads per generator, where it had more. On three-core generators, three threads in
+place of two lowered their p99 from 110 to 74 ms, but the servers were also warmer in that run.
+
+A minute after the second run, one trainer's host cut it to 0.6 to 0.9 cores, and kept it there for over five minutes. So a
+contended host does not always supply 2 cores, and starvation does not always move on. The run with faults and the run at twice
+the rate both failed while it did, and were repeated without that trainer: the first shorter, and the second without the
+viral row and the shifting popularity. `docs/performance-cluster.md` has all four. The controller should compare the owners'
+step times, as it compares their append latencies, and move the work of a persistent outlier.
+
+The collapse of the ingest nodes in the failed run at twice the rate is not understood. Their CPU rose to 3.2 of 4 cores while
+their output fell from 160 to under 30 MB/s, and a minute later the controller began to drop them as silent. A storm of retries
+from the open-loop generators is my guess. No profile was taken.
