@@ -161,7 +161,7 @@ step times, as it compares their append latencies, and move the work of a persis
 
 The collapse of the ingest nodes in the failed run at twice the rate is not understood. Their CPU rose to 3.2 of 4 cores while
 their output fell from 160 to under 30 MB/s, and a minute later the controller began to drop them as silent. Their metrics show a
-storm of retries: 16M `OVERLOADED` answers for about 620,000 offered batches. Fewer than 4,000 came from ingest's own limits, so the
+storm of retries: 16M `OVERLOADED` answers for about 680,000 offered batches. Fewer than 4,000 came from ingest's own limits, so the
 public server refused nearly all of them. Two of the four nodes had 2.7 GB of live data in a 3 GB heap, and allocation stalls.
 Neither the first cause nor what filled those heaps is known, because no profile or heap dump was taken. The same processes
 served the two later runs normally. The client retries a refused batch at least every 200 ms and, unlike its reads, without a budget,
