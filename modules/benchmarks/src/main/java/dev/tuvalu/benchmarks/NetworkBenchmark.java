@@ -3,6 +3,7 @@ package dev.tuvalu.benchmarks;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -22,7 +23,7 @@ import java.util.stream.LongStream;
  * Measures round trips over bare TCP sockets under the traffic of a replica at peak, which is the floor of every
  * latency on those machines. It needs only the JDK. Start it on all machines within a second or two:
  *
- * <pre>java NetworkBenchmark.java SECONDS OWN_HOST PEER_HOST...</pre>
+ * <pre>java -cp CLASSES dev.tuvalu.benchmarks.NetworkBenchmark SECONDS OWN_HOST PEER_HOST...</pre>
  */
 public final class NetworkBenchmark {
     private static final int PORT = 7399;
@@ -65,17 +66,17 @@ public final class NetworkBenchmark {
         Thread.sleep(START_DELAY);
     }
 
-    private static int answerRequests(Socket socket) throws IOException {
-        int requestCount = 0;
+    private static void answerRequests(Socket socket) {
         try (socket) {
             socket.setTcpNoDelay(true);
             var input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
             byte[] response = new byte[input.readInt()];
-            for (; input.read() >= 0; requestCount++) {
+            while (input.read() >= 0) {
                 socket.getOutputStream().write(response);
             }
+        } catch (IOException error) {
+            throw new UncheckedIOException(error);
         }
-        return requestCount;
     }
 
     private static long[] measureRoundTrips(String peer, Traffic traffic, Duration duration) throws IOException {
