@@ -156,10 +156,11 @@ place of two lowered their p99 from 110 to 74 ms, but the servers were also warm
 A minute after the second run, one trainer's host cut it to 0.6 to 0.9 cores, and kept it there for over five minutes. So a
 contended host does not always supply 2 cores, and starvation does not always move on. The run with faults and the run at twice
 the rate both failed while it did, and were repeated without that trainer: the first shorter, and the second without the
-viral row and the shifting popularity. `docs/performance-cluster.md` has all four. The controller should compare the owners'
+viral row and the shifting popularity. `docs/performance-cluster.md` has the three that were audited. The controller should compare the owners'
 step times, as it compares their append latencies, and move the work of a persistent outlier.
 
-The collapse of the ingest nodes in the failed run at twice the rate is not understood. Their CPU rose to 3.2 of 4 cores while
+The collapse of the ingest nodes in the failed run at twice the rate is not understood. That run had no audit, so these
+figures are a diagnosis. The backlog passed 2 GB, and partitions changed leaders for about 90 s. The nodes' CPU rose to 3.2 of 4 cores while
 their output fell from 160 to under 30 MB/s, and a minute later the controller began to drop them as silent. Their metrics show a
 storm of retries: 16M `OVERLOADED` answers for about 680,000 offered batches. Fewer than 4,000 came from ingest's own limits, so the
 public server refused nearly all of them. Two of the four nodes had 2.7 GB of live data in a 3 GB heap, and allocation stalls.
