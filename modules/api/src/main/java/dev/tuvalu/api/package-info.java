@@ -1,2 +1,2 @@
-/** The values that clients and servers must agree on. Every type is thread-safe. */
+/** The values and policies that clients and servers share. Every type is thread-safe unless it says otherwise. */
 package dev.tuvalu.api;

@@ -1,5 +1,6 @@
 package dev.tuvalu.client;
 
+import dev.tuvalu.api.RetryBudget;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,11 +13,20 @@ import org.jspecify.annotations.Nullable;
 record CallPolicy<R>(
         String targetName,
         EndpointSelector selector,
-        AttemptBudget budget,
+        RetryBudget budget,
         boolean limitsOverloadRetries,
         long hedgeDelayNanos,
         long timeoutNanos,
         Feedback<R> feedback) {
+    /** Covers the calls in flight to a node at the moment it pauses. */
+    static final int MAX_RETRY_BURST = 1_000;
+
+    static final int MIN_RETRIES_PER_SECOND = 10;
+
+    static RetryBudget createBudget() {
+        return new RetryBudget(MAX_RETRY_BURST, MIN_RETRIES_PER_SECOND, System::nanoTime);
+    }
+
     /** Chooses the node of each attempt. */
     interface EndpointSelector {
         /** Returns null when no node is known or suitable; {@code unanswered} holds the attempts in flight. */
@@ -34,11 +44,7 @@ record CallPolicy<R>(
 
     /** Returns a policy that does not adapt, and that retries an overload until the timeout. */
     static <R> CallPolicy<R> createFixedPolicy(
-            String targetName,
-            EndpointSelector selector,
-            AttemptBudget budget,
-            long hedgeDelayNanos,
-            long timeoutNanos) {
+            String targetName, EndpointSelector selector, RetryBudget budget, long hedgeDelayNanos, long timeoutNanos) {
         return new CallPolicy<>(
                 targetName, selector, budget, false, hedgeDelayNanos, timeoutNanos, new Feedback<R>() {});
     }

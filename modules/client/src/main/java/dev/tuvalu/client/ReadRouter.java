@@ -2,6 +2,7 @@ package dev.tuvalu.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.tuvalu.api.RetryBudget;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -27,7 +28,7 @@ final class ReadRouter<R> implements CallPolicy.Feedback<R> {
     private final ToLongFunction<R> getAgeMillis;
     private final long timeoutNanos;
     private final HedgeDelay hedgeDelay;
-    private final AttemptBudget budget = new AttemptBudget();
+    private final RetryBudget budget = CallPolicy.createBudget();
 
     /** The latency of a call that waits for a token says nothing about its replica's load, but a refusal does. */
     private final CallPolicy.Feedback<R> waitingCallFeedback = new CallPolicy.Feedback<>() {

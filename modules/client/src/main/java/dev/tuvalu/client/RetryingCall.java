@@ -1,16 +1,18 @@
 package dev.tuvalu.client;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.tuvalu.api.Backoff;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
 import io.netty.util.Timeout;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,8 +23,10 @@ import org.jspecify.annotations.Nullable;
  * shows that its node has recovered. The result is completed outside the lock.
  */
 final class RetryingCall<R> {
-    private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(4);
-    private static final long MAX_BACKOFF_NANOS = MILLISECONDS.toNanos(200);
+    private static final Duration MIN_BACKOFF = Duration.ofMillis(4);
+    private static final Duration MAX_BACKOFF = Duration.ofMillis(200);
+    private static final RandomGenerator RANDOM =
+            () -> ThreadLocalRandom.current().nextLong();
 
     private final Scheduler scheduler;
     private final CallPolicy<R> policy;
@@ -31,11 +35,11 @@ final class RetryingCall<R> {
     private final long startNanos = System.nanoTime();
     private final CompletableFuture<R> result = new CompletableFuture<>();
     private final List<Endpoint> unanswered = new ArrayList<>(2);
+    private final Backoff backoff = new Backoff(MIN_BACKOFF, MAX_BACKOFF, RANDOM);
     private @Nullable Endpoint previous;
     private @Nullable TuvaluException lastError;
     private @Nullable Timeout timer;
     private long previousStartNanos;
-    private int failureCount;
     private boolean outcomeUnknown;
 
     private RetryingCall(
@@ -96,7 +100,7 @@ final class RetryingCall<R> {
         Endpoint endpoint = policy.selector().selectEndpoint(previous, unanswered);
         // The delay grows with the age of the call, so that a long outage causes few attempts.
         long delayNanos = Math.max(policy.hedgeDelayNanos(), elapsedNanos / 4);
-        setTimer(endpoint == null ? Math.min(delayNanos, MAX_BACKOFF_NANOS) : delayNanos);
+        setTimer(endpoint == null ? Math.min(delayNanos, MAX_BACKOFF.toNanos()) : delayNanos);
         if (endpoint == null || !admitAttempt(isHedge)) {
             return null;
         }
@@ -147,8 +151,7 @@ final class RetryingCall<R> {
         lastError = error;
         outcomeUnknown |= error.getCode() == ErrorCode.UNAVAILABLE;
         if (!result.isDone() && endpoint.equals(previous)) {
-            long backoffNanos = Math.min(MAX_BACKOFF_NANOS, MIN_BACKOFF_NANOS << Math.min(failureCount++, 16));
-            setTimer(ThreadLocalRandom.current().nextLong(backoffNanos / 2, backoffNanos));
+            setTimer(backoff.nextDelay().toNanos());
         }
     }
 

@@ -32,7 +32,7 @@ final class TopologyTracker implements AutoCloseable {
         refreshPolicy = CallPolicy.createFixedPolicy(
                 "node",
                 (previous, unanswered) -> routes.topologySources().selectEndpoint(previous, unanswered),
-                new AttemptBudget(),
+                CallPolicy.createBudget(),
                 REFRESH_INTERVAL_NANOS,
                 settings.readTimeout().toNanos());
     }

@@ -9,6 +9,7 @@ import dev.tuvalu.api.ByteBudget;
 import dev.tuvalu.api.ErrorMessages;
 import dev.tuvalu.api.Fingerprint;
 import dev.tuvalu.api.Limits;
+import dev.tuvalu.api.RetryBudget;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.BarrierRequest;
 import dev.tuvalu.api.v1.RowsRequest;
@@ -42,7 +43,7 @@ public final class TuvaluClient implements AutoCloseable {
     private final TopologyTracker tracker;
     private final ByteBudget ingestBytes;
     private final ByteBudget readBytes;
-    private final AttemptBudget ingestHedges = new AttemptBudget();
+    private final RetryBudget ingestHedges = CallPolicy.createBudget();
     private final ReadRouter<ScoreResponse> scoreRouter;
     private final ReadRouter<RowsResponse> rowsRouter;
 

@@ -135,13 +135,17 @@ class TuvaluClientTest {
         firstReplica.errorCode = ErrorCode.OVERLOADED;
         secondReplica.errorCode = ErrorCode.OVERLOADED;
         int callCount = 500;
+        long startNanos = System.nanoTime();
         try (var client = cluster.connectClient(createSettings())) {
             Stream.generate(() -> client.scoreCandidates(SCORE_REQUEST))
                     .limit(callCount)
                     .toList()
                     .forEach(call -> assertFailure(call, ErrorCode.OVERLOADED));
             assertThat(firstReplica.scoreCount.get() + secondReplica.scoreCount.get())
-                    .isLessThanOrEqualTo(callCount + callCount / 10 + AttemptBudget.MAX_BURST);
+                    .isLessThanOrEqualTo(callCount
+                            + callCount / 10
+                            + CallPolicy.MAX_RETRY_BURST
+                            + (int) (CallPolicy.MIN_RETRIES_PER_SECOND * (System.nanoTime() - startNanos) / 1e9));
         }
     }
 

@@ -1,0 +1,59 @@
+package dev.tuvalu.api;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+
+/**
+ * A token bucket that limits retries and hedges, so that they cannot multiply the load of an overloaded peer. It starts
+ * full, and refills by one attempt per ten calls and by {@code minAttemptsPerSecond}. Thread-safe.
+ */
+public final class RetryBudget {
+    private static final int CREDITS_PER_ATTEMPT = 10;
+
+    private final long maxCredits;
+    private final long nanosPerCredit;
+    private final LongSupplier nanoClock;
+    private volatile long credits;
+    private long refillNanos;
+
+    /**
+     * @param maxBurst the capacity in attempts, which should cover the calls in flight to one peer when it fails
+     * @param minAttemptsPerSecond the refill rate without any calls, which lets a caller with little traffic retry
+     * @param nanoClock a monotonic clock
+     */
+    public RetryBudget(int maxBurst, int minAttemptsPerSecond, LongSupplier nanoClock) {
+        checkArgument(maxBurst > 0, "maxBurst is %s; expected at least 1", maxBurst);
+        checkArgument(
+                minAttemptsPerSecond > 0, "minAttemptsPerSecond is %s; expected at least 1", minAttemptsPerSecond);
+        this.nanoClock = nanoClock;
+        maxCredits = (long) maxBurst * CREDITS_PER_ATTEMPT;
+        nanosPerCredit = Math.max(1, TimeUnit.SECONDS.toNanos(1) / minAttemptsPerSecond / CREDITS_PER_ATTEMPT);
+        credits = maxCredits;
+        refillNanos = nanoClock.getAsLong();
+    }
+
+    /** Records the first attempt of a call. While the bucket is full, this is one volatile read. */
+    public void recordCall() {
+        if (credits < maxCredits) {
+            addCredits(1);
+        }
+    }
+
+    /** Returns whether a retry or a hedge may start, and if so charges it. */
+    public synchronized boolean tryAcquireAttempt() {
+        long accruedCredits = (nanoClock.getAsLong() - refillNanos) / nanosPerCredit;
+        refillNanos += accruedCredits * nanosPerCredit;
+        addCredits(accruedCredits);
+        if (credits < CREDITS_PER_ATTEMPT) {
+            return false;
+        }
+        addCredits(-CREDITS_PER_ATTEMPT);
+        return true;
+    }
+
+    private synchronized void addCredits(long creditCount) {
+        credits = Math.min(maxCredits, credits + creditCount);
+    }
+}
