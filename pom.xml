@@ -13,12 +13,10 @@
     <module>modules/api</module>
     <module>modules/client</module>
     <module>modules/core</module>
-    <module>modules/simulator</module>
-    <module>modules/test-support</module>
+    <module>modules/testkit</module>
     <module>modules/table</module>
     <module>modules/model</module>
     <module>modules/workload</module>
-    <module>modules/learning</module>
     <module>modules/log</module>
     <module>modules/ingest</module>
     <module>modules/shard</module>
@@ -32,10 +30,10 @@
     <module>modules/node</module>
     <module>modules/simulation</module>
     <module>modules/dataset</module>
-    <module>modules/bench</module>
+    <module>modules/loadgen</module>
     <module>modules/cli</module>
     <module>modules/acceptance</module>
-    <module>modules/benchmarks</module>
+    <module>modules/microbenchmarks</module>
   </modules>
 
   <properties>

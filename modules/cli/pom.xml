@@ -19,7 +19,7 @@
     </dependency>
     <dependency>
       <groupId>dev.tuvalu</groupId>
-      <artifactId>tuvalu-bench</artifactId>
+      <artifactId>tuvalu-loadgen</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -19,7 +19,7 @@
     </dependency>
     <dependency>
       <groupId>dev.tuvalu</groupId>
-      <artifactId>tuvalu-simulator</artifactId>
+      <artifactId>tuvalu-testkit</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>

@@ -9,13 +9,24 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>tuvalu-model</artifactId>
-  <description>The ranking model, its gradients and its optimizers.</description>
+  <description>The ranking model, its optimizers, batch training and offline evaluation.</description>
 
   <dependencies>
     <dependency>
       <groupId>dev.tuvalu</groupId>
       <artifactId>tuvalu-core</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.tuvalu</groupId>
+      <artifactId>tuvalu-table</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.tuvalu</groupId>
+      <artifactId>tuvalu-workload</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

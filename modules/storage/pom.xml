@@ -65,7 +65,7 @@
     </dependency>
     <dependency>
       <groupId>dev.tuvalu</groupId>
-      <artifactId>tuvalu-test-support</artifactId>
+      <artifactId>tuvalu-testkit</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>

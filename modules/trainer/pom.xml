@@ -19,12 +19,12 @@
     </dependency>
     <dependency>
       <groupId>dev.tuvalu</groupId>
-      <artifactId>tuvalu-learning</artifactId>
+      <artifactId>tuvalu-model</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>dev.tuvalu</groupId>
-      <artifactId>tuvalu-simulator</artifactId>
+      <artifactId>tuvalu-testkit</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>

@@ -39,7 +39,7 @@
     </dependency>
     <dependency>
       <groupId>dev.tuvalu</groupId>
-      <artifactId>tuvalu-test-support</artifactId>
+      <artifactId>tuvalu-testkit</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tuvalu.api.v1.RowsRequest;
 import dev.tuvalu.client.EventBatchBuilder;
 import dev.tuvalu.client.TuvaluClient;
-import dev.tuvalu.testsupport.TestCertificate;
+import dev.tuvalu.testkit.TestCertificate;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

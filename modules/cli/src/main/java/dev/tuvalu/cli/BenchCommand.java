@@ -2,18 +2,18 @@ package dev.tuvalu.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import dev.tuvalu.bench.BenchSettings;
-import dev.tuvalu.bench.Benchmark;
-import dev.tuvalu.bench.connection.GrpcConnection;
-import dev.tuvalu.bench.report.BenchReport;
-import dev.tuvalu.bench.report.PartialReport;
-import dev.tuvalu.bench.report.ReportFiles;
-import dev.tuvalu.bench.report.ReportPrinter;
 import dev.tuvalu.cli.local.ClusterEndpoint;
 import dev.tuvalu.cli.local.ClusterSpec;
 import dev.tuvalu.cli.local.LocalCluster;
 import dev.tuvalu.cli.local.TemporaryCluster;
 import dev.tuvalu.client.ClientSettings;
+import dev.tuvalu.loadgen.BenchSettings;
+import dev.tuvalu.loadgen.Benchmark;
+import dev.tuvalu.loadgen.connection.GrpcConnection;
+import dev.tuvalu.loadgen.report.BenchReport;
+import dev.tuvalu.loadgen.report.PartialReport;
+import dev.tuvalu.loadgen.report.ReportFiles;
+import dev.tuvalu.loadgen.report.ReportPrinter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

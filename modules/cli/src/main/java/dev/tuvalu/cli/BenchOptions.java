@@ -2,7 +2,7 @@ package dev.tuvalu.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import dev.tuvalu.bench.BenchSettings;
+import dev.tuvalu.loadgen.BenchSettings;
 import dev.tuvalu.workload.TrafficMix;
 import dev.tuvalu.workload.TrafficMix.Popularity;
 import java.util.ArrayList;

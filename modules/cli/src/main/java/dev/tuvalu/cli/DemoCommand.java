@@ -1,10 +1,10 @@
 package dev.tuvalu.cli;
 
-import dev.tuvalu.bench.connection.GrpcConnection;
-import dev.tuvalu.bench.demo.Demo;
 import dev.tuvalu.cli.local.ClusterSpec;
 import dev.tuvalu.cli.local.LocalCluster;
 import dev.tuvalu.cli.local.TemporaryCluster;
+import dev.tuvalu.loadgen.connection.GrpcConnection;
+import dev.tuvalu.loadgen.demo.Demo;
 import java.io.IOException;
 import java.util.List;
 import picocli.CommandLine.Command;

@@ -5,11 +5,11 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import com.google.common.io.MoreFiles;
 import dev.tuvalu.api.v1.Topology;
-import dev.tuvalu.bench.audit.ShardCopies;
-import dev.tuvalu.bench.connection.Calls;
-import dev.tuvalu.bench.connection.GrpcConnection;
 import dev.tuvalu.dataset.EmbeddingWriter;
 import dev.tuvalu.dataset.ShardDownloader;
+import dev.tuvalu.loadgen.audit.ShardCopies;
+import dev.tuvalu.loadgen.connection.Calls;
+import dev.tuvalu.loadgen.connection.GrpcConnection;
 import dev.tuvalu.table.ShardTable;
 import dev.tuvalu.table.TableMemory;
 import java.io.IOException;

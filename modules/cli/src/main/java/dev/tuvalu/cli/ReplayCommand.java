@@ -3,11 +3,11 @@ package dev.tuvalu.cli;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.tuvalu.api.v1.Topology;
-import dev.tuvalu.bench.audit.Visibility;
-import dev.tuvalu.bench.connection.BatchSender;
-import dev.tuvalu.bench.connection.GrpcConnection;
 import dev.tuvalu.dataset.EventFile;
 import dev.tuvalu.dataset.FileReplayer;
+import dev.tuvalu.loadgen.audit.Visibility;
+import dev.tuvalu.loadgen.connection.BatchSender;
+import dev.tuvalu.loadgen.connection.GrpcConnection;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

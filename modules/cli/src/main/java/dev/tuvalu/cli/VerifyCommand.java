@@ -1,9 +1,9 @@
 package dev.tuvalu.cli;
 
-import dev.tuvalu.bench.audit.DigestVerifier;
-import dev.tuvalu.bench.connection.GrpcConnection;
 import dev.tuvalu.cli.local.LocalCluster;
 import dev.tuvalu.cli.local.LocalNode;
+import dev.tuvalu.loadgen.audit.DigestVerifier;
+import dev.tuvalu.loadgen.connection.GrpcConnection;
 import java.io.IOException;
 import java.util.Optional;
 import picocli.CommandLine.Command;

@@ -8,8 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tuvalu.core.proto.PartitionAssignment;
 import dev.tuvalu.core.proto.Placement;
-import dev.tuvalu.simulator.SimulatedProcess;
-import dev.tuvalu.simulator.Simulator;
+import dev.tuvalu.testkit.SimulatedProcess;
+import dev.tuvalu.testkit.Simulator;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;

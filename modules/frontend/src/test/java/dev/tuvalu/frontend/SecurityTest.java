@@ -9,7 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.client.ClientSettings;
 import dev.tuvalu.client.NodeClient;
-import dev.tuvalu.testsupport.TestCertificate;
+import dev.tuvalu.testkit.TestCertificate;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;

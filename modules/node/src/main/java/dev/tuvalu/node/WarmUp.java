@@ -7,7 +7,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.typesafe.config.Config;
 import com.typesafe.config.ConfigFactory;
 import dev.tuvalu.core.data.Schema;
-import dev.tuvalu.learning.Evaluator;
+import dev.tuvalu.model.learning.Evaluator;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Arrays;

@@ -14,7 +14,7 @@ import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.shard.PeerRowReader.Mode;
 import dev.tuvalu.shard.proto.ReadRowsRequest;
 import dev.tuvalu.shard.proto.ReadRowsResponse;
-import dev.tuvalu.simulator.Simulator;
+import dev.tuvalu.testkit.Simulator;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tuvalu.shard.proto.SegmentChunk;
 import dev.tuvalu.shard.proto.Step;
-import dev.tuvalu.simulator.Simulator;
 import dev.tuvalu.table.TableMemory;
+import dev.tuvalu.testkit.Simulator;
 import org.junit.jupiter.api.Test;
 
 /** The window of each copy holds one step. */

@@ -3,7 +3,7 @@ package dev.tuvalu.shard;
 import com.typesafe.config.Config;
 import com.typesafe.config.ConfigFactory;
 import dev.tuvalu.core.runtime.NodeContext;
-import dev.tuvalu.simulator.Simulator;
+import dev.tuvalu.testkit.Simulator;
 
 /** Starts simulated processes that have the default configuration and small tables. */
 final class TestNodes {

@@ -2,9 +2,9 @@ package dev.tuvalu.simulation;
 
 import com.google.common.collect.ImmutableList;
 import dev.tuvalu.core.proto.Role;
-import dev.tuvalu.simulator.FaultInjector;
-import dev.tuvalu.simulator.SimulatedProcess;
-import dev.tuvalu.simulator.Simulator;
+import dev.tuvalu.testkit.FaultInjector;
+import dev.tuvalu.testkit.SimulatedProcess;
+import dev.tuvalu.testkit.Simulator;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

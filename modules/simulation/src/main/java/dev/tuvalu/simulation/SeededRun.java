@@ -1,7 +1,7 @@
 package dev.tuvalu.simulation;
 
 import com.google.protobuf.ByteString;
-import dev.tuvalu.simulator.Simulator;
+import dev.tuvalu.testkit.Simulator;
 import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;

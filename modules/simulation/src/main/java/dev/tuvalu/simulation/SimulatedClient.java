@@ -12,7 +12,7 @@ import dev.tuvalu.api.v1.ScoreResponse;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.frontend.NodeServices;
-import dev.tuvalu.simulator.Simulator;
+import dev.tuvalu.testkit.Simulator;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;

@@ -9,7 +9,7 @@ import dev.tuvalu.core.cluster.ClusterView;
 import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.node.Configuration;
 import dev.tuvalu.simulation.history.History;
-import dev.tuvalu.simulator.Simulator;
+import dev.tuvalu.testkit.Simulator;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;

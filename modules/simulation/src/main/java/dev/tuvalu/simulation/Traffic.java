@@ -3,7 +3,7 @@ package dev.tuvalu.simulation;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.core.proto.Role;
-import dev.tuvalu.simulator.Simulator;
+import dev.tuvalu.testkit.Simulator;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

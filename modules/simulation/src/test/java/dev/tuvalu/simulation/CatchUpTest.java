@@ -5,7 +5,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tuvalu.core.proto.Role;
-import dev.tuvalu.simulator.SimulatedProcess;
+import dev.tuvalu.testkit.SimulatedProcess;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tuvalu.core.proto.Placement;
 import dev.tuvalu.core.proto.Role;
-import dev.tuvalu.simulator.SimulatedProcess;
-import dev.tuvalu.simulator.StoreConditions;
+import dev.tuvalu.testkit.SimulatedProcess;
+import dev.tuvalu.testkit.StoreConditions;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;

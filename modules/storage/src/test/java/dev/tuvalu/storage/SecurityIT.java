@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tuvalu.core.security.SecretFiles;
 import dev.tuvalu.core.storage.LedgerStore;
-import dev.tuvalu.testsupport.TestCertificate;
+import dev.tuvalu.testkit.TestCertificate;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetAddress;

@@ -3,7 +3,7 @@ package dev.tuvalu.trainer;
 import com.google.common.collect.ImmutableList;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.core.data.Schema;
-import dev.tuvalu.learning.GradientAccumulator;
+import dev.tuvalu.model.learning.GradientAccumulator;
 import dev.tuvalu.shard.SparseState;
 import dev.tuvalu.shard.proto.Step;
 import dev.tuvalu.table.EncodedStep;

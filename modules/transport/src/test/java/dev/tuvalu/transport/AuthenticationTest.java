@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.BytesValue;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.core.security.TlsSettings;
-import dev.tuvalu.testsupport.TestCertificate;
+import dev.tuvalu.testkit.TestCertificate;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

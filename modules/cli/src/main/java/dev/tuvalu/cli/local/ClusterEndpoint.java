@@ -1,7 +1,7 @@
 package dev.tuvalu.cli.local;
 
-import dev.tuvalu.bench.connection.GrpcConnection;
 import dev.tuvalu.client.ClientSettings;
+import dev.tuvalu.loadgen.connection.GrpcConnection;
 import java.time.Duration;
 import java.util.List;
 import javax.net.ssl.TrustManagerFactory;

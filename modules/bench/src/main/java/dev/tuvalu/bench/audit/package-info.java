@@ -1,2 +1,0 @@
-/** Checks a cluster's state through its public interface: visibility, event counts and digests. Methods block. */
-package dev.tuvalu.bench.audit;

@@ -1,2 +1,0 @@
-/** The demonstration of one user's ranking before and after three skips. Runs on the calling thread. */
-package dev.tuvalu.bench.demo;

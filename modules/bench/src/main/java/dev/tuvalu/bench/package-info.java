@@ -1,2 +1,0 @@
-/** Runs one load generator through the phases of a benchmark, on the calling thread. */
-package dev.tuvalu.bench;

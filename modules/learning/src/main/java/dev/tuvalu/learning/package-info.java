@@ -1,6 +1,0 @@
-/**
- * Training on batches of events: the worker's side, the shard owner's side, and offline evaluation that combines both.
- *
- * <p>Each object belongs to one thread at a time, except {@link dev.tuvalu.learning.QualityMonitor}.
- */
-package dev.tuvalu.learning;

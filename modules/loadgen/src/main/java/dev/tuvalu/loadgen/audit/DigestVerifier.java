@@ -1,0 +1,149 @@
+package dev.tuvalu.loadgen.audit;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Maps;
+import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.api.v1.DigestRequest;
+import dev.tuvalu.api.v1.DigestResponse;
+import dev.tuvalu.loadgen.audit.ShardCopies.Copy;
+import dev.tuvalu.loadgen.connection.Calls;
+import dev.tuvalu.loadgen.connection.ClusterConnection;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Compares the digests of all copies of each shard at equal versions, while training continues.
+ *
+ * <p>All copies must receive their request before they reach its start version. A shard for which one did not is
+ * requested again with a larger lead over its newest copy.
+ */
+public final class DigestVerifier {
+    /** An idle shard advances 5 versions a second and a busy one up to 100. */
+    private static final int[] LEADS_IN_VERSIONS = {3, 15, 60, 240};
+
+    private final ClusterConnection connection;
+
+    /**
+     * The outcome over all shards.
+     *
+     * @param differences describes each shard whose copies differ, or that has no copy to read
+     * @param omissions the reason for each node with a copy that was not compared
+     */
+    public record Result(
+            int shardCount, int copyCount, List<String> differences, SortedMap<String, String> omissions) {}
+
+    /** The digests of one shard, and the errors of the copies without one, by node name. */
+    private record ShardDigests(
+            long startVersion, SortedMap<String, DigestResponse> digests, SortedMap<String, String> errors) {}
+
+    private record PendingDigests(long startVersion, Map<Copy, CompletableFuture<DigestResponse>> calls) {}
+
+    public DigestVerifier(ClusterConnection connection) {
+        this.connection = connection;
+    }
+
+    /** Compares the copies that are loaded now. */
+    public Result verifyCopies() {
+        return verifyCopies(Duration.ZERO, List.of());
+    }
+
+    /** Waits up to {@code loadingTimeout} in total for copies that are loading, except on {@code ignoredNodes}. */
+    public Result verifyCopies(Duration loadingTimeout, List<String> ignoredNodes) {
+        Duration remainingTimeout = loadingTimeout;
+        int shardCount = connection.getTopology().getShardCount() + 1;
+        List<Integer> remainingShards = IntStream.range(0, shardCount).boxed().toList();
+        var results = new TreeMap<Integer, ShardDigests>();
+        var omissions = new TreeMap<String, String>();
+        var differences = new ArrayList<String>();
+        for (int attempt = 0; attempt < LEADS_IN_VERSIONS.length && !remainingShards.isEmpty(); attempt++) {
+            int lead = LEADS_IN_VERSIONS[attempt];
+            Stopwatch stopwatch = Stopwatch.createStarted();
+            ShardCopies copies = ShardCopies.waitForLoadedCopies(connection, remainingTimeout, ignoredNodes);
+            remainingTimeout = remainingTimeout.minus(stopwatch.elapsed());
+            omissions.putAll(copies.omissions());
+            Maps.toMap(
+                            remainingShards,
+                            shard -> requestDigests(shard, copies.byShard().get(shard), lead))
+                    .forEach((shard, pending) -> {
+                        ShardDigests result = collectDigests(pending);
+                        results.put(shard, result);
+                        differences.addAll(listDifferences(shard, result));
+                    });
+            remainingShards = List.copyOf(
+                    Maps.filterValues(results, result -> !result.errors().isEmpty())
+                            .keySet());
+        }
+        results.forEach((shard, result) -> {
+            omissions.putAll(result.errors());
+            if (result.digests().isEmpty()) {
+                differences.add("Shard %d has no readable copy".formatted(shard));
+            }
+        });
+        int copyCount = results.values().stream()
+                .mapToInt(result -> result.digests().size())
+                .sum();
+        return new Result(shardCount, copyCount, differences, omissions);
+    }
+
+    private PendingDigests requestDigests(int shard, List<Copy> copies, int lead) {
+        long newestVersion = copies.stream()
+                .mapToLong(copy -> copy.status().getVersion())
+                .max()
+                .orElse(0);
+        DigestRequest request = DigestRequest.newBuilder()
+                .setShard(shard)
+                .setStartVersion(newestVersion + lead)
+                .build();
+        return new PendingDigests(
+                request.getStartVersion(), Maps.toMap(copies, copy -> connection.getDigest(copy.node(), request)));
+    }
+
+    private static ShardDigests collectDigests(PendingDigests pending) {
+        var result = new ShardDigests(pending.startVersion(), new TreeMap<>(), new TreeMap<>());
+        pending.calls().forEach((copy, call) -> {
+            try {
+                result.digests().put(copy.node().getName(), Calls.waitForResult(call));
+            } catch (TuvaluException error) {
+                result.errors()
+                        .put(
+                                copy.node().getName(),
+                                "no digest of shard %d: %s"
+                                        .formatted(copy.status().getShard(), error.getMessage()));
+            }
+        });
+        return result;
+    }
+
+    private static List<String> listDifferences(int shard, ShardDigests result) {
+        Map<String, List<String>> nodesByRowDigest = groupNodes(
+                result.digests(), digest -> "%016x (%d rows)".formatted(digest.getRowDigest(), digest.getRowCount()));
+        Map<String, List<String>> nodesByOptimizerDigest = groupNodes(
+                Maps.filterValues(result.digests(), DigestResponse::hasOptimizerDigest),
+                digest -> "%016x (optimizer state)".formatted(digest.getOptimizerDigest()));
+        return Stream.of(nodesByRowDigest, nodesByOptimizerDigest)
+                .filter(groups -> groups.size() > 1)
+                .map(groups -> "Shard %d differs from version %d: %s".formatted(shard, result.startVersion(), groups))
+                .toList();
+    }
+
+    private static Map<String, List<String>> groupNodes(
+            Map<String, DigestResponse> digests, Function<DigestResponse, String> formatter) {
+        return digests.entrySet().stream()
+                .collect(groupingBy(
+                        entry -> formatter.apply(entry.getValue()),
+                        TreeMap::new,
+                        mapping(Map.Entry::getKey, toList())));
+    }
+}

@@ -1,0 +1,90 @@
+package dev.tuvalu.loadgen.audit;
+
+import static dev.tuvalu.loadgen.connection.Calls.checkAvailable;
+import static dev.tuvalu.loadgen.connection.Calls.retryUntilSuccess;
+import static dev.tuvalu.loadgen.connection.Calls.waitForResult;
+
+import dev.tuvalu.api.v1.Column;
+import dev.tuvalu.api.v1.RowsRequest;
+import dev.tuvalu.api.v1.RowsResponse;
+import dev.tuvalu.api.v1.ScoreRequest;
+import dev.tuvalu.api.v1.ScoreResponse;
+import dev.tuvalu.api.v1.Topology;
+import dev.tuvalu.core.data.KeyBatch;
+import dev.tuvalu.loadgen.connection.ClusterConnection;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/** Waits for a token on every shard. A replica waits only for the shards that a request reads, so these read all. */
+public final class Visibility {
+    private static final Duration MAX_WAIT = Duration.ofSeconds(2);
+
+    private final ClusterConnection connection;
+    private final Topology topology;
+    private final RowsRequest everyShardRequest;
+
+    public Visibility(ClusterConnection connection) {
+        this.connection = connection;
+        this.topology = connection.getTopology();
+        this.everyShardRequest = RowsRequest.newBuilder()
+                .setFeature(topology.getFeatures(0).getName())
+                .addAllIds(IntStream.range(0, topology.getShardCount())
+                        .mapToObj(this::findIdInShard)
+                        .toList())
+                .build();
+    }
+
+    /** Returns a request for one row of the first feature in each sparse shard. */
+    public RowsRequest.Builder createEveryShardRequest(String token, Duration maxWait) {
+        return everyShardRequest.toBuilder().setMinToken(token).setMaxWaitMs((int) maxWait.toMillis());
+    }
+
+    /**
+     * Waits until every ready replica reflects every event that was acknowledged before this call.
+     *
+     * @return for each shard, the dense one last, a version that reflects those events
+     */
+    public long[] waitForAcknowledgedEvents(Duration timeout) {
+        String token = retryUntilSuccess(timeout, () -> waitForResult(connection.createBarrier()));
+        return retryUntilSuccess(timeout, () -> {
+            List<Topology.Node> replicas = connection.listReadyNodes("replica");
+            checkAvailable(!replicas.isEmpty(), "No replica is ready");
+            return replicas.stream()
+                    .map(replica -> readVersions(replica, token))
+                    .toList()
+                    .getFirst();
+        });
+    }
+
+    private long[] readVersions(Topology.Node replica, String token) {
+        RowsResponse rows = waitForResult(connection.getRows(
+                replica, createEveryShardRequest(token, MAX_WAIT).build()));
+        // Only scoring reads the dense shard.
+        ScoreRequest.Builder request =
+                ScoreRequest.newBuilder().setMinToken(token).setMaxWaitMs((int) MAX_WAIT.toMillis());
+        topology.getFeaturesList()
+                .forEach(feature -> request.addColumns(
+                        Column.newBuilder().setFeature(feature.getName()).addIds(0)));
+        ScoreResponse scores = waitForResult(connection.scoreCandidates(replica, request.build()));
+        checkAvailable(
+                rows.getTokenReflected() && scores.getTokenReflected(),
+                "The acknowledged events are not visible on %s",
+                replica.getName());
+
+        long[] versions = new long[topology.getShardCount() + 1];
+        for (int index = 0; index < rows.getVersions().getShardsCount(); index++) {
+            versions[rows.getVersions().getShards(index)] = rows.getVersions().getVersions(index);
+        }
+        versions[topology.getShardCount()] = scores.getDenseVersion();
+        return versions;
+    }
+
+    private long findIdInShard(int shard) {
+        return LongStream.iterate(0, id -> id + 1)
+                .filter(id -> KeyBatch.selectShard(KeyBatch.hashKey(0, id), topology.getShardCount()) == shard)
+                .findFirst()
+                .orElseThrow();
+    }
+}

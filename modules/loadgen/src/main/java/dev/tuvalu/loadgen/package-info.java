@@ -1,0 +1,2 @@
+/** Runs one load generator through the phases of a benchmark, on the calling thread. */
+package dev.tuvalu.loadgen;

@@ -1,0 +1,85 @@
+package dev.tuvalu.loadgen.report;
+
+import static dev.tuvalu.loadgen.report.LatencySeries.addHistograms;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The latencies of one kind of operation over all generators.
+ *
+ * @param refusals the attempts that were refused as overloaded
+ * @param worstWindow the 10 consecutive seconds with the highest p99
+ */
+public record LatencySummary(
+        @JsonUnwrapped Percentiles overall,
+        long refusals,
+        @JsonUnwrapped Outcomes outcomes,
+        @JsonProperty("worst_10s_window") Window worstWindow,
+        List<Window> perSecond) {
+    private static final int WINDOW_SECONDS = 10;
+
+    /** Latencies in milliseconds: null without samples, and infinite when an error or a timeout has that rank. */
+    public record Percentiles(
+            long count,
+            long errors,
+            @Nullable Double p50,
+            @Nullable Double p99,
+            @Nullable Double p999,
+            @Nullable Double max) {
+        static Percentiles fromHistogram(Histogram histogram) {
+            long infiniteMicros = histogram.lowestEquivalentValue(LatencySeries.INFINITE_MICROS);
+            return new Percentiles(
+                    histogram.getTotalCount(),
+                    histogram.getMaxValue() < infiniteMicros ? 0 : histogram.getCountAtValue(infiniteMicros),
+                    getMillis(histogram, 50),
+                    getMillis(histogram, 99),
+                    getMillis(histogram, 99.9),
+                    getMillis(histogram, 100));
+        }
+
+        private static @Nullable Double getMillis(Histogram histogram, double percentile) {
+            if (histogram.getTotalCount() == 0) {
+                return null;
+            }
+            long micros = histogram.getValueAtPercentile(percentile);
+            return micros >= LatencySeries.INFINITE_MICROS ? Double.POSITIVE_INFINITY : micros / 1000.0;
+        }
+    }
+
+    /** The operations that were due from {@code second} of the timed interval on. */
+    public record Window(int second, @JsonUnwrapped Percentiles percentiles) {}
+
+    static LatencySummary mergeSeries(List<LatencySeries> series) {
+        int secondCount = series.getFirst().histograms().size();
+        List<Histogram> seconds = IntStream.range(0, secondCount)
+                .mapToObj(second -> addHistograms(series.stream()
+                        .map(generator -> LatencySeries.decodeHistogram(
+                                generator.histograms().get(second)))
+                        .toList()))
+                .toList();
+        Window worstWindow = listWindows(seconds, Math.min(WINDOW_SECONDS, secondCount)).stream()
+                .max(Comparator.comparing(window -> window.percentiles().p99(), Comparator.nullsFirst(Double::compare)))
+                .orElseThrow();
+        Outcomes outcomes = Outcomes.mergeOutcomes(
+                series.stream().map(LatencySeries::outcomes).toList());
+        return new LatencySummary(
+                Percentiles.fromHistogram(addHistograms(seconds)),
+                outcomes.countRefusals(),
+                outcomes,
+                worstWindow,
+                listWindows(seconds, 1));
+    }
+
+    private static List<Window> listWindows(List<Histogram> seconds, int length) {
+        return IntStream.rangeClosed(0, seconds.size() - length)
+                .mapToObj(start -> new Window(
+                        start, Percentiles.fromHistogram(addHistograms(seconds.subList(start, start + length)))))
+                .toList();
+    }
+}

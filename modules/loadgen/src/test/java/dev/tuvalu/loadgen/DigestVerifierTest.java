@@ -1,0 +1,65 @@
+package dev.tuvalu.loadgen;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tuvalu.loadgen.audit.DigestVerifier;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class DigestVerifierTest {
+    private final FakeCluster cluster = new FakeCluster();
+    private final DigestVerifier verifier = new DigestVerifier(cluster);
+
+    @Test
+    void retriesWithLargerLeadWhenCopiesPassStartVersion() {
+        cluster.minimumDigestVersion = 50;
+
+        DigestVerifier.Result result = verifier.verifyCopies();
+
+        assertThat(result.copyCount()).isEqualTo(6);
+        assertThat(result.differences()).isEmpty();
+        assertThat(result.omissions()).isEmpty();
+    }
+
+    @Test
+    void namesNodesOnEachSideOfDifference() {
+        cluster.divergentNodes.add("replica-1");
+
+        assertThat(verifier.verifyCopies().differences())
+                .hasSize(2)
+                .allSatisfy(difference -> assertThat(difference).contains("[replica-0, trainer-0]", "[replica-1]"));
+    }
+
+    @Test
+    void comparesReplicaAndTrainerCopiesAfterTheyFinishLoading() {
+        cluster.loadingNodes.add("trainer-0", 1);
+        cluster.loadingNodes.add("replica-1", 2);
+        cluster.divergentNodes.add("replica-1");
+
+        DigestVerifier.Result result = verifier.verifyCopies(Duration.ofMinutes(1), List.of());
+
+        assertThat(result.copyCount()).isEqualTo(6);
+        assertThat(result.omissions()).isEmpty();
+        assertThat(result.differences()).hasSize(2);
+    }
+
+    @Test
+    void reportsCopyThatIsStillLoadingAtTimeout() {
+        cluster.loadingNodes.add("replica-1", Integer.MAX_VALUE);
+
+        assertThat(verifier.verifyCopies(Duration.ofMillis(1), List.of()).omissions())
+                .containsExactly(Map.entry("replica-1", "still loading shard 0"));
+    }
+
+    @Test
+    void reportsShardWithoutReadableCopy() {
+        cluster.unreachableNodes.addAll(List.of("trainer-0", "replica-0", "replica-1"));
+
+        DigestVerifier.Result result = verifier.verifyCopies();
+
+        assertThat(result.differences()).contains("Shard 0 has no readable copy");
+        assertThat(result.omissions()).hasSize(3);
+    }
+}

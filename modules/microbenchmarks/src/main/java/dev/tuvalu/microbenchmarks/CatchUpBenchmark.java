@@ -1,0 +1,171 @@
+package dev.tuvalu.microbenchmarks;
+
+import static com.google.common.base.Preconditions.checkState;
+import static dev.tuvalu.microbenchmarks.TableFixture.FEATURE;
+import static dev.tuvalu.microbenchmarks.TableFixture.STEP_ROW_COUNT;
+
+import com.google.protobuf.ByteString;
+import com.typesafe.config.Config;
+import com.typesafe.config.ConfigFactory;
+import dev.tuvalu.core.cluster.ClusterView;
+import dev.tuvalu.core.data.Schema;
+import dev.tuvalu.core.proto.Placement;
+import dev.tuvalu.shard.FollowRoute;
+import dev.tuvalu.shard.ShardFollower;
+import dev.tuvalu.shard.ShardFormat;
+import dev.tuvalu.shard.SparseState;
+import dev.tuvalu.shard.proto.Step;
+import dev.tuvalu.table.EncodedStep;
+import dev.tuvalu.table.ShardTable;
+import dev.tuvalu.table.StepEncoder;
+import dev.tuvalu.table.SyntheticUpdates;
+import dev.tuvalu.table.TableMemory;
+import dev.tuvalu.table.TableSettings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * Times an empty replica's catch-up of one large shard over TCP, while the owner commits steps at a shard's peak rate.
+ * The arguments are the row count and the value of {@code catch_up.donor_rate}. The two copies take 120 bytes per row.
+ * Nothing is logged, because three copies of a 40 GB shard's logs and checkpoints exceed a usual machine's disk.
+ */
+public final class CatchUpBenchmark {
+    private static final int INSERTION_STEP_ROW_COUNT = 50_000;
+    private static final Duration STEP_INTERVAL = Duration.ofMillis(25);
+
+    private final long rowCount;
+    private final LoopbackNode owner;
+    private final LoopbackNode replica;
+    private final StepEncoder encoder;
+    private final ShardTable emptyTable;
+    private final SyntheticUpdates updates = new SyntheticUpdates(0.01f);
+    private final SplittableRandom random = new SplittableRandom(1);
+
+    private CatchUpBenchmark(Config config, long rowCount) {
+        Schema schema = Schema.fromConfig(config);
+        TableSettings settings = TableSettings.fromConfig(config);
+        this.rowCount = rowCount;
+        owner = LoopbackNode.startNode("owner", config, true);
+        replica = LoopbackNode.startNode("replica", config, false);
+        encoder = new StepEncoder(schema, settings);
+        emptyTable = ShardTable.createEmpty(settings.createLayout(schema, true), new TableMemory());
+    }
+
+    public static void main(String[] arguments) throws IOException {
+        Path secretFile = Files.writeString(Files.createTempFile("secret", ""), "the secret of a loopback benchmark");
+        secretFile.toFile().deleteOnExit();
+        Config config = ConfigFactory.parseMap(Map.of(
+                        "cluster.shards",
+                        1,
+                        "table.segments",
+                        4096,
+                        "catch_up.donor_rate",
+                        arguments[1],
+                        "security.secret_file",
+                        secretFile.toString()))
+                .withFallback(ConfigFactory.load());
+        var benchmark = new CatchUpBenchmark(config, Long.parseLong(arguments[0]));
+        benchmark.insertRows();
+        benchmark.measureCatchUp();
+        benchmark.compareDigests();
+    }
+
+    /** Encodes each step against an empty table, so that it can overlap with the owner's applying the previous one. */
+    private void insertRows() {
+        long startNanos = System.nanoTime();
+        CompletableFuture<Void> applied = owner.runOnLoop(owner.copy()::beginEmpty);
+        for (long firstId = 0; firstId < rowCount; firstId += INSERTION_STEP_ROW_COUNT) {
+            LongStream ids = LongStream.range(firstId, Math.min(rowCount, firstId + INSERTION_STEP_ROW_COUNT));
+            EncodedStep step = encodeStep(emptyTable, ids);
+            emptyTable.applyStep(emptyTable.getMinVersion() + 1, 0, ByteString.EMPTY, ByteString.EMPTY);
+            applied.join();
+            applied = owner.runOnLoop(() -> commitStep(step));
+        }
+        applied.join();
+        System.out.printf("inserted %d rows in %.0f s%n", rowCount, (System.nanoTime() - startNanos) / 1e9);
+    }
+
+    private void measureCatchUp() {
+        String ownerName = owner.member().getName();
+        replica.cluster()
+                .updateView(new ClusterView(
+                        Placement.newBuilder().addMembers(owner.member()).build()));
+        var follower = new ShardFollower(replica.context(), replica.cluster(), replica.copy());
+        var route = new FollowRoute(ownerName, List.of(ownerName), List.of(List.of(ownerName)));
+        long startNanos = System.nanoTime();
+        replica.runOnLoop(() -> follower.updateRoute(route)).join();
+        long stepCount = 0;
+        long maxStepNanos = 0;
+        while (!isReplicaCurrent()) {
+            long dueNanos = startNanos + stepCount++ * STEP_INTERVAL.toNanos();
+            LockSupport.parkNanos(dueNanos - System.nanoTime());
+            owner.runOnLoop(this::commitUpdates).join();
+            maxStepNanos = Math.max(maxStepNanos, System.nanoTime() - dueNanos);
+        }
+        double seconds = (System.nanoTime() - startNanos) / 1e9;
+        System.out.printf(
+                "caught up in %.1f s: %.1fM rows/s under %.0f updates/s; the owner's slowest step took %d ms%n",
+                seconds, rowCount / seconds / 1e6, stepCount * STEP_ROW_COUNT / seconds, maxStepNanos / 1_000_000);
+    }
+
+    private void compareDigests() {
+        while (getPublishedVersion(replica) < getPublishedVersion(owner)) {
+            LockSupport.parkNanos(STEP_INTERVAL.toNanos());
+        }
+        ShardTable ownerTable = getTable(owner);
+        ShardTable replicaTable = getTable(replica);
+        IntStream.range(0, ownerTable.getLayout().segmentCount())
+                .parallel()
+                .forEach(segment -> checkState(
+                        ownerTable.digestSegment(segment).rowDigest()
+                                == replicaTable.digestSegment(segment).rowDigest(),
+                        "The copies differ in segment %s",
+                        segment));
+        System.out.printf("the digests of %d rows are equal%n", replicaTable.getRowCount());
+    }
+
+    /** The replica may still be applying the latest step. */
+    private boolean isReplicaCurrent() {
+        return getPublishedVersion(replica) >= getPublishedVersion(owner) - 1;
+    }
+
+    private void commitUpdates() {
+        LongStream ids = random.longs(0, rowCount).distinct().limit(STEP_ROW_COUNT);
+        commitStep(encodeStep(getTable(owner), ids));
+    }
+
+    private EncodedStep encodeStep(ShardTable table, LongStream ids) {
+        updates.getKeys().clear();
+        ids.forEach(id -> updates.getKeys().add(FEATURE, id));
+        return encoder.encodeStep(table, updates, 0, random);
+    }
+
+    private void commitStep(EncodedStep encoded) {
+        Step step = Step.newBuilder()
+                .setFormatVersion(ShardFormat.VERSION)
+                .setVersion(owner.copy().getVersion() + 1)
+                .addWatermarks(0)
+                .setRows(encoded.rows())
+                .setOptimizer(encoded.optimizer())
+                .build();
+        owner.copy().addStep(step);
+    }
+
+    private static long getPublishedVersion(LoopbackNode node) {
+        var snapshot = node.copy().getSnapshot();
+        return snapshot == null ? Long.MIN_VALUE : snapshot.version();
+    }
+
+    private static ShardTable getTable(LoopbackNode node) {
+        return ((SparseState) node.copy().getState()).table();
+    }
+}

@@ -1,0 +1,41 @@
+package dev.tuvalu.microbenchmarks;
+
+import com.typesafe.config.Config;
+import dev.tuvalu.core.cluster.Cluster;
+import dev.tuvalu.core.data.Schema;
+import dev.tuvalu.core.proto.Member;
+import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.core.runtime.NodeContext;
+import dev.tuvalu.core.security.SecuritySettings;
+import dev.tuvalu.shard.SegmentDonor;
+import dev.tuvalu.shard.ShardCopy;
+import dev.tuvalu.shard.ShardStore;
+import dev.tuvalu.shard.StepServer;
+import dev.tuvalu.table.TableMemory;
+import dev.tuvalu.transport.NettyTransport;
+import dev.tuvalu.transport.ThreadEventLoop;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** A copy of shard 0 on its own thread, which serves steps and segments on a loopback port, without logs or a controller. */
+record LoopbackNode(NodeContext context, Cluster cluster, Member member, ShardCopy copy) {
+    static LoopbackNode startNode(String name, Config config, boolean hasOptimizerState) {
+        var transport = NettyTransport.start("127.0.0.1", 0, SecuritySettings.fromConfig(config), 2);
+        EventLoop loop = new ThreadEventLoop(name);
+        var context = new NodeContext(
+                name, config, Schema.fromConfig(config), loop, List.of(loop), transport, new SimpleMeterRegistry());
+        var store = new ShardStore(context, new TableMemory(), hasOptimizerState);
+        StepServer.registerHandler(context, store);
+        SegmentDonor.registerHandler(context, store);
+        Member member = Member.newBuilder()
+                .setName(name)
+                .setAddress(transport.getAddress())
+                .build();
+        return new LoopbackNode(context, new Cluster(transport), member, store.addCopy(0));
+    }
+
+    CompletableFuture<Void> runOnLoop(Runnable task) {
+        return CompletableFuture.runAsync(task, copy.getLoop());
+    }
+}

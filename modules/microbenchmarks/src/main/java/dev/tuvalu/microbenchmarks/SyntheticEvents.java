@@ -1,0 +1,35 @@
+package dev.tuvalu.microbenchmarks;
+
+import dev.tuvalu.core.data.EventBatch;
+import dev.tuvalu.workload.Population;
+import dev.tuvalu.workload.TrafficGenerator;
+import dev.tuvalu.workload.TrafficMix;
+
+/** A fixed sequence of peak-traffic events in memory, so that generating them is not part of a measurement. */
+final class SyntheticEvents {
+    interface EventConsumer {
+        void addEvent(long[] ids, boolean positive, long timestampMillis);
+    }
+
+    private final EventBatch events = new EventBatch(Population.FEATURES.size());
+
+    SyntheticEvents(long rowCount, int eventCount) {
+        new TrafficGenerator(new Population(rowCount, 1), TrafficMix.PEAK, 2).addEvents(events, eventCount);
+    }
+
+    void replayEvents(long eventsPerSecond, EventConsumer consumer) {
+        replayEvents(events, 0, eventsPerSecond, consumer);
+    }
+
+    /** Replays a batch that follows {@code previousEventCount} events of a stream. */
+    static void replayEvents(EventBatch events, long previousEventCount, long eventsPerSecond, EventConsumer consumer) {
+        var ids = new long[Population.FEATURES.size()];
+        for (int event = 0; event < events.getSize(); event++) {
+            for (int feature = 0; feature < ids.length; feature++) {
+                ids[feature] = events.getColumn(feature)[event];
+            }
+            consumer.addEvent(
+                    ids, events.getLabels()[event] == 1, 1000 * (previousEventCount + event) / eventsPerSecond);
+        }
+    }
+}

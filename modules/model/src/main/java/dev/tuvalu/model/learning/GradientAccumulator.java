@@ -1,0 +1,76 @@
+package dev.tuvalu.model.learning;
+
+import com.google.protobuf.ByteString;
+import dev.tuvalu.core.data.KeyBatch;
+import dev.tuvalu.core.data.RowBatch;
+import dev.tuvalu.core.data.RowUpdates;
+import dev.tuvalu.core.data.Schema;
+import dev.tuvalu.model.ModelSettings;
+import dev.tuvalu.model.RowGradients;
+import dev.tuvalu.model.RowOptimizer;
+
+/** The shard owner's side of training: sums the pushes of one step per row, and runs the optimizer once per row. */
+public final class GradientAccumulator implements RowUpdates {
+    private final GradientCodec codec = new GradientCodec();
+    private final KeyIndex keyIndex = new KeyIndex();
+    private final int dimension;
+    private final RowGradients sums;
+    private final RowOptimizer optimizer;
+    private final float[] embedding;
+
+    public GradientAccumulator(Schema schema, ModelSettings settings) {
+        dimension = schema.dimension();
+        sums = new RowGradients(dimension);
+        optimizer = new RowOptimizer(schema, settings);
+        embedding = new float[dimension];
+    }
+
+    /**
+     * Adds a result of {@link TrainingBatch#encodeGradients}.
+     *
+     * @throws IllegalArgumentException when its format version or size is wrong; nothing has changed then
+     */
+    public void addGradients(ByteString encoded) {
+        codec.addRows(encoded, keyIndex, sums);
+    }
+
+    public int getRowCount() {
+        return getKeys().getSize();
+    }
+
+    public void clear() {
+        keyIndex.clear();
+        sums.clear();
+    }
+
+    @Override
+    public KeyBatch getKeys() {
+        return keyIndex.getKeys();
+    }
+
+    @Override
+    public int getEventCount(int index) {
+        return sums.getEventCount(index);
+    }
+
+    @Override
+    public void initializeRow(int index, short[] weights, int offset) {
+        optimizer.initializeRow(getKeys().getFeature(index), getKeys().getId(index), weights, offset);
+    }
+
+    @Override
+    public int computeUpdate(
+            int index, short[] weights, int offset, long previousEventCount, int optimizerState, float[] update) {
+        float biasDrift = sums.getBiasDrift(index, weights[offset + dimension]);
+        int feature = getKeys().getFeature(index);
+        int nextState = optimizer.computeUpdate(feature, sums, index, biasDrift, optimizerState, update);
+        if (optimizer.hasEmbeddingDecay(feature)) {
+            for (int column = 0; column < dimension; column++) {
+                embedding[column] = weights[offset + column] * RowBatch.WEIGHT_UNIT;
+            }
+            long id = getKeys().getId(index);
+            optimizer.addEmbeddingDecay(feature, id, sums, index, biasDrift, optimizerState, embedding, 0, update);
+        }
+        return nextState;
+    }
+}

@@ -1,0 +1,91 @@
+package dev.tuvalu.model.learning;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.tuvalu.core.data.KeyBatch;
+import dev.tuvalu.core.data.RowBatch;
+import dev.tuvalu.model.RowGradients;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
+/**
+ * The row gradients that a worker pushes to one shard. No rows are encoded as zero bytes.
+ *
+ * <p>Format, little-endian: a uint8 version (1), then for each row its uint8 feature, uint24 event count, int64 ID and
+ * the values that {@link RowGradients} encodes.
+ */
+final class GradientCodec {
+    static final int MAX_EVENT_COUNT = (1 << 24) - 1;
+
+    private static final byte FORMAT_VERSION = 1;
+    private static final int HEADER_BYTES = 1;
+    private static final int ID_OFFSET = 4;
+    private static final int VALUES_OFFSET = 12;
+    private static final VarHandle INT32_LE =
+            MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final VarHandle INT64_LE =
+            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+    private final KeyBatch pushedKeys = new KeyBatch();
+    private byte[] buffer = new byte[0];
+    private int[] rows = new int[0];
+
+    static ByteString encodeRows(KeyBatch keys, RowBatch pulledRows, RowGradients gradients, int fromRow, int toRow) {
+        if (fromRow == toRow) {
+            return ByteString.EMPTY;
+        }
+        int rowBytes = VALUES_OFFSET + gradients.getEncodedBytes();
+        var bytes = new byte[HEADER_BYTES + (toRow - fromRow) * rowBytes];
+        bytes[0] = FORMAT_VERSION;
+        for (int row = fromRow, offset = HEADER_BYTES; row < toRow; row++, offset += rowBytes) {
+            INT32_LE.set(bytes, offset, gradients.getEventCount(row) << Byte.SIZE | keys.getFeature(row));
+            INT64_LE.set(bytes, offset + ID_OFFSET, keys.getId(row));
+            short pulledBias = pulledRows.getWeights()[(row + 1) * pulledRows.getRowLength() - 1];
+            gradients.encodeValues(row, pulledBias, bytes, offset + VALUES_OFFSET);
+        }
+        return UnsafeByteOperations.unsafeWrap(bytes);
+    }
+
+    /** Adds encoded rows to their keys' sums. A wrong version or size throws before anything changes. */
+    void addRows(ByteString encoded, KeyIndex index, RowGradients sums) {
+        int size = encoded.size();
+        if (size == 0) {
+            return;
+        }
+        if (encoded.byteAt(0) != FORMAT_VERSION) {
+            throw new IllegalArgumentException("The row gradients have format version %d; expected %d"
+                    .formatted(encoded.byteAt(0), FORMAT_VERSION));
+        }
+        int rowBytes = VALUES_OFFSET + sums.getEncodedBytes();
+        if ((size - HEADER_BYTES) % rowBytes != 0) {
+            throw new IllegalArgumentException(
+                    "The row gradients have %d bytes after the header; expected a multiple of %d"
+                            .formatted(size - HEADER_BYTES, rowBytes));
+        }
+        if (size > buffer.length) {
+            buffer = new byte[Math.max(size, buffer.length * 2)];
+        }
+        encoded.copyTo(buffer, 0);
+        int rowCount = size / rowBytes;
+        findRows(rowCount, rowBytes, index);
+        sums.growTo(index.getKeys().getSize());
+        for (int entry = 0; entry < rowCount; entry++) {
+            int offset = HEADER_BYTES + entry * rowBytes;
+            int eventCount = (int) INT32_LE.get(buffer, offset) >>> Byte.SIZE;
+            sums.addEncodedValues(rows[entry], eventCount, buffer, offset + VALUES_OFFSET);
+        }
+    }
+
+    private void findRows(int rowCount, int rowBytes, KeyIndex index) {
+        if (rowCount > rows.length) {
+            rows = new int[2 * rowCount];
+        }
+        pushedKeys.clear();
+        for (int entry = 0; entry < rowCount; entry++) {
+            int offset = HEADER_BYTES + entry * rowBytes;
+            pushedKeys.add(buffer[offset] & 0xFF, (long) INT64_LE.get(buffer, offset + ID_OFFSET));
+        }
+        index.addKeys(pushedKeys, rows);
+    }
+}

@@ -1,0 +1,85 @@
+package dev.tuvalu.model.learning;
+
+import com.google.protobuf.ByteString;
+import dev.tuvalu.core.data.KeyBatch;
+import dev.tuvalu.core.data.RowBatch;
+import dev.tuvalu.core.data.Schema;
+import dev.tuvalu.model.DenseNetwork;
+import dev.tuvalu.model.DenseOptimizer;
+import dev.tuvalu.model.ModelSettings;
+import dev.tuvalu.table.EncodedStep;
+import dev.tuvalu.table.RowReader;
+import dev.tuvalu.table.ShardTable;
+import dev.tuvalu.table.StepEncoder;
+import dev.tuvalu.table.TableLayout;
+import dev.tuvalu.table.TableMemory;
+import dev.tuvalu.table.TableSettings;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/**
+ * The committed state of a model, changed by the same encoded steps as a cluster's. It is sharded as a cluster is,
+ * because the sums and the rows of one shard's step stay in the L2 cache from the first push until the commit.
+ */
+final class LocalModel implements AutoCloseable {
+    /** The shard clock stands still, so no row expires. */
+    private static final long CLOCK_MILLIS = 0;
+
+    private final TableMemory memory;
+    private final ShardTable[] tables;
+    private final StepEncoder[] encoders;
+    private final GradientAccumulator accumulator;
+    private final DenseOptimizer denseOptimizer;
+    private final RowReader reader = new RowReader();
+    private final long[] versions;
+    private final SplittableRandom roundingRandom = new SplittableRandom(0);
+    private DenseNetwork network;
+    private ByteString denseState = ByteString.EMPTY;
+
+    LocalModel(Schema schema, ModelSettings settings, TableSettings tableSettings) {
+        memory = new TableMemory(tableSettings.maxMemoryBytes());
+        int shardCount = schema.shardCount();
+        // Each segment allocates a page for its first row, so the shards share the configured number of segments.
+        int segmentCount = Integer.highestOneBit(Math.max(1, tableSettings.segmentCount() / shardCount));
+        var layout = new TableLayout(schema.dimension(), schema.getFeatureCount(), segmentCount, true);
+        tables = new ShardTable[shardCount];
+        Arrays.setAll(tables, _ -> ShardTable.createEmpty(layout, memory));
+        encoders = new StepEncoder[shardCount];
+        Arrays.setAll(encoders, _ -> new StepEncoder(schema, tableSettings));
+        versions = new long[shardCount];
+        accumulator = new GradientAccumulator(schema, settings);
+        denseOptimizer = new DenseOptimizer(schema, settings);
+        network = DenseNetwork.createInitial(schema, settings);
+    }
+
+    DenseNetwork getNetwork() {
+        return network;
+    }
+
+    void readRows(KeyBatch keys, RowBatch rows) {
+        reader.readRows(tables, keys, rows, versions, false);
+    }
+
+    void commitRowStep(int shard, List<ByteString> rowGradients) {
+        if (rowGradients.isEmpty()) {
+            return;
+        }
+        accumulator.clear();
+        rowGradients.forEach(accumulator::addGradients);
+        ShardTable table = tables[shard];
+        EncodedStep step = encoders[shard].encodeStep(table, accumulator, CLOCK_MILLIS, roundingRandom);
+        table.applyStep(table.getMinVersion() + 1, CLOCK_MILLIS, step.rows(), step.optimizer());
+    }
+
+    void commitDenseStep(List<ByteString> denseGradients) {
+        DenseOptimizer.Result result = denseOptimizer.applyGradients(network, denseState, denseGradients);
+        network = result.network();
+        denseState = result.state();
+    }
+
+    @Override
+    public void close() {
+        memory.close();
+    }
+}

@@ -1,0 +1,35 @@
+package dev.tuvalu.model.learning;
+
+import java.util.Arrays;
+import java.util.stream.IntStream;
+
+/** A snapshot of one user's logits for an absent clip and author in each category. Rank 0 is the highest logit. */
+final class CategoryRanking {
+    private static final long ABSENT_ID = -1;
+
+    private final double[] logits;
+
+    CategoryRanking(TestTrainer trainer, long user, long[] categories) {
+        logits = Arrays.stream(categories)
+                .mapToDouble(category -> trainer.scoreEvent(user, ABSENT_ID, ABSENT_ID, category))
+                .map(score -> Math.log(score / (1 - score)))
+                .toArray();
+    }
+
+    /** Returns the index of the category at {@code rank}, or 0 if ties leave that rank unused. */
+    int findCategory(int rank) {
+        return IntStream.range(0, logits.length)
+                .filter(category -> computeRank(category) == rank)
+                .findFirst()
+                .orElse(0);
+    }
+
+    long computeRank(int category) {
+        return Arrays.stream(logits).filter(logit -> logit > logits[category]).count();
+    }
+
+    /** Returns the category's logit minus the mean logit. */
+    double computeAdvantage(int category) {
+        return logits[category] - Arrays.stream(logits).average().orElseThrow();
+    }
+}

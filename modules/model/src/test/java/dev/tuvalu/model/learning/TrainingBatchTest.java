@@ -1,0 +1,114 @@
+package dev.tuvalu.model.learning;
+
+import static dev.tuvalu.model.learning.TestTrainer.SCHEMA;
+import static dev.tuvalu.model.learning.TestTrainer.SETTINGS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.within;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.protobuf.ByteString;
+import dev.tuvalu.core.data.EventBatch;
+import dev.tuvalu.core.data.KeyBatch;
+import dev.tuvalu.model.DenseNetwork;
+import dev.tuvalu.model.DenseOptimizer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class TrainingBatchTest {
+    private record Key(int feature, long id) {}
+
+    private final DenseNetwork network = DenseNetwork.createInitial(SCHEMA, SETTINGS);
+    private final TrainingBatch batch = new TrainingBatch(SCHEMA, SETTINGS);
+    private final GradientAccumulator accumulator = new GradientAccumulator(SCHEMA, SETTINGS);
+
+    @Test
+    void deliversEachRowToItsShardWithItsExactEventCount() {
+        var random = new Random(1);
+        for (int eventCount : new int[] {1000, 1, 70_000, 0, 65}) {
+            var events = new EventBatch(4);
+            Multiset<Key> expected = HashMultiset.create();
+            for (int event = 0; event < eventCount; event++) {
+                long[] ids = {random.nextInt(500) - 1, (long) random.nextInt(5000) << 48, random.nextInt(50), 0};
+                events.add(ids, random.nextBoolean());
+                for (int feature = 0; feature < ids.length; feature++) {
+                    expected.add(new Key(feature, ids[feature]));
+                }
+            }
+
+            computeGradients(events);
+
+            Multiset<Key> actual = HashMultiset.create();
+            for (int shard = 0; shard < SCHEMA.shardCount(); shard++) {
+                accumulator.clear();
+                accumulator.addGradients(batch.encodeGradients(shard));
+                KeyBatch keys = accumulator.getKeys();
+                assertThat(keys.getSize()).isEqualTo(batch.getShardStart(shard + 1) - batch.getShardStart(shard));
+                for (int index = 0; index < keys.getSize(); index++) {
+                    assertThat(keys.getShard(index, SCHEMA.shardCount())).isEqualTo(shard);
+                    actual.add(new Key(keys.getFeature(index), keys.getId(index)), accumulator.getEventCount(index));
+                }
+            }
+            assertThat(actual).isEqualTo(expected);
+            assertThat(batch.getKeys().getSize())
+                    .isEqualTo(expected.elementSet().size());
+            var dense = new DenseOptimizer(SCHEMA, SETTINGS)
+                    .applyGradients(network, ByteString.EMPTY, List.of(batch.encodeDenseGradient()));
+            assertThat(dense.eventCount()).isEqualTo(eventCount);
+        }
+    }
+
+    @Test
+    void pushesOfOneStepGiveSameUpdateAsOneBatch() {
+        ByteString oneSkip = encodeUserGradients(1);
+        accumulator.addGradients(oneSkip);
+        accumulator.addGradients(oneSkip);
+        accumulator.addGradients(oneSkip);
+        float[] fromPushes = computeUserUpdate();
+
+        accumulator.clear();
+        accumulator.addGradients(encodeUserGradients(3));
+
+        assertThat(fromPushes).containsExactly(computeUserUpdate(), within(0.003f));
+        assertThat(fromPushes[SCHEMA.dimension()]).isNegative();
+        assertThat(Arrays.copyOf(fromPushes, SCHEMA.dimension())).doesNotContain(0f);
+    }
+
+    @Test
+    void refusesGradientsOfNewerVersionOrWrongSize() {
+        ByteString valid = encodeUserGradients(1);
+        ByteString newer = ByteString.copyFrom(new byte[] {2}).concat(valid.substring(1));
+
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> accumulator.addGradients(newer))
+                .withMessageContaining("format version 2");
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> accumulator.addGradients(valid.substring(0, valid.size() - 1)))
+                .withMessageContaining("expected a multiple of 54");
+        assertThat(accumulator.getRowCount()).isZero();
+    }
+
+    private void computeGradients(EventBatch events) {
+        batch.prepareEvents(events);
+        batch.computeGradients(network);
+    }
+
+    /** Returns the push to the user's shard, in which the user is the first row. All rows are absent. */
+    private ByteString encodeUserGradients(int skipCount) {
+        var events = new EventBatch(4);
+        for (int event = 0; event < skipCount; event++) {
+            events.add(new long[] {1, 2, 3, 4}, false);
+        }
+        computeGradients(events);
+        return batch.encodeGradients(KeyBatch.selectShard(KeyBatch.hashKey(0, 1), SCHEMA.shardCount()));
+    }
+
+    private float[] computeUserUpdate() {
+        var update = new float[SCHEMA.dimension() + 1];
+        accumulator.computeUpdate(0, new short[update.length], 0, 0, 0, update);
+        return update;
+    }
+}

@@ -1,5 +1,0 @@
-/**
- * Runs the production protocol classes against a virtual clock, network and storage. Everything runs on the thread that
- * calls {@link dev.tuvalu.simulator.Simulator}, and one seed determines every delay and fault.
- */
-package dev.tuvalu.simulator;

@@ -1,0 +1,137 @@
+package dev.tuvalu.testkit;
+
+import com.google.protobuf.MessageLite;
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.core.runtime.RpcMethod;
+import dev.tuvalu.core.runtime.Transport;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * The transport of one start of a process. Messages are passed by reference. A handler that fails with anything but a
+ * {@link TuvaluException} fails the run.
+ */
+final class SimulatedTransport implements Transport {
+    /** One request, from the caller's side. */
+    private final class Call<Q extends MessageLite, R extends MessageLite> {
+        final String target;
+        final RpcMethod<Q, R> method;
+        final Q request;
+        final CompletableFuture<R> result = new CompletableFuture<>();
+
+        Call(String target, RpcMethod<Q, R> method, Q request) {
+            this.target = target;
+            this.method = method;
+            this.request = request;
+        }
+
+        void sendResponse(R response) {
+            network.sendMessage(
+                    target,
+                    address,
+                    method.name(),
+                    response.getSerializedSize(),
+                    () -> ioLoop.execute(() -> result.complete(response)));
+        }
+
+        void sendFailure(TuvaluException failure) {
+            network.sendMessage(
+                    target,
+                    address,
+                    method.name(),
+                    0,
+                    () -> ioLoop.execute(() -> result.completeExceptionally(failure)));
+        }
+
+        TuvaluException createFailure(String reason) {
+            return new SimulatedFailure(reason + ": method=" + method.name() + ", address=" + target);
+        }
+    }
+
+    private final SimulatedNetwork network;
+    private final String address;
+    private final SimulatedEventLoop ioLoop;
+    private final Map<String, Function<?, ?>> handlers = new HashMap<>();
+    private final Set<Call<?, ?>> incomingCalls = new LinkedHashSet<>();
+
+    SimulatedTransport(SimulatedNetwork network, String address, SimulatedEventLoop ioLoop) {
+        this.network = network;
+        this.address = address;
+        this.ioLoop = ioLoop;
+    }
+
+    @Override
+    public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
+            String target, RpcMethod<Q, R> method, Q request, Duration timeout) {
+        var call = new Call<>(target, method, request);
+        if (ioLoop.isStopped()) {
+            return call.result;
+        }
+        EventLoop.Timer timer =
+                ioLoop.schedule(timeout, () -> call.result.completeExceptionally(call.createFailure("Timeout")));
+        var _ = call.result.whenComplete((_, _) -> timer.cancel());
+        if (network.isRequestDropped(address, request)) {
+            return call.result;
+        }
+        network.sendMessage(address, target, method.name(), request.getSerializedSize(), () -> {
+            SimulatedProcess process = network.getProcess(target);
+            if (process.isAlive()) {
+                process.getTransport().acceptCall(call);
+            } else {
+                call.sendFailure(call.createFailure("Connection refused"));
+            }
+        });
+        return call.result;
+    }
+
+    @Override
+    public <Q extends MessageLite, R extends MessageLite> void register(
+            RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
+        if (handlers.putIfAbsent(method.name(), handler) != null) {
+            throw new IllegalStateException("Duplicate handler: method=" + method.name());
+        }
+    }
+
+    /** Fails the unanswered calls, as the kernel does when it closes a dead process's sockets. */
+    void resetConnections() {
+        incomingCalls.forEach(call -> call.sendFailure(call.createFailure("Connection reset")));
+        incomingCalls.clear();
+    }
+
+    private <Q extends MessageLite, R extends MessageLite> void acceptCall(Call<Q, R> call) {
+        incomingCalls.add(call);
+        ioLoop.execute(() -> ioLoop.onComplete(
+                invokeHandler(call),
+                response -> {
+                    incomingCalls.remove(call);
+                    call.sendResponse(response);
+                },
+                error -> {
+                    if (!(error instanceof TuvaluException failure) || failure.getCode() == ErrorCode.INTERNAL) {
+                        throw new IllegalStateException("Handler failed: method=" + call.method.name(), error);
+                    }
+                    incomingCalls.remove(call);
+                    call.sendFailure(failure);
+                }));
+    }
+
+    @SuppressWarnings("unchecked") // A method's name determines its message types.
+    private <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> invokeHandler(Call<Q, R> call) {
+        var handler = (Function<Q, CompletableFuture<R>>) handlers.get(call.method.name());
+        if (handler == null) {
+            return CompletableFuture.failedFuture(call.createFailure("No handler"));
+        }
+        try {
+            return handler.apply(call.request);
+        } catch (TuvaluException failure) {
+            return CompletableFuture.failedFuture(failure);
+        }
+    }
+}
