@@ -1,6 +1,7 @@
 package dev.tuvalu.log;
 
 import com.google.protobuf.ByteString;
+import dev.tuvalu.api.v1.StorageStatus;
 import dev.tuvalu.core.storage.LedgerStore;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -45,6 +46,11 @@ public abstract class AppendInterceptor implements LedgerStore {
     @Override
     public CompletableFuture<List<LabeledLedger>> listLedgers() {
         return ledgers.listLedgers();
+    }
+
+    @Override
+    public StorageStatus getStatus() {
+        return ledgers.getStatus();
     }
 
     private final class InterceptedWriter implements LedgerWriter {

@@ -1,5 +1,7 @@
 package dev.tuvalu.log;
 
+import dev.tuvalu.api.v1.StatusResponse;
+import dev.tuvalu.api.v1.StorageStatus;
 import dev.tuvalu.core.proto.NodeReport;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.storage.Storage;
@@ -45,6 +47,12 @@ public final class StorageHealth {
                 .setAppendLatencyMillis(
                         suppressShortTime(monitor.getRecentLatency().toMillis()))
                 .build();
+    }
+
+    /** Adds the state of the storage nodes to a role's status. */
+    public StatusResponse.Builder completeStatus(StatusResponse.Builder response) {
+        StorageStatus status = monitor.getStatus();
+        return status.equals(StorageStatus.getDefaultInstance()) ? response : response.mergeStorage(status);
     }
 
     private static long suppressShortTime(long millis) {

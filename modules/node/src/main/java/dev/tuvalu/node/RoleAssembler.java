@@ -76,7 +76,7 @@ public final class RoleAssembler {
         var ingest = new IngestNode(context, cluster, health.getMonitoredStorage());
         MembershipClient membership = joinAsWriter(health, ingest::start, ingest::createReport);
         Supplier<StatusResponse.Builder> status =
-                () -> StatusResponse.newBuilder().addAllPartitions(ingest.listPartitions());
+                () -> health.completeStatus(StatusResponse.newBuilder().addAllPartitions(ingest.listPartitions()));
         var admin = createAdmin(membership, () -> health.isProbed() && ingest.isReady(), status, null);
         return new NodeServices(admin, ingest, null, null);
     }
@@ -87,7 +87,8 @@ public final class RoleAssembler {
         MembershipClient membership =
                 joinAsWriter(health, trainer::start, () -> trainer.getStore().addMemoryReport(trainer.createReport()));
         BooleanSupplier readiness = () -> health.isProbed() && trainer.isReady();
-        var admin = createAdmin(membership, readiness, trainer::buildStatus, trainer.getStore());
+        var admin = createAdmin(
+                membership, readiness, () -> health.completeStatus(trainer.buildStatus()), trainer.getStore());
         return new NodeServices(admin, null, null, trainer.getRowService());
     }
 

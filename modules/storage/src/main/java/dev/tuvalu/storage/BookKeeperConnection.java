@@ -2,6 +2,7 @@ package dev.tuvalu.storage;
 
 import static dev.tuvalu.storage.BlockingCalls.await;
 
+import com.google.common.net.HostAndPort;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +15,7 @@ import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.client.api.ListLedgersResult;
 import org.apache.bookkeeper.conf.ClientConfiguration;
 import org.apache.bookkeeper.net.BookieId;
+import org.apache.bookkeeper.net.BookieSocketAddress;
 import org.apache.bookkeeper.proto.BookieClient;
 import org.apache.zookeeper.ZooKeeper;
 
@@ -60,6 +62,12 @@ record BookKeeperConnection(
                 .flatMap(metadata -> metadata.getAllEnsembles().values().stream())
                 .flatMap(List::stream)
                 .collect(Collectors.toSet());
+    }
+
+    /** Fails with an unchecked exception when {@code bookie} is not registered. */
+    HostAndPort resolveAddress(BookieId bookie) {
+        BookieSocketAddress resolved = client.getBookieAddressResolver().resolve(bookie);
+        return HostAndPort.fromParts(resolved.getHostName(), resolved.getPort());
     }
 
     /** The client forgets the bookies' addresses when its ZooKeeper session is replaced, and reloads them late. */

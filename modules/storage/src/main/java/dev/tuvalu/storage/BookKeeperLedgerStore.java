@@ -8,11 +8,13 @@ import com.google.common.cache.RemovalListener;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.api.v1.StorageStatus;
 import dev.tuvalu.core.storage.LedgerStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.LedgerHandle;
 import org.apache.bookkeeper.client.api.DigestType;
@@ -34,6 +36,7 @@ final class BookKeeperLedgerStore implements LedgerStore {
     private final CompletableFuture<BookKeeperConnection> connection;
     private final ZooKeeper zooKeeper;
     private final String cluster;
+    private final Supplier<StorageStatus> status;
     /** Each handle follows its ledger's metadata, so it finds the copies that move. */
     private final Cache<Long, ReadHandle> readHandles = CacheBuilder.newBuilder()
             .expireAfterWrite(Duration.ofSeconds(30))
@@ -44,7 +47,12 @@ final class BookKeeperLedgerStore implements LedgerStore {
         T run(BookKeeperConnection bookKeeper) throws Exception;
     }
 
-    BookKeeperLedgerStore(CompletableFuture<BookKeeperConnection> connection, ZooKeeper zooKeeper, String cluster) {
+    BookKeeperLedgerStore(
+            CompletableFuture<BookKeeperConnection> connection,
+            ZooKeeper zooKeeper,
+            String cluster,
+            Supplier<StorageStatus> status) {
+        this.status = status;
         this.connection = connection;
         this.zooKeeper = zooKeeper;
         this.cluster = cluster;
@@ -136,6 +144,11 @@ final class BookKeeperLedgerStore implements LedgerStore {
             }
             return ledgers;
         });
+    }
+
+    @Override
+    public StorageStatus getStatus() {
+        return status.get();
     }
 
     /** Every operation is safe to repeat: a repeated creation only leaves a labeled ledger for garbage collection. */

@@ -49,6 +49,10 @@ public final class MachineAwarePlacement implements EnsemblePlacementPolicy {
         return readOnlyBookies;
     }
 
+    Set<BookieId> getSuspectedBookies() {
+        return suspectedBookies;
+    }
+
     void setSuspectedBookies(Set<BookieId> bookies) {
         suspectedBookies = Set.copyOf(bookies);
     }

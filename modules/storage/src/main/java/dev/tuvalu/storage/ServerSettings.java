@@ -8,6 +8,7 @@ import java.time.Duration;
 
 /** What a coordinator or a storage node needs besides {@link StorageSettings}; reference.conf describes each value. */
 record ServerSettings(
+        String name,
         HostAndPort address,
         String machine,
         Path dataDirectory,
@@ -27,6 +28,7 @@ record ServerSettings(
             throw new ConfigException.BadValue("node.data_directory", "coordinators and storage nodes require it");
         }
         return new ServerSettings(
+                config.getString("node.name"),
                 HostAndPort.fromParts(host, config.getInt("node.port")),
                 machine.isEmpty() ? host : machine,
                 Path.of(dataDirectory).toAbsolutePath(),

@@ -6,19 +6,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.net.HostAndPort;
 import com.typesafe.config.Config;
 import dev.tuvalu.core.storage.Storage;
-import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
-import java.util.function.Function;
-import java.util.function.Supplier;
 import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.conf.ClientConfiguration;
-import org.apache.bookkeeper.net.BookieId;
 import org.apache.bookkeeper.util.BookKeeperConstants;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.ZooKeeper;
@@ -38,14 +32,17 @@ public final class StorageClient implements AutoCloseable {
     private final ZooKeeper zooKeeper;
     private final ClientConfiguration configuration;
     private final CompletableFuture<BookKeeperConnection> connection = new CompletableFuture<>();
+    private final StorageMonitor monitor;
     private final Storage storage;
 
     private StorageClient(ZooKeeper zooKeeper, StorageSettings settings, ClientConfiguration configuration) {
         this.zooKeeper = zooKeeper;
         this.configuration = configuration;
+        var metadata = new ZooKeeperMetadataStore(zooKeeper, settings.metadataRoot());
+        monitor = new StorageMonitor(connection, zooKeeper, settings.ledgerRoot(), new StorageMembership(metadata));
         storage = new Storage(
-                new ZooKeeperMetadataStore(zooKeeper, settings.metadataRoot()),
-                new BookKeeperLedgerStore(connection, zooKeeper, settings.metadataRoot()));
+                metadata,
+                new BookKeeperLedgerStore(connection, zooKeeper, settings.metadataRoot(), monitor::getStatus));
     }
 
     /** Validates the configuration and returns without waiting for the services. */
@@ -79,21 +76,25 @@ public final class StorageClient implements AutoCloseable {
 
     /** Registers the gauges of this client's view of the storage nodes. They are NaN until it has connected. */
     public void registerMeters(MeterRegistry registry) {
-        registerNodeGauge(registry, "writable", MachineAwarePlacement::getWritableBookies);
-        registerNodeGauge(registry, "read_only", MachineAwarePlacement::getReadOnlyBookies);
+        monitor.registerMeters(registry);
     }
 
     /**
-     * Blocks until the storage node at {@code address} is read-only and every ledger has all of its copies elsewhere.
+     * Blocks until the storage node at {@code address} is read-only or absent, and every ledger has all of its copies
+     * elsewhere. The cluster then no longer expects the node.
      */
     public void drainStorageNode(HostAndPort address, Duration timeout) throws Exception {
         BookKeeperConnection bookKeeper =
                 await(BlockingCalls.startCall("connect to the coordinators", () -> await(connection)));
-        new StorageDrain(bookKeeper, configuration, new DrainRequests(storage.metadata()), address).drainNode(timeout);
+        var membership = new StorageMembership(storage.metadata());
+        new StorageDrain(bookKeeper, configuration, new DrainRequests(storage.metadata()), membership, address)
+                .drainNode(timeout);
+        membership.removeMember(address);
     }
 
     @Override
     public void close() {
+        monitor.close();
         try {
             if (!connection.cancel(false)) {
                 connection.resultNow().close();
@@ -104,17 +105,6 @@ public final class StorageClient implements AutoCloseable {
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
-    }
-
-    private void registerNodeGauge(
-            MeterRegistry registry, String state, Function<MachineAwarePlacement, Set<BookieId>> getBookies) {
-        Supplier<Number> countNodes = () -> connection.state() == Future.State.SUCCESS
-                ? getBookies.apply(connection.resultNow().placement()).size()
-                : Double.NaN;
-        Gauge.builder("tuvalu.storage.nodes", countNodes)
-                .description("Storage nodes that are registered with the coordinators")
-                .tag("state", state)
-                .register(registry);
     }
 
     /** Returns an empty ID for external bookies whose metadata has none. */

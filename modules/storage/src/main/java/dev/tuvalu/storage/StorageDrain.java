@@ -22,7 +22,6 @@ import org.apache.bookkeeper.client.BookKeeperAdmin;
 import org.apache.bookkeeper.conf.ClientConfiguration;
 import org.apache.bookkeeper.discover.RegistrationClient;
 import org.apache.bookkeeper.net.BookieId;
-import org.apache.bookkeeper.net.BookieSocketAddress;
 import org.apache.zookeeper.KeeperException;
 
 /**
@@ -48,6 +47,7 @@ final class StorageDrain {
             BookKeeperConnection bookKeeper,
             ClientConfiguration configuration,
             DrainRequests requests,
+            StorageMembership membership,
             HostAndPort address)
             throws Exception {
         this.bookKeeper = bookKeeper;
@@ -56,7 +56,7 @@ final class StorageDrain {
         this.registry = bookKeeper.client().getMetadataClientDriver().getRegistrationClient();
         this.requests = requests;
         this.address = address;
-        this.bookie = findBookie();
+        this.bookie = findBookie(membership);
     }
 
     /** Returns when no ledger refers to the node. */
@@ -143,25 +143,22 @@ final class StorageDrain {
         return ledgerIds;
     }
 
-    private BookieId findBookie() throws Exception {
+    private BookieId findBookie(StorageMembership membership) throws Exception {
         Set<BookieId> registered = Sets.union(
                 await(registry.getWritableBookies()).getValue(),
                 await(registry.getReadOnlyBookies()).getValue());
         Optional<BookieId> found = registered.stream()
-                .filter(candidate -> resolveAddress(candidate).equals(address))
+                .filter(candidate -> bookKeeper.resolveAddress(candidate).equals(address))
                 .findAny();
+        if (found.isEmpty()) {
+            found = membership.findMember(address).map(member -> BookieId.parse(member.getBookieId()));
+        }
         checkArgument(
                 found.isPresent(),
                 "No storage node runs at %s; expected one of %s",
                 address,
-                registered.stream().map(this::resolveAddress).toList());
+                registered.stream().map(bookKeeper::resolveAddress).toList());
         return found.orElseThrow();
-    }
-
-    private HostAndPort resolveAddress(BookieId candidate) {
-        BookieSocketAddress resolved =
-                bookKeeper.client().getBookieAddressResolver().resolve(candidate);
-        return HostAndPort.fromParts(resolved.getHostName(), resolved.getPort());
     }
 
     private long getRemainingNanos(Duration sinceStart) {

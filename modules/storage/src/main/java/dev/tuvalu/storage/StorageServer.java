@@ -114,7 +114,7 @@ public final class StorageServer implements AutoCloseable {
         BookieRegistry registry = BookieRegistry.connect(configuration);
         var metadata = new ZooKeeperMetadataStore(registry.getZooKeeper(), storageSettings.metadataRoot());
         BookieDisk disk = new BookieDisk(settings, registry, metadata);
-        DiskCounter counter = prepareDiskWithRetries(disk, registry);
+        DiskCounter counter = prepareDiskWithRetries(disk, registry, new StorageMembership(metadata));
         Thread.sleep(MIN_RESTART_DURATION.minusNanos(System.nanoTime() - lockedAtNanos));
         EmbeddedServer server = EmbeddedServer.builder(new BookieConfiguration(configuration))
                 .metadataDriver(registry)
@@ -150,11 +150,13 @@ public final class StorageServer implements AutoCloseable {
     }
 
     /** Every step is idempotent, so an outage of ZooKeeper only delays the start. */
-    private DiskCounter prepareDiskWithRetries(BookieDisk disk, BookieRegistry registry) throws Exception {
+    private DiskCounter prepareDiskWithRetries(BookieDisk disk, BookieRegistry registry, StorageMembership membership)
+            throws Exception {
         while (true) {
             try {
                 DiskCounter counter = disk.prepareDisk(configuration);
                 registry.waitUntilAddressIsFree(configuration.getBookieId(), settings.address());
+                membership.addMember(configuration.getBookieId(), settings);
                 return counter;
             } catch (TuvaluException | KeeperException | BookieException e) {
                 LOGGER.info("Waiting for ZooKeeper: {}", e.getMessage());

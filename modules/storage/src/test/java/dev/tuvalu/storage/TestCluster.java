@@ -187,11 +187,18 @@ final class TestCluster implements AutoCloseable {
     private NodeProcess createNode(Path directory, String role, int index, int port) {
         String name = role + "-" + index;
         return new NodeProcess(config.withFallback(ConfigFactory.parseMap(Map.of(
-                "node.role", role,
-                "node.machine", name,
-                "node.port", port,
-                "node.create_cluster", true,
-                "node.data_directory", directory.resolve(name).toString()))));
+                "node.role",
+                role,
+                "node.name",
+                name,
+                "node.machine",
+                name,
+                "node.port",
+                port,
+                "node.create_cluster",
+                true,
+                "node.data_directory",
+                directory.resolve(name).toString()))));
     }
 
     private static ServerSocket reservePortBlock() throws IOException {

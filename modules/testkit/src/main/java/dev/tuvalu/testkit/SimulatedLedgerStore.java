@@ -1,6 +1,7 @@
 package dev.tuvalu.testkit;
 
 import com.google.protobuf.ByteString;
+import dev.tuvalu.api.v1.StorageStatus;
 import dev.tuvalu.core.storage.LedgerStore;
 import dev.tuvalu.core.storage.LedgerStore.LabeledLedger;
 import dev.tuvalu.core.storage.LedgerStore.LedgerLabel;
@@ -19,6 +20,7 @@ public final class SimulatedLedgerStore {
     private final StoreConditions conditions;
     private final List<SimulatedLedger> ledgers = new ArrayList<>();
     private CommitListener commitListener = (_, _, _) -> {};
+    private StorageStatus status = StorageStatus.getDefaultInstance();
 
     SimulatedLedgerStore(Simulator simulator) {
         this.simulator = simulator;
@@ -31,6 +33,11 @@ public final class SimulatedLedgerStore {
 
     public void setCommitListener(CommitListener commitListener) {
         this.commitListener = commitListener;
+    }
+
+    /** Sets what every client reports about the storage nodes. It has no effect on the ledgers. */
+    public void setStatus(StorageStatus status) {
+        this.status = status;
     }
 
     /** Lists the ledgers that have not been deleted, in order of creation. */
@@ -111,6 +118,11 @@ public final class SimulatedLedgerStore {
             @Override
             public CompletableFuture<List<LabeledLedger>> listLedgers() {
                 return conditions.submitOperation(client, SimulatedLedgerStore.this::listLedgers);
+            }
+
+            @Override
+            public StorageStatus getStatus() {
+                return status;
             }
         };
     }

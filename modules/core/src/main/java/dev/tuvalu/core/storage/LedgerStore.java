@@ -1,6 +1,7 @@
 package dev.tuvalu.core.storage;
 
 import com.google.protobuf.ByteString;
+import dev.tuvalu.api.v1.StorageStatus;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -52,4 +53,7 @@ public interface LedgerStore {
 
     /** Lists this cluster's ledgers, for garbage collection. */
     CompletableFuture<List<LabeledLedger>> listLedgers();
+
+    /** Returns the latest known state of the storage nodes, which lists none until they are known. Never blocks. */
+    StorageStatus getStatus();
 }
