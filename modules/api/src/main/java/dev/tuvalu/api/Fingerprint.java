@@ -2,75 +2,85 @@ package dev.tuvalu.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
-import com.google.protobuf.ByteString;
 import dev.tuvalu.api.v1.Column;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.BitSet;
 import java.util.Comparator;
+import java.util.List;
 
 /**
- * The identity of a batch, which selects its partition and detects its retries.
+ * The identity of a batch, which detects its retries: the first 16 bytes of a SHA-256, as two little-endian halves.
  *
- * <p>Fingerprints are stored in the event log, so the definition below must never change. It is MurmurHash3 x64 128
- * with seed 0 over these little-endian fields, where a string is its int32 length followed by its UTF-8 bytes:
+ * <p>The input is a sequence of sections by ascending tag, each a uint8 tag, an int32 length and that many bytes.
+ * Integers are little-endian, and strings are UTF-8.
  *
  * <pre>
- * string  batch_id
- * int32   column count
- * for each column, by ascending feature name: string feature, int32 ID count, int64 IDs
- * for each event: int64, the first 8 bytes of the same hash function over the UTF-8 bytes of its action name
+ * tag 1  batch_id
+ * tag 2  one per column, by ascending feature name: int32 name length, name, int64 IDs
+ * tag 3  one per action name that an event uses, ascending: the name
+ * tag 4  for each event: uint8 index into the sections of tag 3
  * </pre>
  *
- * {@code low} is the first 8 bytes of the result and {@code high} the last 8, both little-endian.
+ * Fingerprints are stored, so that of an existing batch must never change. A new field of the request gets a new tag,
+ * and has no section in a batch that does not use it.
  */
 public record Fingerprint(long high, long low) {
-    private static final HashFunction HASH_FUNCTION = Hashing.murmur3_128();
+    private static final byte BATCH_ID_TAG = 1;
+    private static final byte COLUMN_TAG = 2;
+    private static final byte ACTION_NAME_TAG = 3;
+    private static final byte ACTIONS_TAG = 4;
 
-    /** Hashes a batch. Throws {@code INVALID_ARGUMENT} if an action is not an index into action_names. */
+    /** Hashes a batch whose actions are valid indexes into action_names. */
     public static Fingerprint compute(SendEventsRequest request) {
-        Hasher hasher = HASH_FUNCTION.newHasher();
-        hashString(hasher, request.getBatchId());
-        hasher.putInt(request.getColumnsCount());
+        Hasher hasher = Hashing.sha256().newHasher();
+        hashSection(hasher, BATCH_ID_TAG, request.getBatchId().getBytes(UTF_8));
         request.getColumnsList().stream()
                 .sorted(Comparator.comparing(Column::getFeature))
-                .forEachOrdered(column -> hashColumn(hasher, column));
+                .forEachOrdered(column -> hashSection(hasher, COLUMN_TAG, encodeColumn(column)));
         hashActions(hasher, request);
         ByteBuffer hash = ByteBuffer.wrap(hasher.hash().asBytes()).order(ByteOrder.LITTLE_ENDIAN);
         return new Fingerprint(hash.getLong(Long.BYTES), hash.getLong(0));
     }
 
-    public int selectPartition(int partitionCount) {
-        return (int) Long.remainderUnsigned(high, partitionCount);
-    }
-
-    private static void hashColumn(Hasher hasher, Column column) {
-        hashString(hasher, column.getFeature());
-        hasher.putInt(column.getIdsCount());
+    private static byte[] encodeColumn(Column column) {
+        byte[] name = column.getFeature().getBytes(UTF_8);
+        ByteBuffer section = ByteBuffer.allocate(Integer.BYTES + name.length + column.getIdsCount() * Long.BYTES)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .putInt(name.length)
+                .put(name);
         for (int index = 0; index < column.getIdsCount(); index++) {
-            hasher.putLong(column.getIds(index));
+            section.putLong(column.getIds(index));
         }
+        return section.array();
     }
 
+    /** Renumbers the actions, so that the order, duplicates and unused elements of action_names have no effect. */
     private static void hashActions(Hasher hasher, SendEventsRequest request) {
-        long[] nameHashes = request.getActionNamesList().stream()
-                .mapToLong(name -> HASH_FUNCTION.hashString(name, UTF_8).asLong())
-                .toArray();
-        ByteString actions = request.getActions();
-        for (int event = 0; event < actions.size(); event++) {
-            int nameIndex = Byte.toUnsignedInt(actions.byteAt(event));
-            if (nameIndex >= nameHashes.length) {
-                throw ErrorMessages.createActionIndexError(event, nameIndex, nameHashes.length);
-            }
-            hasher.putLong(nameHashes[nameIndex]);
+        byte[] actions = request.getActions().toByteArray();
+        var usedIndexes = new BitSet();
+        for (byte action : actions) {
+            usedIndexes.set(Byte.toUnsignedInt(action));
         }
+        List<String> names = usedIndexes.stream()
+                .mapToObj(request::getActionNames)
+                .distinct()
+                .sorted()
+                .toList();
+        var sortedIndexes = new byte[usedIndexes.length()];
+        usedIndexes.stream()
+                .forEach(index -> sortedIndexes[index] = (byte) names.indexOf(request.getActionNames(index)));
+        for (int event = 0; event < actions.length; event++) {
+            actions[event] = sortedIndexes[Byte.toUnsignedInt(actions[event])];
+        }
+        names.forEach(name -> hashSection(hasher, ACTION_NAME_TAG, name.getBytes(UTF_8)));
+        hashSection(hasher, ACTIONS_TAG, actions);
     }
 
-    private static void hashString(Hasher hasher, String text) {
-        byte[] bytes = text.getBytes(UTF_8);
-        hasher.putInt(bytes.length).putBytes(bytes);
+    private static void hashSection(Hasher hasher, byte tag, byte[] content) {
+        hasher.putByte(tag).putInt(content.length).putBytes(content);
     }
 }

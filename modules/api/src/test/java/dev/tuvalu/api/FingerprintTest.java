@@ -16,9 +16,11 @@ class FingerprintTest {
     /** The expected values come from a separate implementation of the specification. Stored logs depend on them. */
     @Test
     void matchesTheStoredDefinition() {
-        Fingerprint fingerprint = Fingerprint.compute(createBatch().build());
-        assertThat(fingerprint).isEqualTo(new Fingerprint(0x925385974acf7ac8L, 0x5b77f5e14a4bd8f8L));
-        assertThat(fingerprint.selectPartition(13)).isEqualTo(0);
+        assertThat(Fingerprint.compute(createBatch().build()))
+                .isEqualTo(new Fingerprint(0x42e59183fea63827L, 0x134fb55afbbf53baL));
+        RoutingHash routingHash = RoutingHash.compute(createBatch().build());
+        assertThat(routingHash).isEqualTo(new RoutingHash(0x925385974acf7ac8L, 0x5b77f5e14a4bd8f8L));
+        assertThat(routingHash.selectPartition(13)).isEqualTo(0);
     }
 
     @Test
@@ -32,6 +34,8 @@ class FingerprintTest {
                 .setPreviousToken(Token.of(0, 1).encode());
         assertThat(Fingerprint.compute(reencoded.build()))
                 .isEqualTo(Fingerprint.compute(createBatch().build()));
+        assertThat(RoutingHash.compute(reencoded.build()))
+                .isEqualTo(RoutingHash.compute(createBatch().build()));
     }
 
     @Test

@@ -7,9 +7,9 @@ import com.google.common.base.Throwables;
 import com.google.protobuf.MessageLite;
 import dev.tuvalu.api.ByteBudget;
 import dev.tuvalu.api.ErrorMessages;
-import dev.tuvalu.api.Fingerprint;
 import dev.tuvalu.api.Limits;
 import dev.tuvalu.api.RetryBudget;
+import dev.tuvalu.api.RoutingHash;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.BarrierRequest;
 import dev.tuvalu.api.v1.RowsRequest;
@@ -85,13 +85,13 @@ public final class TuvaluClient implements AutoCloseable {
     }
 
     public CompletableFuture<TokenResponse> sendEvents(SendEventsRequest request, CallListener listener) {
-        Fingerprint fingerprint;
+        RoutingHash routingHash;
         try {
-            fingerprint = Fingerprint.compute(request);
+            routingHash = RoutingHash.compute(request);
         } catch (TuvaluException error) {
             return CompletableFuture.failedFuture(error);
         }
-        CallPolicy<TokenResponse> policy = createIngestPolicy((previous, _) -> selectLeader(fingerprint, previous));
+        CallPolicy<TokenResponse> policy = createIngestPolicy((previous, _) -> selectLeader(routingHash, previous));
         return startCall(ingestBytes, policy, listener, request, node -> node.sendEvents(request));
     }
 
@@ -176,10 +176,10 @@ public final class TuvaluClient implements AutoCloseable {
     }
 
     /** Every ingest node forwards batches to their leaders, so a suspected leader can be bypassed. */
-    private @Nullable Endpoint selectLeader(Fingerprint fingerprint, @Nullable Endpoint previous) {
+    private @Nullable Endpoint selectLeader(RoutingHash routingHash, @Nullable Endpoint previous) {
         Routes routes = tracker.getRoutes();
         int partitionCount = routes.topology().getPartitionLeadersCount();
-        Endpoint leader = partitionCount == 0 ? null : routes.findLeader(fingerprint.selectPartition(partitionCount));
+        Endpoint leader = partitionCount == 0 ? null : routes.findLeader(routingHash.selectPartition(partitionCount));
         return leader != null && !leader.isSuspected() ? leader : selectIngestNode(previous);
     }
 

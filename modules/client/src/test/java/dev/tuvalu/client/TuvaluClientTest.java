@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.tuvalu.api.ErrorCode;
-import dev.tuvalu.api.Fingerprint;
+import dev.tuvalu.api.RoutingHash;
 import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.client.FakeCluster.Node;
@@ -60,7 +60,7 @@ class TuvaluClientTest {
                 for (int index = 0; index < 30; index++) {
                     SendEventsRequest batch = createBatch(UUID.randomUUID().toString());
                     client.sendEvents(batch).join();
-                    Node leader = cluster.nodes.get(Fingerprint.compute(batch).selectPartition(2));
+                    Node leader = cluster.nodes.get(RoutingHash.compute(batch).selectPartition(2));
                     assertThat(leader.batches).contains(batch);
                 }
             });

@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.sun.management.ThreadMXBean;
 import com.typesafe.config.Config;
 import com.typesafe.config.ConfigFactory;
-import dev.tuvalu.api.Fingerprint;
+import dev.tuvalu.api.RoutingHash;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.api.v1.ScoreResponse;
@@ -74,7 +74,7 @@ final class BenchmarkServer implements ScoringService, IngestService {
     @Override
     public CompletableFuture<TokenResponse> sendEvents(SendEventsRequest request) {
         requestCount.increment();
-        Token token = Token.of(Fingerprint.compute(request).selectPartition(SHARD_COUNT), 1);
+        Token token = Token.of(RoutingHash.compute(request).selectPartition(SHARD_COUNT), 1);
         return completedFuture(
                 TokenResponse.newBuilder().setToken(token.encode()).build());
     }

@@ -3,6 +3,7 @@ package dev.tuvalu.ingest;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tuvalu.api.Fingerprint;
+import dev.tuvalu.api.RoutingHash;
 import dev.tuvalu.api.v1.Column;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.core.data.Schema;
@@ -17,7 +18,10 @@ final class BatchEncoder {
 
     static StoredBatch encodeBatch(Schema schema, SendEventsRequest request) {
         Fingerprint fingerprint = Fingerprint.compute(request);
+        RoutingHash routingHash = RoutingHash.compute(request);
         return StoredBatch.newBuilder()
+                .setRoutingHashHigh(routingHash.high())
+                .setRoutingHashLow(routingHash.low())
                 .setFingerprintHigh(fingerprint.high())
                 .setFingerprintLow(fingerprint.low())
                 .setIds(encodeIds(schema, request))

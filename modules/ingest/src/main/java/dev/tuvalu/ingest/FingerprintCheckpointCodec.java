@@ -11,7 +11,7 @@ import java.util.List;
 /** Encodes and decodes the chunks of a fingerprint checkpoint, which {@code ingest.proto} specifies. */
 final class FingerprintCheckpointCodec {
     private static final String FORMAT = "fingerprint checkpoint";
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
 
     private FingerprintCheckpointCodec() {}
 
@@ -24,8 +24,12 @@ final class FingerprintCheckpointCodec {
 
     static PartitionHeader decodeHeader(ByteString bytes) {
         PartitionHeader header = parseMessage(FORMAT, PartitionHeader.parser(), bytes);
-        checkVersion(FORMAT, header.getFormatVersion(), FORMAT_VERSION);
-        return header;
+        checkVersion(FORMAT, header.getFormatVersion(), 1, FORMAT_VERSION);
+        return header.getFormatVersion() == 1
+                ? header.toBuilder()
+                        .setLastRoutingHashSecond(FingerprintIndex.convertToSecond(header.getClockMillis()))
+                        .build()
+                : header;
     }
 
     static List<ByteString> decodeSegments(ByteString bytes) {

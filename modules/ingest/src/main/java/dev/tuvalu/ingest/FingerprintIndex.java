@@ -13,6 +13,9 @@ import java.util.List;
  *
  * <p>Age is measured on the partition's clock. A leader continues it from the value in the checkpoint, at the rate of
  * its own monotonic clock, so it never runs faster than real time and no fingerprint expires early.
+ *
+ * <p>A batch in an entry of format version 1 has no fingerprint, so the set lists its routing hash. Routing hashes are
+ * looked up only until the last of those batches has expired.
  */
 final class FingerprintIndex {
     private static final long NANOS_PER_MILLI = 1_000_000;
@@ -24,16 +27,23 @@ final class FingerprintIndex {
     private final long horizonSeconds;
     private final long clockOriginNanos;
     private long size;
+    private int lastRoutingHashSecond;
 
     /** Restores the clock and the counts; the caller loads the segments of {@link #getSet}. */
     FingerprintIndex(EventLoop loop, Duration retryHorizon, PartitionHeader header) {
         this.loop = loop;
         this.horizonSeconds = Math.ceilDiv(retryHorizon.toMillis(), MILLIS_PER_SECOND);
         this.clockOriginNanos = loop.getNanos() - header.getClockMillis() * NANOS_PER_MILLI;
+        this.lastRoutingHashSecond = header.getLastRoutingHashSecond();
         for (SecondCount count : header.getCountsList()) {
             counts.add(count.toBuilder());
             size += count.getFingerprintCount();
         }
+    }
+
+    /** Returns the positive number of the second that contains a time of the partition's clock. */
+    static int convertToSecond(long clockMillis) {
+        return Math.toIntExact(1 + clockMillis / MILLIS_PER_SECOND);
     }
 
     FingerprintSet getSet() {
@@ -45,18 +55,25 @@ final class FingerprintIndex {
     }
 
     boolean contains(StoredBatch batch) {
-        return set.contains(batch.getFingerprintHigh(), batch.getFingerprintLow());
+        return set.contains(batch.getFingerprintHigh(), batch.getFingerprintLow())
+                || (!set.isExpired(lastRoutingHashSecond)
+                        && set.contains(batch.getRoutingHashHigh(), batch.getRoutingHashLow()));
     }
 
     /** Adds the batches of one committed entry. Heartbeats have none, but keep expiry running. */
     void addBatches(List<StoredBatch> batches) {
-        int second = Math.toIntExact(1 + getClockMillis() / MILLIS_PER_SECOND);
+        int second = convertToSecond(getClockMillis());
         expireBefore((int) Math.max(0, second - horizonSeconds));
         if (batches.isEmpty()) {
             return;
         }
         for (StoredBatch batch : batches) {
-            set.add(batch.getFingerprintHigh(), batch.getFingerprintLow(), second);
+            if (batch.hasFingerprintHigh()) {
+                set.add(batch.getFingerprintHigh(), batch.getFingerprintLow(), second);
+            } else {
+                set.add(batch.getRoutingHashHigh(), batch.getRoutingHashLow(), second);
+                lastRoutingHashSecond = second;
+            }
         }
         if (counts.isEmpty() || counts.getLast().getSecond() != second) {
             counts.add(SecondCount.newBuilder().setSecond(second));
@@ -66,7 +83,7 @@ final class FingerprintIndex {
     }
 
     void writeHeader(PartitionHeader.Builder header) {
-        header.setClockMillis(getClockMillis());
+        header.setClockMillis(getClockMillis()).setLastRoutingHashSecond(lastRoutingHashSecond);
         counts.forEach(header::addCounts);
     }
 

@@ -74,6 +74,10 @@ final class FingerprintSet {
         segments[index].put(high, low, second);
     }
 
+    boolean isExpired(int second) {
+        return second < oldestSecond;
+    }
+
     void expireBefore(int second) {
         oldestSecond = Math.max(oldestSecond, second);
     }
@@ -104,7 +108,7 @@ final class FingerprintSet {
         segments[index] = segment;
     }
 
-    /** Uses the low half, because the high half selects the partition and is not uniform within one. */
+    /** Uses the low half, because the high half of a routing hash is not uniform within one partition. */
     private static int selectSegment(long low) {
         return (int) low & (SEGMENT_COUNT - 1);
     }

@@ -3,6 +3,7 @@ package dev.tuvalu.ingest;
 import static dev.tuvalu.ingest.Futures.callOnLoop;
 
 import com.google.common.primitives.Longs;
+import dev.tuvalu.api.RoutingHash;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.PartitionStatus;
@@ -225,7 +226,8 @@ public final class IngestNode implements IngestService {
     }
 
     private int selectPartition(StoredBatch batch) {
-        return BatchEncoder.getFingerprint(batch).selectPartition(partitions.size());
+        return new RoutingHash(batch.getRoutingHashHigh(), batch.getRoutingHashLow())
+                .selectPartition(partitions.size());
     }
 
     private static TokenResponse createResponse(Token token) {

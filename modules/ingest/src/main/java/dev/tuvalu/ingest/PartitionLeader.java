@@ -90,10 +90,11 @@ final class PartitionLeader {
         if (refusal != null) {
             return CompletableFuture.failedFuture(refusal);
         }
+        StoredBatch logged = batch.toBuilder().clearRoutingHashHigh().clearRoutingHashLow().build();
         var endOffset = new CompletableFuture<Long>();
         uncommittedBatches.put(fingerprint, new UncommittedBatch(endOffset, loop.getNanos()));
-        uncommittedBytes += batch.getSerializedSize();
-        queuedBatches.add(batch);
+        uncommittedBytes += logged.getSerializedSize();
+        queuedBatches.add(logged);
         scheduleFlush();
         return endOffset;
     }

@@ -4,6 +4,7 @@ import static dev.tuvalu.ingest.TestBatches.createBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.RoutingHash;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.SendEventsRequest;
@@ -11,6 +12,7 @@ import dev.tuvalu.ingest.IngestCluster.Node;
 import dev.tuvalu.log.Log;
 import dev.tuvalu.log.LogSettings;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -66,6 +68,17 @@ final class DeduplicationTest {
 
         assertThat(countCopiesAfterRetry(first)).isEqualTo(1);
         assertThat(consumer.findOffsets(other)).hasSize(1);
+    }
+
+    @Test
+    void logsBothOfTwoBatchesWithEqualRoutingHashes() {
+        startCluster("");
+        List<SendEventsRequest> batches = TestBatches.createCollidingBatches();
+        assertThat(RoutingHash.compute(batches.getFirst())).isEqualTo(RoutingHash.compute(batches.getLast()));
+
+        batches.forEach(batch -> cluster.sendBatch(first, batch));
+
+        assertThat(first.getCount("tuvalu.ingest.events")).isEqualTo(6);
     }
 
     @Test

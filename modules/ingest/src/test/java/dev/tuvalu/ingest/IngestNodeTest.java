@@ -244,9 +244,9 @@ final class IngestNodeTest {
 
     @Test
     void refusesEntryOfNewerFormat() {
-        ByteString entry = EventEntry.newBuilder().setFormatVersion(2).build().toByteString();
+        ByteString entry = EventEntry.newBuilder().setFormatVersion(3).build().toByteString();
 
-        assertThatThrownBy(() -> EventEntryCodec.decodeEntry(entry)).hasMessageContaining("format_version=2");
+        assertThatThrownBy(() -> EventEntryCodec.decodeEntry(entry)).hasMessageContaining("format_version=3");
     }
 
     @Test

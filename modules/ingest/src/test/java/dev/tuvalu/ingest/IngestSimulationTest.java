@@ -2,7 +2,7 @@ package dev.tuvalu.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tuvalu.api.Fingerprint;
+import dev.tuvalu.api.RoutingHash;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.SendEventsRequest;
@@ -42,7 +42,7 @@ final class IngestSimulationTest {
 
         SentBatch(SendEventsRequest request) {
             this.request = request;
-            this.partition = Fingerprint.compute(request).selectPartition(PARTITION_COUNT);
+            this.partition = RoutingHash.compute(request).selectPartition(PARTITION_COUNT);
         }
 
         boolean isAcknowledged() {

@@ -8,7 +8,7 @@ import java.util.List;
 /** Encodes and decodes the entries of an event log, which {@code events.proto} specifies. */
 public final class EventEntryCodec {
     private static final String FORMAT = "event log entry";
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
 
     private EventEntryCodec() {}
 
@@ -22,7 +22,7 @@ public final class EventEntryCodec {
 
     public static List<StoredBatch> decodeEntry(ByteString bytes) {
         EventEntry entry = StoredMessages.parseMessage(FORMAT, EventEntry.parser(), bytes);
-        StoredMessages.checkVersion(FORMAT, entry.getFormatVersion(), FORMAT_VERSION);
+        StoredMessages.checkVersion(FORMAT, entry.getFormatVersion(), 1, FORMAT_VERSION);
         return entry.getBatchesList();
     }
 }
