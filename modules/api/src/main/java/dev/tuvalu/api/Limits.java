@@ -1,6 +1,6 @@
 package dev.tuvalu.api;
 
-/** The size limits of the public interface. */
+/** The size limits of the public interface. A schema with wide rows has lower counts, which the topology lists. */
 public final class Limits {
     public static final int MAX_EVENTS = 50_000;
     public static final int MAX_CANDIDATES = 10_000;

@@ -48,7 +48,9 @@ public final class EventSender implements AutoCloseable {
                 expectedFeatures);
         this.client = client;
         this.features = List.copyOf(features);
-        this.maxBatchEvents = maxBatchEvents;
+        // A cluster of release 0.1.0 lists no limit.
+        this.maxBatchEvents =
+                topology.getMaxEvents() == 0 ? maxBatchEvents : Math.min(maxBatchEvents, topology.getMaxEvents());
         actions = new TreeSet<>(topology.getActionLabelsMap().keySet());
         lingerNanos = linger.toNanos();
     }

@@ -54,7 +54,7 @@ final class HttpRoutes {
                                 createEmptyDecoder(BarrierRequest.getDefaultInstance()),
                                 JsonResponses::writeMessage)),
                 entry("/v1/score", new Call<>(POST, operations.score, requests::readScore, JsonResponses::writeScores)),
-                entry("/v1/rows", new Call<>(POST, operations.rows, JsonRequests::readRows, JsonResponses::writeRows)),
+                entry("/v1/rows", new Call<>(POST, operations.rows, requests::readRows, JsonResponses::writeRows)),
                 entry(
                         "/v1/status",
                         new Call<>(

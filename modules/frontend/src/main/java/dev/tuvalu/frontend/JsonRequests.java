@@ -7,6 +7,7 @@ import dev.tuvalu.api.v1.DigestRequest;
 import dev.tuvalu.api.v1.RowsRequest;
 import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.api.v1.SendEventsRequest;
+import dev.tuvalu.core.data.RequestLimits;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.frontend.JsonReader.Fields;
 import dev.tuvalu.frontend.JsonReader.ValueReader;
@@ -24,6 +25,7 @@ final class JsonRequests {
     private static final List<String> DIGEST_FIELDS = List.of("shard", "start_version");
 
     private final RequestValidator validator;
+    private final RequestLimits limits;
     private final List<String> features;
     private final List<String> requestFeatures;
     private final List<String> candidateFeatures;
@@ -32,6 +34,7 @@ final class JsonRequests {
 
     JsonRequests(Schema schema, RequestValidator validator) {
         this.validator = validator;
+        limits = RequestLimits.fromSchema(schema);
         features = listFeatures(schema, _ -> true);
         requestFeatures = listFeatures(schema, feature -> feature.side() == Schema.Side.REQUEST);
         candidateFeatures = listFeatures(schema, feature -> feature.side() == Schema.Side.CANDIDATE);
@@ -66,12 +69,12 @@ final class JsonRequests {
         return request.build();
     }
 
-    static RowsRequest readRows(JsonReader reader) throws IOException {
+    RowsRequest readRows(JsonReader reader) throws IOException {
         var request = RowsRequest.newBuilder();
         reader.readObject(new Fields(ROWS_FIELDS, 2), field -> {
             switch (ROWS_FIELDS.get(field)) {
                 case "feature" -> request.setFeature(reader.readString());
-                case "ids" -> reader.readArray(Limits.MAX_ROW_IDS, _ -> request.addIds(reader.readUnsignedLong()));
+                case "ids" -> reader.readArray(limits.maxRowIds(), _ -> request.addIds(reader.readUnsignedLong()));
                 case "min_token" -> request.setMinToken(reader.readString());
                 case "max_wait_ms" -> request.setMaxWaitMs(reader.readInteger(Limits.MAX_WAIT_MILLIS));
                 default -> request.setAllowStale(reader.readBoolean());
@@ -114,7 +117,7 @@ final class JsonRequests {
                 actions.write(readActionIndex(reader, actionNames));
             }
         };
-        reader.readArray(Limits.MAX_EVENTS, _ -> reader.readObject(fields, fieldReader));
+        reader.readArray(limits.maxEvents(), _ -> reader.readObject(fields, fieldReader));
         for (Column.Builder column : columns) {
             request.addColumns(column);
         }
@@ -137,7 +140,7 @@ final class JsonRequests {
         Column.Builder[] columns = createColumns(candidateFeatures);
         var fields = new Fields(candidateFeatures, candidateFeatures.size());
         ValueReader fieldReader = field -> columns[field].addIds(reader.readUnsignedLong());
-        reader.readArray(Limits.MAX_CANDIDATES, _ -> reader.readObject(fields, fieldReader));
+        reader.readArray(limits.maxCandidates(), _ -> reader.readObject(fields, fieldReader));
         for (Column.Builder column : columns) {
             request.addColumns(column);
         }

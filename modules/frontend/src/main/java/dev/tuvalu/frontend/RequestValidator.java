@@ -14,23 +14,26 @@ import dev.tuvalu.api.v1.ExportShardRequest;
 import dev.tuvalu.api.v1.RowsRequest;
 import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.api.v1.SendEventsRequest;
+import dev.tuvalu.core.data.RequestLimits;
 import dev.tuvalu.core.data.Schema;
 import java.util.List;
 
 /** Checks decoded requests of both protocols against the schema and the limits. Thread-safe. */
 final class RequestValidator {
     private final Schema schema;
+    private final RequestLimits limits;
     private final List<String> featureNames;
 
     RequestValidator(Schema schema) {
         this.schema = schema;
+        limits = RequestLimits.fromSchema(schema);
         featureNames = schema.features().stream().map(Schema.Feature::name).toList();
     }
 
     void validateEvents(SendEventsRequest request) {
         validateBatchId(request.getBatchId());
         int eventCount = request.getActions().size();
-        validateCount("events", eventCount, Limits.MAX_EVENTS);
+        validateCount("events", eventCount, limits.maxEvents());
         for (Column column : sortColumns(request.getColumnsList())) {
             validateIdCount(column, eventCount, "one per event");
         }
@@ -46,7 +49,7 @@ final class RequestValidator {
                 validateIdCount(columns[feature], 1, "as it is a request-side feature");
             } else if (candidateCount == 0) {
                 candidateCount = columns[feature].getIdsCount();
-                validateCount("candidates", candidateCount, Limits.MAX_CANDIDATES);
+                validateCount("candidates", candidateCount, limits.maxCandidates());
             } else {
                 validateIdCount(columns[feature], candidateCount, "one per candidate");
             }
@@ -56,7 +59,7 @@ final class RequestValidator {
 
     void validateRows(RowsRequest request) {
         resolveFeature(request.getFeature(), "feature");
-        validateCount("ids", request.getIdsCount(), Limits.MAX_ROW_IDS);
+        validateCount("ids", request.getIdsCount(), limits.maxRowIds());
         validateWait(request.getMinToken(), request.getMaxWaitMs());
     }
 

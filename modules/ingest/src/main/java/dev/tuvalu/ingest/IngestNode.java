@@ -58,7 +58,7 @@ public final class IngestNode implements IngestService {
     public IngestNode(NodeContext context, Cluster cluster, Storage storage) {
         this.context = context;
         this.cluster = cluster;
-        this.settings = IngestSettings.fromConfig(context.config());
+        this.settings = IngestSettings.fromConfig(context.config(), context.schema());
         this.metrics = new IngestMetrics(context.metrics());
         this.pendingBytes = new PendingBytes(settings.maxPendingBytes());
         for (int index = 0; index < context.schema().partitionCount(); index++) {

@@ -3,25 +3,35 @@ package dev.tuvalu.ingest;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.typesafe.config.Config;
+import dev.tuvalu.core.data.RequestLimits;
+import dev.tuvalu.core.data.Schema;
 import java.time.Duration;
 
-/** The {@code ingest} section of the configuration, with the cluster-wide budgets divided among the partitions. */
+/**
+ * The {@code ingest} section of the configuration, with the cluster-wide budgets divided among the partitions.
+ *
+ * @param maxEntryEvents the most events of an entry that has more than one batch
+ */
 record IngestSettings(
         Duration retryHorizon,
         long maxPartitionFingerprints,
         Duration checkpointInterval,
         long maxPartitionBacklogBytes,
         long maxPendingBytes,
-        Duration requestTimeout) {
-    static IngestSettings fromConfig(Config config) {
-        int partitionCount = config.getInt("cluster.partitions");
+        Duration requestTimeout,
+        int maxEntryEvents) {
+    private static final int MAX_ENTRY_EVENTS = 8000;
+
+    static IngestSettings fromConfig(Config config, Schema schema) {
+        int partitionCount = schema.partitionCount();
         return new IngestSettings(
                 readDuration(config, "ingest.retry_horizon"),
                 Math.ceilDiv(readSize(config, "ingest.max_fingerprints"), partitionCount),
                 readDuration(config, "ingest.checkpoint_interval"),
                 Math.ceilDiv(readSize(config, "ingest.max_backlog"), partitionCount),
                 readSize(config, "ingest.max_pending"),
-                readDuration(config, "ingest.request_timeout"));
+                readDuration(config, "ingest.request_timeout"),
+                Math.min(MAX_ENTRY_EVENTS, RequestLimits.fromSchema(schema).maxEvents()));
     }
 
     private static Duration readDuration(Config config, String key) {

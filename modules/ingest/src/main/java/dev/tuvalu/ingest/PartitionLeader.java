@@ -35,7 +35,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class PartitionLeader {
     private static final int MAX_APPENDS_IN_FLIGHT = 4;
-    private static final int MAX_ENTRY_EVENTS = 8000;
     private static final long HEARTBEAT_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
 
     private record UncommittedBatch(CompletableFuture<Long> endOffset, long acceptedAtNanos) {}
@@ -90,7 +89,8 @@ final class PartitionLeader {
         if (refusal != null) {
             return CompletableFuture.failedFuture(refusal);
         }
-        StoredBatch logged = batch.toBuilder().clearRoutingHashHigh().clearRoutingHashLow().build();
+        StoredBatch logged =
+                batch.toBuilder().clearRoutingHashHigh().clearRoutingHashLow().build();
         var endOffset = new CompletableFuture<Long>();
         uncommittedBatches.put(fingerprint, new UncommittedBatch(endOffset, loop.getNanos()));
         uncommittedBytes += logged.getSerializedSize();
@@ -191,7 +191,7 @@ final class PartitionLeader {
         int eventCount = 0;
         while (!queuedBatches.isEmpty()) {
             eventCount += queuedBatches.element().getLabels().size();
-            if (eventCount > MAX_ENTRY_EVENTS && !batches.isEmpty()) {
+            if (eventCount > context.settings().maxEntryEvents() && !batches.isEmpty()) {
                 break;
             }
             batches.add(queuedBatches.remove());

@@ -10,13 +10,17 @@ import dev.tuvalu.api.Token;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.Column;
 import dev.tuvalu.api.v1.SendEventsRequest;
+import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.core.data.EventBatch;
+import dev.tuvalu.core.data.RequestLimits;
 import dev.tuvalu.core.proto.EventEntry;
 import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.core.storage.EventEntryCodec;
 import dev.tuvalu.ingest.IngestCluster.Node;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -219,6 +223,24 @@ final class IngestNodeTest {
                 .hasMessageContaining("ingest.max_pending");
         cluster.awaitToken(admitted);
         cluster.sendBatch(follower, createBatch(1));
+    }
+
+    @Test
+    void groupsNoMoreBatchesInAnEntryThanOneStepHolds() {
+        startCluster("model { dimension = 256, features = [user, clip, author, category, a, b, c, d] }");
+        // The first batches fill the pipeline of appends, so that the later ones are grouped.
+        List<CompletableFuture<TokenResponse>> responses = IntStream.range(0, 40)
+                .mapToObj(number -> leader.ingest.sendEvents(createBatch(number, 1000)))
+                .toList();
+        responses.forEach(cluster::awaitToken);
+
+        assertThat(responses.stream()
+                        .collect(Collectors.groupingBy(CompletableFuture::join))
+                        .values())
+                .anyMatch(batches -> batches.size() > 1)
+                .allMatch(batches -> RequestLimits.computeMaxStepBytes(
+                                cluster.client.getContext().schema(), batches.size() * 1000L)
+                        <= RequestLimits.MAX_ENTRY_STEP_BYTES);
     }
 
     @Test

@@ -12,6 +12,7 @@ import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.controller.MembershipClient;
 import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.core.cluster.ClusterView;
+import dev.tuvalu.core.data.RequestLimits;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.Overview;
@@ -61,7 +62,11 @@ record NodeAdmin(
     public Topology getTopology() {
         ClusterView view = cluster.getView();
         Schema schema = context.schema();
+        RequestLimits limits = RequestLimits.fromSchema(schema);
         var topology = Topology.newBuilder()
+                .setMaxEvents(limits.maxEvents())
+                .setMaxCandidates(limits.maxCandidates())
+                .setMaxRowIds(limits.maxRowIds())
                 .setShardCount(schema.shardCount())
                 .setDimension(schema.dimension())
                 .putAllActionLabels(schema.actionLabels());

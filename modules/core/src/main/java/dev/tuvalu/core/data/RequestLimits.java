@@ -1,0 +1,46 @@
+package dev.tuvalu.core.data;
+
+import dev.tuvalu.api.Limits;
+import dev.tuvalu.core.storage.LedgerStore;
+
+/**
+ * The limits of the public interface for one schema. Each is the count of {@link Limits}, or less where the rows of
+ * that many elements would exceed a size in bytes.
+ *
+ * @param maxEvents applies to one batch, and to all batches of one event log entry together
+ */
+public record RequestLimits(int maxEvents, int maxCandidates, int maxRowIds) {
+    /**
+     * The most bytes that one event log entry adds to the row and optimizer columns of a step, even if all of its IDs
+     * are distinct and in one shard. An entry is trained atomically; the rest of a step is for other entries and
+     * tombstones. Entries of format version 1 may exceed it.
+     */
+    public static final int MAX_ENTRY_STEP_BYTES = LedgerStore.MAX_ENTRY_BYTES / 3;
+
+    /** A bias, a key or a position with the padding of quantized weights, optimizer state and an event count. */
+    private static final int STEP_ROW_OVERHEAD_BYTES = 24;
+
+    /** The longest decimal form of a weight, such as -1.2207031E-4, and a comma. */
+    private static final int JSON_WEIGHT_BYTES = 14;
+
+    private static final int JSON_ROW_OVERHEAD_BYTES = 128;
+
+    public static RequestLimits fromSchema(Schema schema) {
+        int maxEvents = (int) (MAX_ENTRY_STEP_BYTES / computeMaxStepBytes(schema, 1));
+        return new RequestLimits(
+                Math.min(Limits.MAX_EVENTS, maxEvents),
+                // A candidate names no more rows than an event does.
+                Math.min(Limits.MAX_CANDIDATES, maxEvents),
+                Math.min(Limits.MAX_ROW_IDS, Limits.MAX_REQUEST_BYTES / computeMaxJsonRowBytes(schema)));
+    }
+
+    /** Returns an upper bound of the bytes that {@code eventCount} events add to one step of one sparse shard. */
+    public static long computeMaxStepBytes(Schema schema, long eventCount) {
+        return eventCount * schema.getFeatureCount() * (schema.dimension() * Short.BYTES + STEP_ROW_OVERHEAD_BYTES);
+    }
+
+    /** Returns an upper bound of the size of one row in a JSON response. */
+    public static int computeMaxJsonRowBytes(Schema schema) {
+        return schema.dimension() * JSON_WEIGHT_BYTES + JSON_ROW_OVERHEAD_BYTES;
+    }
+}
