@@ -70,8 +70,11 @@ class CommandLineIT {
 
     @Test
     void evaluateWritesNothingToStandardError() throws IOException {
-        Path events =
-                Files.writeString(directory.resolve("events.csv"), "user,clip,author,category,action\n1,2,3,4,skip\n");
+        Path events = Files.writeString(directory.resolve("events.csv"), """
+                timestamp_ms,user,clip,author,category,action
+                1650000000000,1,2,3,4,skip
+                1650000001000,1,5,6,7,like
+                """);
 
         CommandResult result = runTuvalu("evaluate", events, "--json");
 

@@ -2,27 +2,32 @@ package dev.tuvalu.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.ImmutableSortedMap;
 import dev.tuvalu.api.v1.Topology;
-import dev.tuvalu.dataset.EventFile;
+import dev.tuvalu.dataset.EventHistory;
+import dev.tuvalu.dataset.EventSchema;
 import dev.tuvalu.dataset.FileReplayer;
+import dev.tuvalu.dataset.InputFiles;
 import dev.tuvalu.loadgen.audit.Visibility;
 import dev.tuvalu.loadgen.connection.BatchSender;
 import dev.tuvalu.loadgen.connection.GrpcConnection;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
-@Command(name = "replay", description = "Sends an event file, and returns when it is visible on every replica.")
+@Command(
+        name = "replay",
+        description = "Sends event files in time order, and returns when they are visible on every replica.")
 final class ReplayCommand extends Subcommand {
     private static final Duration VISIBILITY_TIMEOUT = Duration.ofMinutes(30);
 
-    @Parameters(paramLabel = "FILE", description = "CSV, TSV or JSON Lines, optionally gzipped.")
-    private Path file = Path.of("");
+    @Mixin
+    private final EventFileOptions input = new EventFileOptions();
 
     @Mixin
     private final ClusterOptions cluster = new ClusterOptions();
@@ -39,19 +44,33 @@ final class ReplayCommand extends Subcommand {
     @Override
     public Integer call() throws IOException {
         checkArgument(eventRate > 0, "--event-rate is %s; expected a positive number", eventRate);
-        try (GrpcConnection connection = cluster.resolveEndpoint().openConnection()) {
-            Topology topology = connection.getTopology();
-            var events = new EventFile(
-                    file,
-                    topology.getFeaturesList().stream()
-                            .map(Topology.Feature::getName)
-                            .toList(),
-                    topology.getActionLabelsMap().keySet().stream().sorted().toList());
-            long eventCount = new FileReplayer(events, batch -> BatchSender.sendUntilAcknowledged(connection, batch))
+        List<Path> files = input.listFiles();
+        for (Path file : files) {
+            // A pipe whose writer fails looks complete, and the complete input would then be another replay.
+            checkArgument(
+                    InputFiles.isRegularFile(file),
+                    "%s: expected a regular file, because a repeated replay must read the same events",
+                    file);
+        }
+        try (GrpcConnection connection = cluster.resolveEndpoint().openConnection();
+                EventHistory history = input.loadEvents(files, createSchema(connection.getTopology()))) {
+            new FileReplayer(history, batch -> BatchSender.sendUntilAcknowledged(connection, batch))
                     .replayEvents(replayId, eventRate);
             new Visibility(connection).waitForAcknowledgedEvents(VISIBILITY_TIMEOUT);
-            getOutput().printf("%d events are saved, and visible on every ready replica.%n", eventCount);
+            EventHistory.Summary summary = history.getSummary();
+            getOutput().printf("%d events are saved, and visible on every ready replica.%n", summary.eventCount());
+            if (input.skipsInvalidRows()) {
+                getOutput().printf("%d invalid rows were skipped.%n", summary.skippedCount());
+            }
         }
         return ExitCode.OK;
+    }
+
+    private static EventSchema createSchema(Topology topology) {
+        return new EventSchema(
+                topology.getFeaturesList().stream()
+                        .map(Topology.Feature::getName)
+                        .toList(),
+                ImmutableSortedMap.copyOf(topology.getActionLabelsMap()));
     }
 }

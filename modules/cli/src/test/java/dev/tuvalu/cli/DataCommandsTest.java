@@ -16,6 +16,7 @@ class DataCommandsTest {
     private static final String HEADER = "user,clip,author,category,action\n";
 
     private final StringWriter output = new StringWriter();
+    private final StringWriter errorOutput = new StringWriter();
 
     @TempDir
     Path directory;
@@ -41,20 +42,20 @@ class DataCommandsTest {
     void evaluateReportsRoundedIdInOneLine() throws IOException {
         assertThat(runCommand("evaluate", writeFile(HEADER + "1,1.23E+18,1,1,like\n")))
                 .isEqualTo(1);
-        assertThat(output.toString()).hasLineCount(1).contains("line 2, column 2 (clip)");
+        assertThat(errorOutput.toString()).hasLineCount(1).contains("line 2, column 2 (clip)");
     }
 
     @Test
     void benchRefusesInvalidOptionBeforeStartingCluster() {
         assertThat(runCommand("bench", "--batch-size", "0")).isEqualTo(1);
-        assertThat(output.toString()).hasLineCount(1).contains("--batch-size is 0; expected 1 to 50000");
+        assertThat(errorOutput.toString()).hasLineCount(1).contains("--batch-size is 0; expected 1 to 50000");
     }
 
     @Test
     void benchRefusesNewerPartialReport() throws IOException {
         assertThat(runCommand("bench", "--merge", writeFile("{\"format_version\": 999}")))
                 .isEqualTo(1);
-        assertThat(output.toString()).contains("format_version is \"999\"");
+        assertThat(errorOutput.toString()).contains("format_version is \"999\"");
     }
 
     private String writeFile(String text) throws IOException {
@@ -62,7 +63,9 @@ class DataCommandsTest {
     }
 
     private int runCommand(String... arguments) {
-        var writer = new PrintWriter(output, true);
-        return TuvaluCommand.createCommandLine().setOut(writer).setErr(writer).execute(arguments);
+        return TuvaluCommand.createCommandLine()
+                .setOut(new PrintWriter(output, true))
+                .setErr(new PrintWriter(errorOutput, true))
+                .execute(arguments);
     }
 }

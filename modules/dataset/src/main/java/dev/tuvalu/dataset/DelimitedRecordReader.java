@@ -1,46 +1,56 @@
 package dev.tuvalu.dataset;
 
+import static dev.tuvalu.api.ErrorMessages.quoteValue;
+
 import de.siegmar.fastcsv.reader.CsvParseException;
-import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
-import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Reads delimited text. The header is the first line that names every required field, and determines the delimiter. */
+/**
+ * Reads delimited text. Two kinds of line are not records of their own: a line above the header, and a line inside a
+ * quoted value. Each is an error if it is an event, and otherwise a notice.
+ */
 final class DelimitedRecordReader implements RecordReader {
-    private static final char[] DELIMITERS = {',', '\t', ';', '|'};
+    private static final String QUOTE_REMEDY = "write a quote inside a quoted value as \"\", not as \\\""
+            + " (in Spark, set the option escape to \"), or use --no-quoting if no value is quoted";
 
-    private final Header header;
-    private final int[] columnIndexes;
+    private final String fileName;
+    private final BufferedReader text;
+    private final DelimitedHeader header;
+    private final EventParser eventParser;
+    private final Notices notices;
+    private final int[] positions;
     private final Iterator<CsvRecord> records;
     private List<String> values = List.of();
     private long lineNumber;
 
-    private record Header(int lineNumber, char delimiter, List<String> names) {}
-
-    /**
-     * @param preview the first characters of {@code text}, which must contain the header
-     * @param requiredFieldCount the number of leading {@code fieldNames} that the header must have
-     */
-    DelimitedRecordReader(BufferedReader text, String preview, List<String> fieldNames, int requiredFieldCount)
+    /** @param text starts at the first line of the file */
+    DelimitedRecordReader(
+            String fileName, BufferedReader text, DelimitedHeader header, EventParser eventParser, Notices notices)
             throws IOException {
-        header = findHeader(preview.lines().toList(), fieldNames.subList(0, requiredFieldCount));
-        for (String name : fieldNames) {
-            if (header.names().indexOf(name) != header.names().lastIndexOf(name)) {
-                throw new IOException("line %d: the header has the column \"%s\" more than once"
-                        .formatted(header.lineNumber(), name));
-            }
+        this.fileName = fileName;
+        this.text = text;
+        this.header = header;
+        this.eventParser = eventParser;
+        this.notices = notices;
+        lineNumber = header.lineNumber();
+        positions = eventParser
+                .getColumns()
+                .findPositions(header.names(), lineNumber == 0 ? "--header" : describeLine() + ": the header");
+        for (lineNumber = 1; lineNumber < header.lineNumber(); lineNumber++) {
+            skipTitleLine(text.readLine());
         }
-        columnIndexes = fieldNames.stream().mapToInt(header.names()::indexOf).toArray();
-        for (int line = 0; line < header.lineNumber(); line++) {
+        if (header.lineNumber() > 0) {
             text.readLine();
         }
-        records = configureParser(header.delimiter()).ofCsvRecord(text).iterator();
+        lineNumber = header.lineNumber();
+        records = header.configureParser().ofCsvRecord(text).iterator();
     }
 
     @Override
@@ -50,84 +60,111 @@ final class DelimitedRecordReader implements RecordReader {
                 CsvRecord record = records.next();
                 lineNumber = header.lineNumber() + record.getStartingLineNumber();
                 values = record.getFields();
-                int valueCount = countValues();
-                // An unquoted delimiter inside a value would shift the following values into the wrong columns.
-                if (valueCount > header.names().size()) {
-                    throw new IOException("line %d has %d values; the header has %d columns"
-                            .formatted(lineNumber, valueCount, header.names().size()));
-                }
-                if (valueCount > 0) {
+                int valueCount = countValues(values);
+                // Concatenated files repeat the header.
+                if (valueCount > 0 && !values.equals(header.names())) {
+                    checkLineBreaks();
+                    checkValueCount(valueCount);
                     return true;
                 }
             }
             return false;
         } catch (CsvParseException error) {
             throw new IOException(
-                    "the record after line %d has unbalanced quotes or is too long"
-                            .formatted(Math.max(lineNumber, header.lineNumber())),
+                    "%s: the record after line %d has unbalanced quotes or is too long; %s"
+                            .formatted(fileName, lineNumber, QUOTE_REMEDY),
                     error);
         } catch (UncheckedIOException error) {
             throw new IOException(
-                    "the text after line %d is unreadable: %s".formatted(lineNumber, error.getCause()), error);
+                    "%s: the text after line %d is unreadable: %s".formatted(fileName, lineNumber, error.getCause()),
+                    error);
         }
     }
 
     @Override
-    public @Nullable String getValue(int field) {
-        int column = columnIndexes[field];
-        return column >= 0 && column < values.size() ? values.get(column) : null;
+    public @Nullable String getValue(int column) {
+        return selectValue(values, column);
     }
 
     @Override
-    public String describeLocation(int field) {
-        return "line %d, column %d".formatted(lineNumber, columnIndexes[field] + 1);
+    public String describeLocation(int column) {
+        return positions[column] < 0 ? describeLine() : describeLine() + ", column " + (positions[column] + 1);
     }
 
-    /** Returns the number of values in the current record, without trailing blank ones. */
-    private int countValues() {
-        int count = values.size();
-        while (count > 0 && values.get(count - 1).isBlank()) {
+    @Override
+    public List<String> getColumnNames() {
+        return header.names();
+    }
+
+    @Override
+    public void close() throws IOException {
+        text.close();
+    }
+
+    private void skipTitleLine(String line) throws IOException {
+        if (isEvent(line)) {
+            throw new IOException("%s is an event, but the header is on line %d; move the header to the first line"
+                    .formatted(describeLine(), header.lineNumber()));
+        }
+        if (countValues(header.splitLine(line)) > 0) {
+            notices.recordOccurrence("ignored lines above the header", () -> describeLine() + ": " + quoteValue(line));
+        }
+    }
+
+    /** A stray quote joins all lines up to the next quote into one well-formed record. */
+    private void checkLineBreaks() throws IOException {
+        if (!hasLineBreak()) {
+            return;
+        }
+        String[] lines = String.join(header.delimiter(), values).split("\r\n|\r|\n", -1);
+        String location = "%s: lines %d to %d".formatted(fileName, lineNumber, lineNumber + lines.length - 1);
+        if (Arrays.stream(lines).filter(this::isEvent).limit(2).count() > 1) {
+            throw new IOException(location + ": a quoted value spans these lines, although several of them are events; "
+                    + QUOTE_REMEDY);
+        }
+        notices.recordOccurrence("records with a quoted value that spans several lines", () -> location);
+    }
+
+    /** A surplus or missing delimiter shifts the following values into the wrong columns. */
+    private void checkValueCount(int valueCount) throws InvalidRowException {
+        if (valueCount > header.names().size()) {
+            throw new InvalidRowException("%s has %d values; the header has %d columns"
+                    .formatted(describeLine(), valueCount, header.names().size()));
+        }
+        if (values.size() < countValues(header.names())) {
+            notices.recordOccurrence("records with fewer values than the header has columns", this::describeLine);
+        }
+    }
+
+    private boolean hasLineBreak() {
+        for (String value : values) {
+            if (value.indexOf('\n') >= 0 || value.indexOf('\r') >= 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean isEvent(String line) {
+        List<String> lineValues = header.splitLine(line);
+        return eventParser.isEvent(column -> selectValue(lineValues, column));
+    }
+
+    private @Nullable String selectValue(List<String> lineValues, int column) {
+        int position = positions[column];
+        return position >= 0 && position < lineValues.size() ? lineValues.get(position) : null;
+    }
+
+    private String describeLine() {
+        return fileName + ": line " + lineNumber;
+    }
+
+    /** Returns the number of values without the trailing blank ones. */
+    private static int countValues(List<String> lineValues) {
+        int count = lineValues.size();
+        while (count > 0 && lineValues.get(count - 1).isBlank()) {
             count--;
         }
         return count;
-    }
-
-    private static Header findHeader(List<String> lines, List<String> requiredNames) throws IOException {
-        List<String> fewestMissing = requiredNames;
-        for (int index = 0; index < lines.size(); index++) {
-            for (char delimiter : DELIMITERS) {
-                List<String> names = parseNames(lines.get(index), delimiter);
-                List<String> missing = requiredNames.stream()
-                        .filter(name -> !names.contains(name))
-                        .toList();
-                if (missing.isEmpty()) {
-                    return new Header(index + 1, delimiter, names);
-                }
-                fewestMissing = missing.size() < fewestMissing.size() ? missing : fewestMissing;
-            }
-        }
-        throw new IOException("the header lacks the columns %s; expected CSV or TSV with the columns %s, or JSON Lines"
-                .formatted(fewestMissing, requiredNames));
-    }
-
-    private static List<String> parseNames(String line, char delimiter) {
-        List<String> names;
-        try {
-            names = line.isEmpty()
-                    ? List.of()
-                    : configureParser(delimiter).ofSingleCsvRecord(line).getFields();
-        } catch (CsvParseException error) {
-            // The line is a title, or has another delimiter.
-            return List.of();
-        }
-        return names.stream().map(RecordReader::normalizeName).toList();
-    }
-
-    private static CsvReader.CsvReaderBuilder configureParser(char delimiter) {
-        return CsvReader.builder()
-                .fieldSeparator(delimiter)
-                .allowUnclosedQuote(false)
-                .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
-                .missingFieldStrategy(FieldMismatchStrategy.IGNORE);
     }
 }

@@ -7,98 +7,111 @@ import com.google.protobuf.ByteString;
 import dev.tuvalu.api.v1.Column;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Sends a file so that each event is trained once, however often the replay is interrupted and restarted.
+ * Sends events in time order so that each is trained once, however often the replay is interrupted and restarted.
  *
- * <p>A first pass validates and hashes every event, so nothing of a malformed file is sent. The second pass cuts the
- * events into batches of a fixed size, each identified by that hash and its index. A restart therefore repeats the
- * same batches, which ingest deduplicates, while equal events at other positions or in other files have other IDs.
- * Changing the batch size or the hash would make a replay that is resumed after an upgrade count events twice.
+ * <p>A first pass hashes every event. The second cuts the events into batches of a fixed size, each identified by that
+ * hash and its index. A restart therefore repeats the same batches, which ingest deduplicates, while equal events at
+ * other positions or in other inputs have other IDs. Changing the batch size or the hash would make a replay that is
+ * resumed after an upgrade count events twice.
  */
 public final class FileReplayer {
     private static final int BATCH_SIZE = 500;
     private static final int MAX_PENDING_BATCHES = 64;
 
-    private final EventFile file;
+    private final EventHistory history;
+    private final EventSchema schema;
     private final Function<SendEventsRequest, CompletableFuture<?>> sender;
 
     /** The sender's future completes when the batch is acknowledged, or fails when the sender stops retrying. */
-    public FileReplayer(EventFile file, Function<SendEventsRequest, CompletableFuture<?>> sender) {
-        this.file = file;
+    public FileReplayer(EventHistory history, Function<SendEventsRequest, CompletableFuture<?>> sender) {
+        this.history = history;
+        this.schema = history.getSchema();
         this.sender = sender;
     }
 
     /**
-     * Returns the number of events once all are acknowledged.
+     * Returns once all events are acknowledged.
      *
-     * @param replayId distinguishes deliberate repetitions of one file
+     * @param replayId distinguishes deliberate repetitions of one input
      * @param eventsPerSecond limits the sending rate; may be infinite
      */
-    public long replayEvents(String replayId, double eventsPerSecond) throws IOException {
-        if (Files.exists(file.path()) && !Files.isRegularFile(file.path())) {
-            throw new IOException(file.path() + ": expected a regular file, because a replay reads it twice");
-        }
-        String batchIdPrefix = "replay-" + hashEvents(replayId) + "-";
-        RateLimiter rateLimiter = RateLimiter.create(eventsPerSecond);
-        Queue<CompletableFuture<?>> pendingBatches = new ArrayDeque<>();
-        long eventCount = 0;
-        try (EventReader reader = file.openReader("Sending")) {
-            SendEventsRequest batch;
-            while ((batch = readBatch(reader, batchIdPrefix + eventCount / BATCH_SIZE)) != null) {
-                if (pendingBatches.size() == MAX_PENDING_BATCHES) {
-                    pendingBatches.remove().join();
-                }
-                rateLimiter.acquire(batch.getActions().size());
-                pendingBatches.add(sender.apply(batch));
-                eventCount += batch.getActions().size();
-            }
-        }
-        pendingBatches.forEach(CompletableFuture::join);
-        return eventCount;
+    public void replayEvents(String replayId, double eventsPerSecond) throws IOException {
+        var batcher = new Batcher("replay-" + hashEvents(replayId) + "-", RateLimiter.create(eventsPerSecond));
+        history.forEachEvent("Sending", batcher::addEvent);
+        batcher.finishBatches();
     }
 
     private String hashEvents(String replayId) throws IOException {
         Hasher hasher =
                 Hashing.murmur3_128().newHasher().putInt(replayId.length()).putUnencodedChars(replayId);
-        try (EventReader reader = file.openReader("Validating")) {
-            while (reader.readEvent()) {
-                for (long id : reader.getIds()) {
-                    hasher.putLong(id);
-                }
-                hasher.putUnencodedChars(file.actions().get(reader.getActionIndex()));
+        List<String> actionNames = schema.getActionNames();
+        history.forEachEvent("Hashing", event -> {
+            for (long id : event.getIds()) {
+                hasher.putLong(id);
             }
-        }
+            hasher.putUnencodedChars(actionNames.get(event.getActionIndex()));
+        });
         return hasher.hash().toString();
     }
 
-    private @Nullable SendEventsRequest readBatch(EventReader reader, String batchId) throws IOException {
-        List<Column.Builder> columns = file.features().stream()
-                .map(feature -> Column.newBuilder().setFeature(feature))
-                .toList();
-        byte[] actions = new byte[BATCH_SIZE];
-        int size = 0;
-        while (size < BATCH_SIZE && reader.readEvent()) {
-            for (int feature = 0; feature < columns.size(); feature++) {
-                columns.get(feature).addIds(reader.getIds()[feature]);
+    private SendEventsRequest encodeBatch(String batchId, List<Event> events) {
+        var batch = SendEventsRequest.newBuilder().setBatchId(batchId).addAllActionNames(schema.getActionNames());
+        for (int feature = 0; feature < schema.features().size(); feature++) {
+            Column.Builder column =
+                    Column.newBuilder().setFeature(schema.features().get(feature));
+            for (Event event : events) {
+                column.addIds(event.getIds()[feature]);
             }
-            actions[size++] = (byte) reader.getActionIndex();
+            batch.addColumns(column);
         }
-        if (size == 0) {
-            return null;
+        byte[] actions = new byte[events.size()];
+        for (int index = 0; index < actions.length; index++) {
+            actions[index] = (byte) events.get(index).getActionIndex();
         }
-        var batch = SendEventsRequest.newBuilder()
-                .setBatchId(batchId)
-                .addAllActionNames(file.actions())
-                .setActions(ByteString.copyFrom(actions, 0, size));
-        columns.forEach(batch::addColumns);
-        return batch.build();
+        return batch.setActions(ByteString.copyFrom(actions)).build();
+    }
+
+    private final class Batcher {
+        private final String batchIdPrefix;
+        private final RateLimiter rateLimiter;
+        private final List<Event> events = new ArrayList<>();
+        private final Queue<CompletableFuture<?>> pendingBatches = new ArrayDeque<>();
+        private long batchCount;
+
+        Batcher(String batchIdPrefix, RateLimiter rateLimiter) {
+            this.batchIdPrefix = batchIdPrefix;
+            this.rateLimiter = rateLimiter;
+        }
+
+        void addEvent(Event event) {
+            events.add(event);
+            if (events.size() == BATCH_SIZE) {
+                sendBatch();
+            }
+        }
+
+        void finishBatches() {
+            if (!events.isEmpty()) {
+                sendBatch();
+            }
+            pendingBatches.forEach(CompletableFuture::join);
+        }
+
+        private void sendBatch() {
+            if (pendingBatches.size() == MAX_PENDING_BATCHES) {
+                pendingBatches.remove().join();
+            }
+            rateLimiter.acquire(events.size());
+            pendingBatches.add(sender.apply(encodeBatch(batchIdPrefix + batchCount++, events)));
+            events.clear();
+        }
     }
 }

@@ -6,77 +6,151 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
+import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.Reader;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a sequence of JSON objects. Numbers are taken as their source text, so no ID passes through a double. */
+/**
+ * Reads a sequence of JSON objects, or of arrays of them. Numbers are taken as their source text, so no ID passes
+ * through a double.
+ */
 final class JsonRecordReader implements RecordReader {
-    /** Python writes NaN for a missing number, which must not fail a field that is ignored. */
+    /** Python writes NaN for a missing number, which must not fail a column that is ignored. */
     private static final JsonFactory JSON = JsonFactory.builder()
             .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
             .build();
 
-    private final JsonParser parser;
-    private final List<String> fieldNames;
+    private final String fileName;
+    private final BufferedReader text;
+    private final Columns columns;
+    private final boolean parsesEachLine;
     private final @Nullable String[] values;
-    private final JsonLocation[] locations;
+    private final @Nullable JsonLocation[] locations;
+    private final List<String> keys = new ArrayList<>();
+    /** The column of each key, which is kept for the next object because its keys are usually the same. */
+    private final List<Integer> keyColumns = new ArrayList<>();
 
-    JsonRecordReader(Reader text, List<String> fieldNames) throws IOException {
-        this.parser = JSON.createParser(text);
-        this.fieldNames = fieldNames;
-        this.values = new String[fieldNames.size()];
-        this.locations = new JsonLocation[fieldNames.size()];
+    private JsonParser parser;
+    private JsonLocation recordLocation = JsonLocation.NA;
+    private int keyCount;
+    /** The line that {@link #parser} holds, if {@link #parsesEachLine}. */
+    private long lineNumber;
+
+    /** @param parsesEachLine confines a syntax error to its line, but requires that no object spans lines */
+    JsonRecordReader(String fileName, BufferedReader text, Columns columns, boolean parsesEachLine) throws IOException {
+        this.fileName = fileName;
+        this.text = text;
+        this.columns = columns;
+        this.parsesEachLine = parsesEachLine;
+        this.values = new String[columns.getCount()];
+        this.locations = new JsonLocation[columns.getCount()];
+        this.parser = parsesEachLine ? JSON.createParser("") : JSON.createParser(text);
     }
 
     @Override
     public boolean readRecord() throws IOException {
         try {
-            JsonToken token = parser.nextToken();
+            JsonToken token = findRecordStart();
             if (token == null) {
                 return false;
             }
+            recordLocation = parser.currentTokenLocation();
             if (token != JsonToken.START_OBJECT) {
-                throw new IOException(formatLocation(parser.currentTokenLocation()) + ": expected a JSON object");
+                parser.skipChildren();
+                throw new InvalidRowException(formatLocation(recordLocation) + ": expected a JSON object");
             }
-            Arrays.fill(values, null);
-            Arrays.fill(locations, parser.currentTokenLocation());
-            while (parser.nextToken() == JsonToken.FIELD_NAME) {
-                readField();
-            }
+            readObject();
             return true;
         } catch (JsonProcessingException error) {
-            throw new IOException(formatLocation(parser.currentLocation()) + ": " + error.getOriginalMessage(), error);
-        }
-    }
-
-    @Override
-    public @Nullable String getValue(int field) {
-        return values[field];
-    }
-
-    @Override
-    public String describeLocation(int field) {
-        return formatLocation(locations[field]);
-    }
-
-    private void readField() throws IOException {
-        int field = fieldNames.indexOf(RecordReader.normalizeName(parser.currentName()));
-        parser.nextToken();
-        if (field >= 0) {
-            locations[field] = parser.currentTokenLocation();
-            if (values[field] != null) {
-                throw new IOException("%s: the object has the key \"%s\" more than once"
-                        .formatted(describeLocation(field), fieldNames.get(field)));
+            String message = formatLocation(parser.currentLocation()) + ": " + error.getOriginalMessage();
+            if (parsesEachLine) {
+                parser = JSON.createParser("");
+                throw new InvalidRowException(message);
             }
-            values[field] = parser.getText();
+            throw new IOException(message, error);
+        } catch (InvalidRowException error) {
+            throw error;
+        } catch (IOException error) {
+            throw new IOException(fileName + ": the text is unreadable: " + error, error);
         }
-        parser.skipChildren();
     }
 
-    private static String formatLocation(JsonLocation location) {
-        return "line %d, column %d".formatted(location.getLineNr(), location.getColumnNr());
+    @Override
+    public @Nullable String getValue(int column) {
+        return values[column];
+    }
+
+    @Override
+    public String describeLocation(int column) {
+        JsonLocation location = locations[column];
+        return formatLocation(location == null ? recordLocation : location);
+    }
+
+    @Override
+    public List<String> getColumnNames() {
+        return keys.subList(0, keyCount);
+    }
+
+    @Override
+    public void close() throws IOException {
+        text.close();
+    }
+
+    private @Nullable JsonToken findRecordStart() throws IOException {
+        while (true) {
+            JsonToken token = parser.nextToken();
+            if (token == null) {
+                String line = parsesEachLine ? text.readLine() : null;
+                if (line == null) {
+                    return null;
+                }
+                parser.close();
+                parser = JSON.createParser(line);
+                lineNumber++;
+            } else if (token != JsonToken.END_ARRAY
+                    && !(token == JsonToken.START_ARRAY
+                            && parser.getParsingContext().getNestingDepth() == 1)) {
+                return token;
+            }
+        }
+    }
+
+    private void readObject() throws IOException {
+        Arrays.fill(values, null);
+        Arrays.fill(locations, null);
+        int duplicateColumn = -1;
+        for (keyCount = 0; parser.nextToken() == JsonToken.FIELD_NAME; keyCount++) {
+            int column = findColumn(parser.currentName());
+            JsonToken token = parser.nextToken();
+            if (column >= 0) {
+                duplicateColumn = locations[column] == null ? duplicateColumn : column;
+                locations[column] = parser.currentTokenLocation();
+                values[column] = token == JsonToken.VALUE_NULL ? "" : parser.getText();
+            }
+            parser.skipChildren();
+        }
+        if (duplicateColumn >= 0) {
+            throw new InvalidRowException("%s: the object has the key \"%s\" more than once"
+                    .formatted(describeLocation(duplicateColumn), columns.getName(duplicateColumn)));
+        }
+    }
+
+    private int findColumn(String key) {
+        if (keyCount == keys.size()) {
+            keys.add(key);
+            keyColumns.add(columns.findColumn(key));
+        } else if (!keys.get(keyCount).equals(key)) {
+            keys.set(keyCount, key);
+            keyColumns.set(keyCount, columns.findColumn(key));
+        }
+        return keyColumns.get(keyCount);
+    }
+
+    private String formatLocation(JsonLocation location) {
+        return fileName + ": line " + (parsesEachLine ? lineNumber : location.getLineNr()) + ", column "
+                + location.getColumnNr();
     }
 }

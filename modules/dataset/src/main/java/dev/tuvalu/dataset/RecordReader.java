@@ -1,23 +1,26 @@
 package dev.tuvalu.dataset;
 
+import java.io.Closeable;
 import java.io.IOException;
-import java.util.Locale;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Extracts named fields from the records of one file format. Fields are referenced by their index in the name list. */
-interface RecordReader {
-    /** Advances to the next record that is not empty; returns false at the end of the file. */
+/** Extracts the text of the {@link Columns} from the records of one file. It interprets no value. */
+interface RecordReader extends Closeable {
+    /**
+     * Advances to the next record that is not empty; returns false at the end of the file.
+     *
+     * @throws InvalidRowException if the record is malformed, but the next one can be read
+     */
     boolean readRecord() throws IOException;
 
-    /** Returns the field's text in the current record, or null when the record does not have it. */
+    /** Returns the text of a column in the current record, or null when the record does not have it. */
     @Nullable
-    String getValue(int field);
+    String getValue(int column);
 
-    /** Returns the line and column of the field in the current record, for an error message. */
-    String describeLocation(int field);
+    /** Returns the file and the position of a column in the current record, for a message. */
+    String describeLocation(int column);
 
-    /** Column and action names match in any letter case, and with spaces in place of underscores. */
-    static String normalizeName(String name) {
-        return name.strip().toLowerCase(Locale.ROOT).replace(' ', '_');
-    }
+    /** Returns the names of the current record's columns as the file spells them, including the unused ones. */
+    List<String> getColumnNames();
 }

@@ -4,16 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.ImmutableSortedMap;
 import dev.tuvalu.api.Fingerprint;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -22,6 +26,8 @@ class FileReplayerTest {
     private static final String REPEATED_EVENTS = "user,action\n" + "1,skip\n".repeat(2_200);
 
     private final Set<Fingerprint> savedBatches = new HashSet<>();
+    private final List<Long> savedUsers = new ArrayList<>();
+    private final List<String> savedBatchIds = new ArrayList<>();
     private long savedEventCount;
     private int batchLimit = Integer.MAX_VALUE;
 
@@ -60,10 +66,38 @@ class FileReplayerTest {
         assertThat(savedEventCount).isZero();
     }
 
+    @Test
+    void sendsInTimeOrderAndCountsReorderedFileOnce() throws IOException {
+        List<Long> users = LongStream.range(0, 1_200).boxed().toList();
+
+        replayText(formatTimedEvents(users.reversed()), "");
+        replayText(formatTimedEvents(users), "");
+
+        assertThat(savedUsers).isEqualTo(users);
+    }
+
+    @Test
+    void keepsBatchIdsOfFirstRelease() throws IOException {
+        replayText(formatTimedEvents(LongStream.range(0, 501).boxed().toList()), "april");
+
+        assertThat(savedBatchIds)
+                .containsExactly(
+                        "replay-fe4c1e5b06ec76f96a89c5c604617dd3-0", "replay-fe4c1e5b06ec76f96a89c5c604617dd3-1");
+    }
+
+    private static String formatTimedEvents(List<Long> users) {
+        return users.stream()
+                .map(user -> "%d,%d,skip\n".formatted(1_650_000_000_000L + user, user))
+                .collect(Collectors.joining("", "timestamp_ms,user,action\n", ""));
+    }
+
     private long replayText(String text, String replayId) throws IOException {
         Path path = Files.writeString(directory.resolve("events.csv"), text);
-        return new FileReplayer(new EventFile(path, List.of("user"), List.of("skip")), this::saveBatch)
-                .replayEvents(replayId, Double.POSITIVE_INFINITY);
+        var schema = new EventSchema(List.of("user"), ImmutableSortedMap.of("skip", false));
+        try (EventHistory history = EventHistory.loadFiles(List.of(path), schema, ReadOptions.DEFAULTS)) {
+            new FileReplayer(history, this::saveBatch).replayEvents(replayId, Double.POSITIVE_INFINITY);
+            return history.getSummary().eventCount();
+        }
     }
 
     private CompletableFuture<?> saveBatch(SendEventsRequest batch) {
@@ -72,6 +106,8 @@ class FileReplayerTest {
         }
         if (savedBatches.add(Fingerprint.compute(batch))) {
             savedEventCount += batch.getActions().size();
+            savedUsers.addAll(batch.getColumns(0).getIdsList());
+            savedBatchIds.add(batch.getBatchId());
         }
         return CompletableFuture.completedFuture(null);
     }

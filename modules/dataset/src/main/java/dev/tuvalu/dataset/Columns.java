@@ -1,0 +1,92 @@
+package dev.tuvalu.dataset;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.tuvalu.api.ErrorMessages;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+
+/** The distinct columns that are read from every file. A column is referenced by its index here, not in a file. */
+final class Columns {
+    private static final int MAX_LISTED_NAMES = 30;
+
+    private final List<String> names = new ArrayList<>();
+    private final Map<String, String> requiredNamesByField = new LinkedHashMap<>();
+
+    /** Column and action names match in any letter case, and with spaces in place of underscores. */
+    static String normalizeName(String name) {
+        return name.strip().toLowerCase(Locale.ROOT).replace(' ', '_');
+    }
+
+    static String formatNames(List<String> names) {
+        return names.stream()
+                .limit(MAX_LISTED_NAMES)
+                .map(ErrorMessages::quoteValue)
+                .collect(joining(", ", "[", names.size() > MAX_LISTED_NAMES ? ", ...]" : "]"));
+    }
+
+    /** Adds a column that every file must have, as the source of {@code field}, and returns its index. */
+    int addRequiredColumn(String field, String name) {
+        requiredNamesByField.put(field, normalizeName(name));
+        return addOptionalColumn(name);
+    }
+
+    int addOptionalColumn(String name) {
+        if (findColumn(name) < 0) {
+            names.add(normalizeName(name));
+        }
+        return findColumn(name);
+    }
+
+    int getCount() {
+        return names.size();
+    }
+
+    String getName(int column) {
+        return names.get(column);
+    }
+
+    /** Returns the index of the named column, or -1 when it is not read. */
+    int findColumn(String name) {
+        return names.indexOf(normalizeName(name));
+    }
+
+    List<String> findMissingNames(List<String> header) {
+        List<String> normalizedHeader =
+                header.stream().map(Columns::normalizeName).toList();
+        return requiredNamesByField.values().stream()
+                .filter(name -> !normalizedHeader.contains(name))
+                .toList();
+    }
+
+    /** Returns each column's position in {@code header}, or -1 for an absent optional column. */
+    int[] findPositions(List<String> header, String headerLocation) throws IOException {
+        if (!findMissingNames(header).isEmpty()) {
+            throw new IOException(headerLocation + " " + describeMissingColumns(header));
+        }
+        List<String> normalizedHeader =
+                header.stream().map(Columns::normalizeName).toList();
+        for (String name : names) {
+            if (normalizedHeader.indexOf(name) != normalizedHeader.lastIndexOf(name)) {
+                throw new IOException("%s has the column \"%s\" more than once".formatted(headerLocation, name));
+            }
+        }
+        return names.stream().mapToInt(normalizedHeader::indexOf).toArray();
+    }
+
+    /** Returns the predicate of a sentence about a header that lacks a required column. */
+    String describeMissingColumns(List<String> header) {
+        List<String> missingNames = findMissingNames(header);
+        String field = requiredNamesByField.entrySet().stream()
+                .filter(entry -> missingNames.contains(entry.getValue()))
+                .findFirst()
+                .orElseThrow()
+                .getKey();
+        return "lacks the columns %s; it has %s; select a column with --column %s=NAME"
+                .formatted(missingNames, formatNames(header), field);
+    }
+}

@@ -1,0 +1,146 @@
+package dev.tuvalu.dataset;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads each row of the input once into a sorter, and checks the properties of the input as a whole. */
+final class EventLoader {
+    private final EventSchema schema;
+    private final ReadOptions options;
+    private final EventSorter sorter;
+    private final Notices notices = new Notices();
+    private final TimestampParser timestamps;
+    private final EventParser parser;
+    private final Tally timedEvents = new Tally();
+    private final Tally untimedEvents = new Tally();
+    private @Nullable InvalidRowException firstError;
+    private List<String> untimedColumnNames = List.of();
+    private long rowCount;
+    private long invalidCount;
+    private long reorderedCount;
+    private double minTimestamp = Double.POSITIVE_INFINITY;
+    private double maxTimestamp = Double.NEGATIVE_INFINITY;
+
+    private static final class Tally {
+        private long count;
+        private long positiveCount;
+        private String firstLocation = "";
+    }
+
+    EventLoader(EventSchema schema, ReadOptions options, EventSorter sorter) {
+        this.schema = schema;
+        this.options = options;
+        this.sorter = sorter;
+        timestamps = new TimestampParser(options.timestampUnit(), notices);
+        parser = new EventParser(schema, options.columnNames(), timestamps, notices);
+    }
+
+    EventHistory.Summary loadFiles(List<Path> files) throws IOException {
+        boolean hasContent = false;
+        long totalBytes = files.stream().mapToLong(InputFiles::getSizeBytes).sum();
+        try (var progress = new Progress("Reading", totalBytes, " KiB", 1024)) {
+            var readers = new RecordReaderFactory(parser, options, notices, progress);
+            for (Path file : files) {
+                try (InputStream bytes = InputFiles.openFile(file);
+                        RecordReader records = readers.openReader(file, bytes)) {
+                    if (records != null) {
+                        hasContent = true;
+                        loadRecords(records);
+                    }
+                }
+            }
+        }
+        if (!hasContent) {
+            throw new IOException(InputFiles.getDisplayName(files.getFirst()) + " is empty");
+        }
+        return summarizeInput();
+    }
+
+    private void loadRecords(RecordReader records) throws IOException {
+        while (true) {
+            try {
+                if (!records.readRecord()) {
+                    return;
+                }
+                addEvent(parser.parseEvent(records, rowCount + 1), records);
+            } catch (InvalidRowException error) {
+                if (!options.skipInvalid()) {
+                    throw new IOException(error.getMessage() + "; --skip-invalid skips such rows", error);
+                }
+                firstError = firstError == null ? error : firstError;
+                invalidCount++;
+            }
+            rowCount++;
+        }
+    }
+
+    private void addEvent(Event event, RecordReader records) throws IOException {
+        Tally tally = event.hasTimestamp() ? timedEvents : untimedEvents;
+        tally.positiveCount += schema.isPositive(event) ? 1 : 0;
+        if (tally.count++ == 0 && parser.readsTimestamps()) {
+            tally.firstLocation = parser.describeTimestampLocation(records);
+            if (!event.hasTimestamp()) {
+                untimedColumnNames = List.copyOf(records.getColumnNames());
+            }
+            if (timedEvents.count > 0 && untimedEvents.count > 0 && !options.skipInvalid()) {
+                throw new IOException("%s; --skip-invalid skips such rows, and %s"
+                        .formatted(describeMissingTimestamp(), EventParser.IGNORE_TIMESTAMPS_REMEDY));
+            }
+        }
+        if (event.hasTimestamp()) {
+            reorderedCount += event.getTimestamp() < maxTimestamp ? 1 : 0;
+            minTimestamp = Math.min(minTimestamp, event.getTimestamp());
+            maxTimestamp = Math.max(maxTimestamp, event.getTimestamp());
+        }
+        sorter.addEvent(event);
+    }
+
+    private EventHistory.Summary summarizeInput() throws IOException {
+        boolean hasTimestamps = timedEvents.count > 0;
+        Tally events = hasTimestamps ? timedEvents : untimedEvents;
+        if (firstError != null) {
+            if (events.count == 0) {
+                throw new IOException(
+                        "all %d rows are invalid; the first is %s".formatted(rowCount, firstError.getMessage()));
+            }
+            notices.addStatement(
+                    "skipped invalid rows: %d; the first is %s".formatted(invalidCount, firstError.getMessage()));
+        }
+        TimestampUnit unit = timestamps.resolveUnit();
+        if (hasTimestamps) {
+            describeTimestamps();
+        } else if (events.count > 0 && parser.readsTimestamps()) {
+            notices.addStatement(("no event has a timestamp_ms, so the input order is taken as the time order; the"
+                            + " columns are %s, and --column timestamp_ms=NAME sorts by one of them")
+                    .formatted(Columns.formatNames(untimedColumnNames)));
+        }
+        if (events.count > 0 && (events.positiveCount == 0 || events.positiveCount == events.count)) {
+            notices.addStatement(("every action is %s, but training and the AUC need both labels; add events with the"
+                            + " other label, or change the labels, which are %s")
+                    .formatted(events.positiveCount == 0 ? "negative" : "positive", schema.actionLabels()));
+        }
+        return new EventHistory.Summary(
+                events.count, rowCount - events.count, hasTimestamps ? unit : null, notices.formatLines());
+    }
+
+    private void describeTimestamps() {
+        if (untimedEvents.count > 0) {
+            notices.addStatement("skipped rows without a timestamp: %d; the first is %s"
+                    .formatted(untimedEvents.count, untimedEvents.firstLocation));
+        }
+        if (reorderedCount > 0) {
+            notices.addStatement("sorted the events by time; events that were out of order: " + reorderedCount);
+        }
+        if (minTimestamp == maxTimestamp && timedEvents.count > 1) {
+            notices.addStatement("all timestamps are equal, so the events count as simultaneous; "
+                    + EventParser.IGNORE_TIMESTAMPS_REMEDY);
+        }
+    }
+
+    private String describeMissingTimestamp() {
+        return "%s: the timestamp is missing, although other events have one".formatted(untimedEvents.firstLocation);
+    }
+}

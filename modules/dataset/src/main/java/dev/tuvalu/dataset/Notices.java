@@ -1,0 +1,39 @@
+package dev.tuvalu.dataset;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/** Collects what was omitted from the input or assumed about it: one line per kind, with its first occurrence. */
+final class Notices {
+    private final Map<String, Occurrences> occurrencesByKind = new LinkedHashMap<>();
+
+    private static final class Occurrences {
+        private final String first;
+        private long count;
+
+        Occurrences(String first) {
+            this.first = first;
+        }
+    }
+
+    /** @param occurrence describes the location; it is called only for the first of each kind */
+    void recordOccurrence(String kind, Supplier<String> occurrence) {
+        occurrencesByKind.computeIfAbsent(kind, _ -> new Occurrences(occurrence.get())).count++;
+    }
+
+    /** Adds a statement about the whole input. */
+    void addStatement(String statement) {
+        occurrencesByKind.put(statement, new Occurrences(""));
+    }
+
+    List<String> formatLines() {
+        return occurrencesByKind.entrySet().stream()
+                .map(entry -> entry.getValue().count == 0
+                        ? entry.getKey()
+                        : "%s: %d; the first is %s"
+                                .formatted(entry.getKey(), entry.getValue().count, entry.getValue().first))
+                .toList();
+    }
+}

@@ -1,0 +1,24 @@
+package dev.tuvalu.dataset;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The user's description of the input.
+ *
+ * @param columnNames the input's column for a feature, {@code action} or {@code timestamp_ms}; an empty name for the
+ *     last keeps the input order
+ * @param header the columns of delimited files that have no header; empty if they have one
+ * @param quoting whether a double quote in a delimited file can enclose a value
+ * @param skipInvalid whether an invalid row is counted instead of refused
+ * @param timestampUnit the unit of numeric timestamps, or null to derive it from their magnitude
+ */
+public record ReadOptions(
+        Map<String, String> columnNames,
+        List<String> header,
+        boolean quoting,
+        boolean skipInvalid,
+        @Nullable TimestampUnit timestampUnit) {
+    public static final ReadOptions DEFAULTS = new ReadOptions(Map.of(), List.of(), true, false, null);
+}

@@ -1,0 +1,48 @@
+package dev.tuvalu.dataset;
+
+import org.jspecify.annotations.Nullable;
+
+/** The unit of numeric timestamps. */
+public enum TimestampUnit {
+    S("seconds", 1),
+    MS("milliseconds", 1e3),
+    US("microseconds", 1e6),
+    NS("nanoseconds", 1e9);
+
+    static final String DATE_RANGE = "1990 to 2099";
+    private static final double MIN_EPOCH_SECONDS = 631_152_000;
+    private static final double MAX_EPOCH_SECONDS = 4_102_444_800L;
+    private static final TimestampUnit[] UNITS = values();
+
+    private final String fullName;
+    private final double countPerSecond;
+
+    TimestampUnit(String fullName, double countPerSecond) {
+        this.fullName = fullName;
+        this.countPerSecond = countPerSecond;
+    }
+
+    /** Returns the only unit in which {@code timestamp} is a Unix time within {@link #DATE_RANGE}, or null. */
+    static @Nullable TimestampUnit findUnit(double timestamp) {
+        for (TimestampUnit unit : UNITS) {
+            if (timestamp >= MIN_EPOCH_SECONDS * unit.countPerSecond
+                    && timestamp < MAX_EPOCH_SECONDS * unit.countPerSecond) {
+                return unit;
+            }
+        }
+        return null;
+    }
+
+    String getFullName() {
+        return fullName;
+    }
+
+    double convertFromMillis(double millis) {
+        return millis * (countPerSecond / 1e3);
+    }
+
+    /** Rounds to microseconds first, because a decimal fraction of a second is inexact in binary. */
+    long convertToMillis(double timestamp) {
+        return Math.floorDiv(Math.round(timestamp * (1e6 / countPerSecond)), 1000);
+    }
+}

@@ -1,0 +1,67 @@
+package dev.tuvalu.dataset;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import com.google.common.collect.Streams;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class EventSorterTest {
+    private static final int BUFFER_BYTES = 500;
+    private static final int MERGE_FAN_IN = 3;
+
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest
+    @CsvSource({"0, 0, 1", "3, 0, 10", "1000, 1, 1", "1000, -1, 1", "1000, 0, 1", "1000, 0, 20", "1001, 1, 15"})
+    void equalsStableSortInEveryPass(int eventCount, int timestampSlope, int timestampJitter) throws IOException {
+        var random = new Random(1);
+        List<Event> events = new ArrayList<>();
+        try (var sorter = new EventSorter(directory, BUFFER_BYTES, MERGE_FAN_IN)) {
+            for (int row = 1; row <= eventCount; row++) {
+                double timestamp = timestampSlope * row + random.nextInt(timestampJitter);
+                events.add(new Event(row, timestamp, random.longs(2).toArray(), random.nextInt(256)));
+                sorter.addEvent(events.getLast());
+            }
+            List<String> expectedEvents = events.stream()
+                    .sorted(Comparator.comparingDouble(Event::getTimestamp))
+                    .map(EventSorterTest::formatEvent)
+                    .toList();
+
+            for (int pass = 0; pass < 2; pass++) {
+                assertThat(Streams.stream(sorter.readEvents()).map(EventSorterTest::formatEvent))
+                        .isEqualTo(expectedEvents);
+            }
+            assertThat(directory).isEmptyDirectory();
+        }
+    }
+
+    @Test
+    void namesUnusableTemporaryDirectory() throws IOException {
+        try (var sorter = new EventSorter(directory.resolve("absent"), 1, MERGE_FAN_IN)) {
+            assertThatIOException()
+                    .isThrownBy(() -> sorter.addEvent(new Event(1, 0, new long[1], 0)))
+                    .withMessageContainingAll("absent", "TMPDIR");
+        }
+    }
+
+    private static String formatEvent(Event event) {
+        return "%d %s %s %d"
+                .formatted(
+                        event.getRowNumber(),
+                        event.getTimestamp(),
+                        Arrays.toString(event.getIds()),
+                        event.getActionIndex());
+    }
+}
