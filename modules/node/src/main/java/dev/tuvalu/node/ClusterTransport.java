@@ -5,7 +5,10 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import com.google.protobuf.MessageLite;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.core.runtime.ClosedStream;
+import dev.tuvalu.core.runtime.MessageStream;
 import dev.tuvalu.core.runtime.RpcMethod;
+import dev.tuvalu.core.runtime.StreamListener;
 import dev.tuvalu.core.runtime.Transport;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -55,6 +58,24 @@ final class ClusterTransport implements Transport {
             deferredRegistrations.add(() -> register(method, handler));
         } else {
             transport.register(qualifyMethod(method), handler);
+        }
+    }
+
+    @Override
+    public <Q extends MessageLite, R extends MessageLite> MessageStream<Q> openStream(
+            String address, RpcMethod<Q, R> method, Q firstMessage, StreamListener<R> listener) {
+        return clusterId == null
+                ? ClosedStream.failOpening(listener, "The node has not joined a cluster")
+                : transport.openStream(address, qualifyMethod(method), firstMessage, listener);
+    }
+
+    @Override
+    public synchronized <Q extends MessageLite, R extends MessageLite> void registerStream(
+            RpcMethod<Q, R> method, StreamAcceptor<Q, R> acceptor) {
+        if (clusterId == null) {
+            deferredRegistrations.add(() -> registerStream(method, acceptor));
+        } else {
+            transport.registerStream(qualifyMethod(method), acceptor);
         }
     }
 

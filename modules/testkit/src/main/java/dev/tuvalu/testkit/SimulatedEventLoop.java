@@ -1,6 +1,7 @@
 package dev.tuvalu.testkit;
 
 import dev.tuvalu.core.runtime.EventLoop;
+import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.random.RandomGenerator;
@@ -49,6 +50,12 @@ final class SimulatedEventLoop implements EventLoop {
     @Override
     public long getNanos() {
         return clockOriginNanos + simulator.getNanos();
+    }
+
+    /** Tasks take too little time to count. */
+    @Override
+    public long getCpuNanos() {
+        return 0;
     }
 
     @Override

@@ -107,7 +107,7 @@ public final class SimulatedNetwork {
         getEndpoint(process.getName()).inbound.bytesPerSecond = bytesPerSecond;
     }
 
-    /** Drops the requests of {@code source} that match {@code isDropped}. */
+    /** Drops the requests of {@code source} that match {@code isDropped}, and all messages of the streams that they opened. */
     public void dropRequests(SimulatedProcess source, Predicate<MessageLite> isDropped) {
         getEndpoint(source.getName()).isRequestDropped = isDropped;
     }
@@ -143,11 +143,26 @@ public final class SimulatedNetwork {
         return getEndpoint(sourceAddress).isRequestDropped.test(request);
     }
 
-    /** Runs {@code delivery} when the message arrives. A message from or to an unknown address is lost. */
+    Simulator getSimulator() {
+        return simulator;
+    }
+
     void sendMessage(String sourceAddress, String targetAddress, String methodName, int sizeBytes, Runnable delivery) {
+        sendMessage(sourceAddress, targetAddress, methodName, sizeBytes, delivery, () -> {});
+    }
+
+    /** Runs {@code delivery} when the message arrives, or {@code onLoss}. A message to an unknown address is lost. */
+    void sendMessage(
+            String sourceAddress,
+            String targetAddress,
+            String methodName,
+            int sizeBytes,
+            Runnable delivery,
+            Runnable onLoss) {
         Endpoint source = endpoints.get(sourceAddress);
         Endpoint target = endpoints.get(targetAddress);
         if (source == null || target == null) {
+            onLoss.run();
             return;
         }
         if (sourceAddress.equals(targetAddress)) {
@@ -158,6 +173,7 @@ public final class SimulatedNetwork {
         source.sentMessages++;
         source.sentBytes += sizeBytes;
         if (!isConnected(source, target) || simulator.drawBoolean(lossProbability)) {
+            onLoss.run();
             return;
         }
         long delayNanos = simulator.getRandom().nextLong(minDelayNanos, maxDelayNanos + 1);
@@ -171,6 +187,8 @@ public final class SimulatedNetwork {
                 target.receivedMessages++;
                 target.receivedBytes += sizeBytes;
                 delivery.run();
+            } else {
+                onLoss.run();
             }
         });
     }

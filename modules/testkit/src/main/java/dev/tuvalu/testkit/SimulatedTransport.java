@@ -3,12 +3,16 @@ package dev.tuvalu.testkit;
 import com.google.protobuf.MessageLite;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.core.runtime.ClosedStream;
 import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.core.runtime.MessageStream;
 import dev.tuvalu.core.runtime.RpcMethod;
+import dev.tuvalu.core.runtime.StreamListener;
 import dev.tuvalu.core.runtime.Transport;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -59,6 +63,8 @@ final class SimulatedTransport implements Transport {
     private final String address;
     private final SimulatedEventLoop ioLoop;
     private final Map<String, Function<?, ?>> handlers = new HashMap<>();
+    private final Map<String, StreamAcceptor<?, ?>> acceptors = new HashMap<>();
+    private final Set<SimulatedStream<?, ?>> streams = new LinkedHashSet<>();
     private final Set<Call<?, ?>> incomingCalls = new LinkedHashSet<>();
 
     SimulatedTransport(SimulatedNetwork network, String address, SimulatedEventLoop ioLoop) {
@@ -99,10 +105,66 @@ final class SimulatedTransport implements Transport {
         }
     }
 
-    /** Fails the unanswered calls, as the kernel does when it closes a dead process's sockets. */
+    @Override
+    public <Q extends MessageLite, R extends MessageLite> MessageStream<Q> openStream(
+            String target, RpcMethod<Q, R> method, Q firstMessage, StreamListener<R> listener) {
+        if (ioLoop.isStopped()) {
+            return new ClosedStream<>();
+        }
+        var channel = new SimulatedStream.Channel(
+                network, method.name(), () -> network.isRequestDropped(address, firstMessage));
+        var clientEnd = new SimulatedStream<Q, R>(channel, address);
+        var serverEnd = new SimulatedStream<R, Q>(channel, target);
+        clientEnd.setPeer(serverEnd);
+        serverEnd.setPeer(clientEnd);
+        clientEnd.bindTransport(this);
+        clientEnd.setListener(listener);
+        clientEnd.sendOpening(firstMessage.getSerializedSize(), () -> {
+            SimulatedProcess process = network.getProcess(target);
+            if (process.isAlive()) {
+                process.getTransport().acceptStream(method, firstMessage, serverEnd);
+            } else {
+                serverEnd.close("Connection refused");
+            }
+        });
+        return clientEnd;
+    }
+
+    @Override
+    public <Q extends MessageLite, R extends MessageLite> void registerStream(
+            RpcMethod<Q, R> method, StreamAcceptor<Q, R> acceptor) {
+        if (acceptors.putIfAbsent(method.name(), acceptor) != null) {
+            throw new IllegalStateException("Duplicate acceptor: method=" + method.name());
+        }
+    }
+
+    EventLoop getIoLoop() {
+        return ioLoop;
+    }
+
+    /** Returns the open ends of this process's streams, which add and remove themselves. */
+    Set<SimulatedStream<?, ?>> getStreams() {
+        return streams;
+    }
+
+    /** Ends the streams and fails the pending calls, as the kernel does when it closes a dead process's sockets. */
     void resetConnections() {
         incomingCalls.forEach(call -> call.sendFailure(call.createFailure("Connection reset")));
         incomingCalls.clear();
+        List.copyOf(streams).forEach(stream -> stream.close("Connection reset"));
+    }
+
+    @SuppressWarnings("unchecked") // A method's name determines its message types.
+    private <Q extends MessageLite, R extends MessageLite> void acceptStream(
+            RpcMethod<Q, R> method, Q firstMessage, SimulatedStream<R, Q> stream) {
+        stream.bindTransport(this);
+        ioLoop.execute(() -> {
+            var acceptor = (StreamAcceptor<Q, R>) acceptors.get(method.name());
+            stream.setListener(
+                    acceptor == null
+                            ? ClosedStream.refuseStream(stream, "No handler")
+                            : acceptor.acceptStream(firstMessage, stream));
+        });
     }
 
     private <Q extends MessageLite, R extends MessageLite> void acceptCall(Call<Q, R> call) {

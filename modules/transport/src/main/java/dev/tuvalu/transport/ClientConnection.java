@@ -3,6 +3,7 @@ package dev.tuvalu.transport;
 import com.google.protobuf.MessageLite;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.core.runtime.StreamListener;
 import io.netty.channel.EventLoop;
 import io.netty.util.collection.LongObjectHashMap;
 import java.util.List;
@@ -33,8 +34,20 @@ final class ClientConnection extends Connection {
         call.startTimer(loop, () -> pendingCalls.remove(callId));
     }
 
-    /** Fails every pending call without waiting for its timeout. */
+    <Q extends MessageLite, R> void startStream(
+            RemoteStream<Q, R> stream, String methodName, Q firstMessage, StreamListener<R> listener) {
+        if (closed) {
+            listener.handleClose("the connection was closed");
+        } else {
+            stream.start(nextCallId++, listener);
+            stream.sendFrame(methodName, firstMessage);
+        }
+    }
+
+    /** Also fails every pending call, without waiting for its timeout. */
+    @Override
     void markClosed(String reason) {
+        super.markClosed(reason);
         closed = true;
         List<PendingCall<?>> calls = List.copyOf(pendingCalls.values());
         pendingCalls.clear();
@@ -51,6 +64,9 @@ final class ClientConnection extends Connection {
 
     @Override
     boolean isAwaited(Frame frame) {
-        return pendingCalls.containsKey(frame.callId());
+        return pendingCalls.containsKey(frame.callId())
+                || streams.containsKey(frame.callId())
+                || frame.label().equals(Frame.STREAM_MESSAGE_LABEL)
+                || frame.label().equals(Frame.STREAM_CLOSE_LABEL);
     }
 }

@@ -7,7 +7,9 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.util.collection.LongObjectHashMap;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
@@ -24,8 +26,9 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     static final int MAX_QUEUED_FRAMES = 1 << 16;
 
     final EventLoop loop;
+    final LongObjectHashMap<RemoteStream<?, ?>> streams = new LongObjectHashMap<>();
     private final TrafficCounters counters;
-    private final FrameDecoder decoder = new FrameDecoder(this::handleFrame);
+    private final FrameDecoder decoder = new FrameDecoder(this::dispatchFrame);
     private final Queue<Frame> sendQueue = new ArrayDeque<>();
     private long queuedBytes;
     private boolean drainScheduled;
@@ -36,6 +39,7 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         this.counters = counters;
     }
 
+    /** Handles a frame that belongs to no open stream. */
     abstract void handleFrame(Frame.Received frame);
 
     /** Returns false when nobody waits any longer for the outcome of a queued frame. */
@@ -63,8 +67,29 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         }
     }
 
-    /** Queues a frame regardless of the byte limit; returns false at the frame limit. */
-    final boolean offerFrame(Frame frame) {
+    /** Queues a small frame regardless of the byte limit, and closes the connection at the frame limit. */
+    final void sendOrClose(Frame frame) {
+        if (!offerFrame(frame) && channel != null) {
+            var _ = channel.close();
+        }
+    }
+
+    /** Ends the streams of a connection that has closed. */
+    void markClosed(String reason) {
+        List.copyOf(streams.values()).forEach(stream -> stream.handleClose(reason));
+    }
+
+    private void dispatchFrame(Frame.Received frame) {
+        RemoteStream<?, ?> stream = streams.get(frame.callId());
+        if (stream != null) {
+            stream.handleFrame(frame);
+        } else if (!frame.label().equals(Frame.STREAM_MESSAGE_LABEL)
+                && !frame.label().equals(Frame.STREAM_CLOSE_LABEL)) {
+            handleFrame(frame);
+        }
+    }
+
+    private boolean offerFrame(Frame frame) {
         if (sendQueue.size() == MAX_QUEUED_FRAMES) {
             return false;
         }

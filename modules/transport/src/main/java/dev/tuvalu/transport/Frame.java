@@ -24,9 +24,10 @@ import java.util.Objects;
  *
  * <pre>
  * int32  the length of the remaining fields
- * int64  callId, chosen by the caller and unique within the connection
+ * int64  callId, of a call or a stream, chosen by the caller and unique within the connection
  * uint8  the length of label
- * bytes  label, in ASCII: the method's name in a request, empty in a response, the error code's name in a failure
+ * bytes  label, in ASCII: the method's name in a request, empty in a response, the error code's name in a failure;
+ *        the method's name in a stream's first message, "+" in its later ones, "-" in the reason that closes it
  * bytes  a protobuf message: the request, the response, or a StringValue with the failure's message
  * </pre>
  */
@@ -36,6 +37,9 @@ record Frame(long callId, String label, MessageLite message) {
     static final int MAX_LABEL_BYTES = 255;
     static final int MIN_LENGTH = Long.BYTES + Byte.BYTES;
     static final int MAX_LENGTH = MIN_LENGTH + MAX_LABEL_BYTES + MAX_MESSAGE_BYTES;
+
+    static final String STREAM_MESSAGE_LABEL = "+";
+    static final String STREAM_CLOSE_LABEL = "-";
 
     static Frame createResponse(long callId, MessageLite response) {
         return new Frame(callId, "", response);

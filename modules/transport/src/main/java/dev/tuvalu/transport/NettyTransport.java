@@ -7,13 +7,17 @@ import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.MessageLite;
+import dev.tuvalu.core.runtime.ClosedStream;
+import dev.tuvalu.core.runtime.MessageStream;
 import dev.tuvalu.core.runtime.RpcMethod;
 import dev.tuvalu.core.runtime.RpcMethod.TrafficClass;
+import dev.tuvalu.core.runtime.StreamListener;
 import dev.tuvalu.core.runtime.Transport;
 import dev.tuvalu.core.security.SecuritySettings;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
 import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -25,10 +29,12 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Calls between nodes over authenticated TCP connections, one per peer and traffic class, each opened by the first call
- * that needs it. Handlers run, and futures complete, on the I/O threads.
+ * Calls and streams between nodes over authenticated TCP connections, one per peer, traffic class and calling {@link
+ * ThreadEventLoop}, each opened on first use. Such a loop reads and writes its own connections. All other connections,
+ * and therefore all handlers, run on the I/O threads.
  *
  * <p>A message is serialized after {@link #call} returns, and a call to this node's own address passes the message
  * itself. An array that a message wraps must therefore never be modified.
@@ -36,7 +42,10 @@ import java.util.function.Function;
 public final class NettyTransport implements Transport, MeterBinder, AutoCloseable {
     private static final String CLOSED_REASON = "the transport is closed";
 
-    private record Route(String address, TrafficClass trafficClass) {}
+    private record Route(
+            String address,
+            TrafficClass trafficClass,
+            @Nullable EventLoop callerLoop) {}
 
     private final Sockets sockets;
     private final HashFunction hmac;
@@ -91,6 +100,29 @@ public final class NettyTransport implements Transport, MeterBinder, AutoCloseab
         methods.registerHandler(method, handler);
     }
 
+    @Override
+    public <Q extends MessageLite, R extends MessageLite> MessageStream<Q> openStream(
+            String address, RpcMethod<Q, R> method, Q firstMessage, StreamListener<R> listener) {
+        if (address.equals(ownAddress)) {
+            return methods.openLocalStream(method, firstMessage, listener);
+        }
+        try {
+            ClientConnection connection = getConnection(address, method);
+            var stream = new RemoteStream<Q, R>(connection, method.responseParser());
+            connection.loop.execute(() -> connection.startStream(stream, method.name(), firstMessage, listener));
+            return stream;
+        } catch (RejectedExecutionException | IllegalArgumentException error) {
+            return ClosedStream.failOpening(
+                    listener, "Cannot connect to %s: %s".formatted(address, error.getMessage()));
+        }
+    }
+
+    @Override
+    public <Q extends MessageLite, R extends MessageLite> void registerStream(
+            RpcMethod<Q, R> method, StreamAcceptor<Q, R> acceptor) {
+        methods.registerAcceptor(method, acceptor);
+    }
+
     /** Registers the counters {@code tuvalu.transport.sent}, {@code received} and {@code rejected}. */
     @Override
     public void bindTo(MeterRegistry registry) {
@@ -123,13 +155,9 @@ public final class NettyTransport implements Transport, MeterBinder, AutoCloseab
     }
 
     private void callRemotely(PendingCall<?> call, MessageLite request) {
-        if (closed) {
-            call.failAsUnavailable(CLOSED_REASON);
-            return;
-        }
-        var route = new Route(call.getAddress(), call.getMethod().trafficClass());
+
         try {
-            ClientConnection connection = connections.computeIfAbsent(route, this::openConnection);
+            ClientConnection connection = getConnection(call.getAddress(), call.getMethod());
             connection.loop.execute(() -> {
                 if (connection.isClosed()) {
                     callRemotely(call, request);
@@ -144,12 +172,22 @@ public final class NettyTransport implements Transport, MeterBinder, AutoCloseab
         }
     }
 
+    private ClientConnection getConnection(String address, RpcMethod<?, ?> method) {
+        if (closed) {
+            throw new RejectedExecutionException(CLOSED_REASON);
+        }
+        var route = new Route(address, method.trafficClass(), ThreadEventLoop.findCurrentExecutor());
+        return connections.computeIfAbsent(route, this::openConnection);
+    }
+
     private ClientConnection openConnection(Route route) {
         HostAndPort peer = HostAndPort.fromString(route.address());
         if (!peer.hasPort()) {
             throw new IllegalArgumentException(route.address());
         }
-        var connection = new ClientConnection(sockets.selectLoop(), getCounters(route.trafficClass()));
+        var connection = new ClientConnection(
+                Objects.requireNonNullElseGet(route.callerLoop(), sockets::selectLoop),
+                getCounters(route.trafficClass()));
         Consumer<String> closeListener = reason -> {
             connections.remove(route, connection);
             connection.markClosed(reason);

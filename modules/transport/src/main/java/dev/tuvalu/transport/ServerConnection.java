@@ -9,17 +9,20 @@ import java.util.concurrent.CompletableFuture;
 /** The serving end of a connection. */
 @SuppressWarnings("FutureReturnValueIgnored") // The dependent stages only enqueue tasks.
 final class ServerConnection extends Connection {
-    private final Channel channel;
+
     private final MethodRegistry methods;
 
     ServerConnection(Channel channel, TrafficCounters counters, MethodRegistry methods) {
         super(channel.eventLoop(), counters);
-        this.channel = channel;
+        channel.closeFuture().addListener(_ -> markClosed("the connection was closed"));
         this.methods = methods;
     }
 
     @Override
     void handleFrame(Frame.Received frame) {
+        if (methods.acceptRemoteStream(this, frame)) {
+            return;
+        }
         long callId = frame.callId();
         String methodName = frame.label();
         CompletableFuture<? extends MessageLite> outcome = methods.invokeRemote(frame);
@@ -47,8 +50,6 @@ final class ServerConnection extends Connection {
     }
 
     private void sendFailure(long callId, TuvaluException failure) {
-        if (!offerFrame(Frame.createFailure(callId, failure))) {
-            channel.close();
-        }
+        sendOrClose(Frame.createFailure(callId, failure));
     }
 }

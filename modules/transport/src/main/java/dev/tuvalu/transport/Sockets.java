@@ -13,6 +13,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.Epoll;
@@ -20,6 +21,8 @@ import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
@@ -28,6 +31,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.ImmediateEventExecutor;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -63,14 +67,20 @@ final class Sockets implements AutoCloseable {
 
     private final Optional<TlsContexts> tls;
     private final EventLoopGroup loops;
+
+    /** Some of these run on their callers' loops, which outlive this object. */
+    private final ChannelGroup clientChannels = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE, true);
+
     private final ExecutorService resolver = Executors.newCachedThreadPool(new DefaultThreadFactory("resolver", true));
 
     Sockets(Optional<TlsSettings> tlsSettings, int ioThreadCount) throws IOException {
         tls = tlsSettings.isPresent() ? Optional.of(createTlsContexts(tlsSettings.get())) : Optional.empty();
         loops = new MultiThreadIoEventLoopGroup(
-                ioThreadCount,
-                new DefaultThreadFactory("transport", true),
-                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+                ioThreadCount, new DefaultThreadFactory("transport", true), createIoHandlerFactory());
+    }
+
+    static IoHandlerFactory createIoHandlerFactory() {
+        return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
     }
 
     EventLoop selectLoop() {
@@ -107,6 +117,7 @@ final class Sockets implements AutoCloseable {
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
                 .disableResolver()
                 .handler(createInitializer(channel -> {
+                    clientChannels.add(channel);
                     tls.ifPresent(contexts -> channel.pipeline()
                             .addLast(contexts.client().newHandler(channel.alloc(), peer.getHost(), peer.getPort())));
                     pipelineBuilder.accept(channel);
@@ -135,6 +146,7 @@ final class Sockets implements AutoCloseable {
     @Override
     public void close() {
         resolver.shutdownNow();
+        var _ = clientChannels.close();
         loops.shutdownGracefully(0, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                 .awaitUninterruptibly(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     }

@@ -2,23 +2,36 @@ package dev.tuvalu.transport;
 
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.FatalErrors;
-import io.netty.channel.DefaultEventLoop;
+import io.micrometer.core.instrument.Timer;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.Future;
+import io.netty.util.concurrent.RejectedExecutionHandlers;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
- * An event loop on one daemon thread. Timers are not rounded to milliseconds, and a cancelled timer leaves the queue at
+ * An event loop on one daemon thread, which also serves the connections that its tasks open, so a response reaches its
+ * caller without waking another thread. Timers are not rounded to milliseconds, and a cancelled timer leaves the queue at
  * once. After {@link #close}, tasks and timers are discarded, since callbacks of other components may still arrive.
  */
 public final class ThreadEventLoop implements EventLoop, AutoCloseable {
     private static final long CLOSE_TIMEOUT_SECONDS = 5;
 
-    private final DefaultEventLoop executor;
+    /** Tasks yield to the sockets after this time. */
+    private static final long TASK_QUANTUM_MILLIS = 1;
+
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+    private static final ThreadLocal<IoEventLoop> CURRENT_EXECUTOR = new ThreadLocal<>();
+
+    private final IoEventLoop executor;
     private final Consumer<Throwable> fatalErrorHandler;
     private final RandomGenerator random = new SplittableRandom();
     private volatile boolean closed;
@@ -28,9 +41,20 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
     }
 
     ThreadEventLoop(String threadName, Consumer<Throwable> fatalErrorHandler) {
-        this.executor = new DefaultEventLoop(
-                Thread.ofPlatform().name(threadName).daemon().factory());
+        this.executor = new SingleThreadIoEventLoop(
+                null,
+                Thread.ofPlatform().name(threadName).daemon().factory(),
+                Sockets.createIoHandlerFactory(),
+                Integer.MAX_VALUE,
+                RejectedExecutionHandlers.reject(),
+                TASK_QUANTUM_MILLIS);
         this.fatalErrorHandler = fatalErrorHandler;
+        executor.execute(() -> CURRENT_EXECUTOR.set(executor));
+    }
+
+    /** Returns the Netty loop of the calling thread, or null unless it is the thread of a {@code ThreadEventLoop}. */
+    static @Nullable IoEventLoop findCurrentExecutor() {
+        return CURRENT_EXECUTOR.get();
     }
 
     @Override
@@ -56,6 +80,11 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
     @Override
     public long getNanos() {
         return System.nanoTime();
+    }
+
+    @Override
+    public long getCpuNanos() {
+        return THREADS.getCurrentThreadCpuTime();
     }
 
     @Override

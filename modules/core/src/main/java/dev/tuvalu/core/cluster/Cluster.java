@@ -5,7 +5,10 @@ import com.google.protobuf.MessageLite;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.proto.Member;
+import dev.tuvalu.core.runtime.ClosedStream;
+import dev.tuvalu.core.runtime.MessageStream;
 import dev.tuvalu.core.runtime.RpcMethod;
+import dev.tuvalu.core.runtime.StreamListener;
 import dev.tuvalu.core.runtime.Transport;
 import java.time.Duration;
 import java.util.List;
@@ -51,5 +54,14 @@ public final class Cluster {
                     ErrorCode.UNAVAILABLE, "No live node for %s: node=\"%s\"".formatted(method.name(), node)));
         }
         return transport.call(member.getAddress(), method, request, timeout);
+    }
+
+    /** Opens a stream to the named node; it closes at once when that is not a live member. */
+    public <Q extends MessageLite, R extends MessageLite> MessageStream<Q> openStream(
+            String node, RpcMethod<Q, R> method, Q firstMessage, StreamListener<R> listener) {
+        Member member = view.findMember(node);
+        return member == null
+                ? ClosedStream.failOpening(listener, "No live node for %s: node=\"%s\"".formatted(method.name(), node))
+                : transport.openStream(member.getAddress(), method, firstMessage, listener);
     }
 }

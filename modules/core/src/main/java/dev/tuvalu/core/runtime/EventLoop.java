@@ -9,7 +9,7 @@ import java.util.random.RandomGenerator;
 
 /**
  * Runs tasks one at a time, in submission order. An exception that escapes a task is an invariant violation and
- * terminates the process. All methods except {@link #getRandom} may be called from any thread.
+ * terminates the process. All methods except {@link #getRandom} and {@link #getCpuNanos} may be called from any thread.
  */
 public interface EventLoop extends Executor {
     /** A scheduled task. */
@@ -20,6 +20,9 @@ public interface EventLoop extends Executor {
 
     /** Returns the process's monotonic clock, which keeps advancing while the process is paused. */
     long getNanos();
+
+    /** Returns the CPU time that this loop's thread has used. Must be called on the loop. */
+    long getCpuNanos();
 
     /** Returns this loop's random source. */
     RandomGenerator getRandom();

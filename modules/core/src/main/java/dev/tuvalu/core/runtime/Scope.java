@@ -1,5 +1,6 @@
 package dev.tuvalu.core.runtime;
 
+import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.random.RandomGenerator;
 
@@ -38,6 +39,11 @@ public final class Scope implements EventLoop {
     @Override
     public long getNanos() {
         return parent.getNanos();
+    }
+
+    @Override
+    public long getCpuNanos() {
+        return parent.getCpuNanos();
     }
 
     @Override

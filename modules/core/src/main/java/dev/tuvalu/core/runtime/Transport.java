@@ -5,8 +5,14 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
-/** Request and response between nodes, without ordering or retries. Thread-safe. */
+/** Calls and streams between nodes, without retries. Calls are not ordered. Thread-safe. */
 public interface Transport {
+    /** Accepts or refuses the streams of one method. It runs on any thread and must not block. */
+    interface StreamAcceptor<Q, R> {
+        /** Returns the listener of the messages that follow {@code firstMessage}. */
+        StreamListener<Q> acceptStream(Q firstMessage, MessageStream<R> stream);
+    }
+
     /**
      * Sends a request to {@code address}, which may be this node's own. The future completes on any thread. It fails
      * with a {@link dev.tuvalu.api.TuvaluException}: the handler's code and message, {@code OVERLOADED} when the send
@@ -19,4 +25,11 @@ public interface Transport {
     /** Registers the handler of a method. It runs on any thread and must not block. */
     <Q extends MessageLite, R extends MessageLite> void register(
             RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler);
+
+    /** Opens a stream to {@code address}, which may be this node's own. Every failure is reported to the listener. */
+    <Q extends MessageLite, R extends MessageLite> MessageStream<Q> openStream(
+            String address, RpcMethod<Q, R> method, Q firstMessage, StreamListener<R> listener);
+
+    <Q extends MessageLite, R extends MessageLite> void registerStream(
+            RpcMethod<Q, R> method, StreamAcceptor<Q, R> acceptor);
 }
