@@ -38,14 +38,14 @@ public final class NodeClient implements AutoCloseable {
     private static final Duration EXPORT_TIMEOUT = Duration.ofSeconds(30);
 
     private final String url;
-    private final Connection[] connections;
+    private final GrpcChannel[] connections;
     private final long ingestTimeoutNanos;
     private final long readTimeoutNanos;
 
     private NodeClient(String url, ClientSettings settings) {
         this.url = url;
-        connections = new Connection[settings.connectionsPerNode()];
-        Arrays.setAll(connections, _ -> new Connection(url, settings));
+        connections = new GrpcChannel[settings.connectionsPerNode()];
+        Arrays.setAll(connections, _ -> new GrpcChannel(url, settings));
         ingestTimeoutNanos = settings.ingestTimeout().toNanos();
         readTimeoutNanos = settings.readTimeout().toNanos();
     }
@@ -98,13 +98,13 @@ public final class NodeClient implements AutoCloseable {
     /** Fails the calls in flight. */
     @Override
     public void close() {
-        for (Connection connection : connections) {
+        for (GrpcChannel connection : connections) {
             connection.close();
         }
     }
 
     private <Q, R> CompletableFuture<R> startCall(MethodDescriptor<Q, R> method, Q request, long timeoutNanos) {
-        Connection connection = connections[ThreadLocalRandom.current().nextInt(connections.length)];
+        GrpcChannel connection = connections[ThreadLocalRandom.current().nextInt(connections.length)];
         return connection.startCall(method, request, timeoutNanos);
     }
 

@@ -21,17 +21,18 @@ final class TopologyTracker implements AutoCloseable {
     private final Scheduler scheduler;
     private final CallPolicy<Topology> refreshPolicy;
     private final Map<String, Endpoint> endpointsByUrl = new HashMap<>();
-    private volatile Routes routes;
+    private volatile ResolvedTopology resolved;
     private boolean closed;
 
     TopologyTracker(List<String> seedUrls, ClientSettings settings, Scheduler scheduler) {
         this.seedUrls = List.copyOf(seedUrls);
         this.settings = settings;
         this.scheduler = scheduler;
-        routes = Routes.resolveTopology(Topology.getDefaultInstance(), this.seedUrls, this::getOrCreateEndpoint);
+        resolved = ResolvedTopology.resolveTopology(
+                Topology.getDefaultInstance(), this.seedUrls, this::getOrCreateEndpoint);
         refreshPolicy = CallPolicy.createFixedPolicy(
                 "node",
-                (previous, unanswered) -> routes.topologySources().selectEndpoint(previous, unanswered),
+                (previous, unanswered) -> resolved.topologySources().selectEndpoint(previous, unanswered),
                 CallPolicy.createBudget(),
                 REFRESH_INTERVAL_NANOS,
                 settings.readTimeout().toNanos());
@@ -43,8 +44,8 @@ final class TopologyTracker implements AutoCloseable {
         return refreshTopology();
     }
 
-    Routes getRoutes() {
-        return routes;
+    ResolvedTopology getResolvedTopology() {
+        return resolved;
     }
 
     @Override
@@ -55,14 +56,14 @@ final class TopologyTracker implements AutoCloseable {
 
     private CompletableFuture<Void> refreshTopology() {
         return RetryingCall.startCall(scheduler, refreshPolicy, CallListener.NONE, TopologyTracker::fetchTopology)
-                .thenAccept(this::updateRoutes)
+                .thenAccept(this::updateTopology)
                 .whenComplete((_, _) -> scheduleUnlessClosed(REFRESH_INTERVAL_NANOS, () -> {
                     var _ = refreshTopology();
                 }));
     }
 
     private void probeEndpoints() {
-        routes.topologySources().allEndpoints().forEach(Endpoint::probeIfSuspected);
+        resolved.topologySources().allEndpoints().forEach(Endpoint::probeIfSuspected);
         scheduleUnlessClosed(PROBE_INTERVAL_NANOS, this::probeEndpoints);
     }
 
@@ -72,12 +73,12 @@ final class TopologyTracker implements AutoCloseable {
         }
     }
 
-    private synchronized void updateRoutes(Topology topology) {
-        if (closed || topology.equals(routes.topology())) {
+    private synchronized void updateTopology(Topology topology) {
+        if (closed || topology.equals(resolved.topology())) {
             return;
         }
-        routes = Routes.resolveTopology(topology, seedUrls, this::getOrCreateEndpoint);
-        Set<Endpoint> members = Set.copyOf(routes.topologySources().allEndpoints());
+        resolved = ResolvedTopology.resolveTopology(topology, seedUrls, this::getOrCreateEndpoint);
+        Set<Endpoint> members = Set.copyOf(resolved.topologySources().allEndpoints());
         endpointsByUrl.values().stream()
                 .filter(endpoint -> !members.contains(endpoint))
                 .forEach(Endpoint::close);

@@ -52,8 +52,10 @@ public final class TuvaluClient implements AutoCloseable {
         tracker = new TopologyTracker(seedUrls, settings, scheduler);
         ingestBytes = new ByteBudget("maxInFlightBytes", settings.maxInFlightBytes());
         readBytes = new ByteBudget("maxInFlightBytes", settings.maxInFlightBytes());
-        scoreRouter = new ReadRouter<>(settings, () -> tracker.getRoutes().replicas(), ScoreResponse::getAgeMs);
-        rowsRouter = new ReadRouter<>(settings, () -> tracker.getRoutes().replicas(), _ -> 0);
+        scoreRouter =
+                new ReadRouter<>(settings, () -> tracker.getResolvedTopology().replicas(), ScoreResponse::getAgeMs);
+        rowsRouter =
+                new ReadRouter<>(settings, () -> tracker.getResolvedTopology().replicas(), _ -> 0);
     }
 
     /**
@@ -76,7 +78,7 @@ public final class TuvaluClient implements AutoCloseable {
 
     /** Returns the latest known topology, without a call. */
     public Topology getTopology() {
-        return tracker.getRoutes().topology();
+        return tracker.getResolvedTopology().topology();
     }
 
     /** Saves a batch. After any failure, sending the same request again is safe within the retry horizon. */
@@ -177,14 +179,14 @@ public final class TuvaluClient implements AutoCloseable {
 
     /** Every ingest node forwards batches to their leaders, so a suspected leader can be bypassed. */
     private @Nullable Endpoint selectLeader(RoutingHash routingHash, @Nullable Endpoint previous) {
-        Routes routes = tracker.getRoutes();
-        int partitionCount = routes.topology().getPartitionLeadersCount();
-        Endpoint leader = partitionCount == 0 ? null : routes.findLeader(routingHash.selectPartition(partitionCount));
+        ResolvedTopology resolved = tracker.getResolvedTopology();
+        int partitionCount = resolved.topology().getPartitionLeadersCount();
+        Endpoint leader = partitionCount == 0 ? null : resolved.findLeader(routingHash.selectPartition(partitionCount));
         return leader != null && !leader.isSuspected() ? leader : selectIngestNode(previous);
     }
 
     /** A node with an unanswered attempt stays eligible: that attempt may be waiting for a leader since replaced. */
     private @Nullable Endpoint selectIngestNode(@Nullable Endpoint previous) {
-        return tracker.getRoutes().ingestNodes().selectEndpoint(previous, List.of());
+        return tracker.getResolvedTopology().ingestNodes().selectEndpoint(previous, List.of());
     }
 }

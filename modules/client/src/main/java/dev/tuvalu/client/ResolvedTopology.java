@@ -10,13 +10,14 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One topology, resolved to endpoints. Immutable. */
-record Routes(
+record ResolvedTopology(
         Topology topology,
         Map<String, Endpoint> endpointsByName,
         EndpointGroup ingestNodes,
         EndpointGroup replicas,
         EndpointGroup topologySources) {
-    static Routes resolveTopology(Topology topology, List<String> seedUrls, Function<String, Endpoint> resolveUrl) {
+    static ResolvedTopology resolveTopology(
+            Topology topology, List<String> seedUrls, Function<String, Endpoint> resolveUrl) {
         List<Topology.Node> nodes = topology.getNodesList().stream()
                 .filter(node -> !node.getUrl().isEmpty())
                 .toList();
@@ -27,7 +28,7 @@ record Routes(
                         members.allEndpoints().stream(), seedUrls.stream().map(resolveUrl))
                 .distinct()
                 .toList();
-        return new Routes(
+        return new ResolvedTopology(
                 topology,
                 endpointsByName,
                 createGroup(nodes, node -> node.getRole().equals("ingest"), resolveUrl),

@@ -36,7 +36,7 @@ import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 
 /** One gRPC connection to a node, and unary calls over it. Thread-safe. */
-final class Connection implements AutoCloseable {
+final class GrpcChannel implements AutoCloseable {
     private static final String URL_ERROR = "url is \"%s\"; expected http://HOST:PORT or https://HOST:PORT";
     private static final Metadata.Key<String> AUTHORIZATION_KEY =
             Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
@@ -66,7 +66,7 @@ final class Connection implements AutoCloseable {
 
     private volatile long lastReconnectNanos = System.nanoTime();
 
-    Connection(String url, ClientSettings settings) {
+    GrpcChannel(String url, ClientSettings settings) {
         this.url = url;
         authorization = "Bearer " + settings.apiToken();
         boolean usesTls = url.startsWith("https://");
