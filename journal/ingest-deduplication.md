@@ -81,7 +81,7 @@ Each rule was broken in turn, and the module's tests were run with 200 seeds of 
 | Truncate past the trained offset | none | 170 |
 | Acknowledge a duplicate before its original commits | `acknowledgesDuplicateOnlyAfterOriginalIsCommitted` | 200 |
 | Advance the clock at a takeover | `remembersBatchUntilHorizonAcrossLeadersAndThenForgetsIt` | 0 |
-| Answer a head from memory | `deposedLeaderDoesNotAnswerFromMemory` | 31 |
+| Answer a head from memory | `deposedLeaderDoesNotRespondFromMemory` | 31 |
 | Let a caller join a running barrier round | `callerDoesNotJoinRunningRound` | 197 |
 
 Random schedules alone missed four of the nine. Two of those need a limit or a horizon that the random runs never reach.

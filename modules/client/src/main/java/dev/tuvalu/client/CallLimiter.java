@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Bounds the unanswered calls of one connection. Thread-safe.
+ * Bounds the pending calls of one connection. Thread-safe.
  *
  * <p>A refusal costs both I/O threads nearly as much as a response, so an unthrottled overload leaves neither any time
  * for responses. After a refusal the bound is therefore briefly much lower, and the excess fails without any I/O.

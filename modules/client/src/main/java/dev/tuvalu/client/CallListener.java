@@ -6,7 +6,7 @@ import dev.tuvalu.api.ErrorCode;
 public interface CallListener {
     CallListener NONE = new CallListener() {};
 
-    /** Runs when an attempt starts while an earlier one of the same call is unanswered. */
+    /** Runs when an attempt starts while an earlier one of the same call is pendingEndpoints. */
     default void recordHedge() {}
 
     /** Runs for each failed attempt, whether or not the call is then retried. */

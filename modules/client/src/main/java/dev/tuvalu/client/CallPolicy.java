@@ -29,9 +29,9 @@ record CallPolicy<R>(
 
     /** Chooses the node of each attempt. */
     interface EndpointSelector {
-        /** Returns null when no node is known or suitable; {@code unanswered} holds the attempts in flight. */
+        /** Returns null when no node is known or suitable; {@code pendingEndpoints} holds the attempts in flight. */
         @Nullable
-        Endpoint selectEndpoint(@Nullable Endpoint previous, List<Endpoint> unanswered);
+        Endpoint selectEndpoint(@Nullable Endpoint previous, List<Endpoint> pendingEndpoints);
     }
 
     /** Receives the observations from which later policies are derived. */

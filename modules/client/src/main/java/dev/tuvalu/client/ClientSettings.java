@@ -84,7 +84,7 @@ public record ClientSettings(
             return this;
         }
 
-        /** Sets the bound on unanswered batches and, separately, on unanswered reads. The default is 256 MiB. */
+        /** Sets the bound on pending batches and, separately, on pending reads. The default is 256 MiB. */
         @CanIgnoreReturnValue
         public Builder setMaxInFlightBytes(long maxInFlightBytes) {
             this.maxInFlightBytes = maxInFlightBytes;

@@ -10,7 +10,7 @@ import java.util.function.Function;
 /**
  * One node, with this client's observations of its load and health. Thread-safe.
  *
- * <p>An endpoint becomes suspected when a call finds it unavailable, or is late while no other call is answered. It
+ * <p>An endpoint becomes suspected when a call finds it unavailable, or is late while no other call succeeds. It
  * stops being suspected when any call succeeds, or when a probe finds it ready.
  */
 final class Endpoint implements AutoCloseable {
@@ -64,17 +64,17 @@ final class Endpoint implements AutoCloseable {
         }
     }
 
-    void markSuspectedIfSilentSince(long startNanos) {
+    void markSuspectedIfNoResponseSince(long startNanos) {
         if (lastResponseNanos - startNanos < 0) {
             markSuspected();
         }
     }
 
-    long getSilenceNanos(long nowNanos) {
+    long getNanosSinceResponse(long nowNanos) {
         return nowNanos - lastResponseNanos;
     }
 
-    /** Requests a suspected node's status, unless an earlier probe is unanswered. */
+    /** Requests a suspected node's status, unless an earlier probe is pendingEndpoints. */
     void probeIfSuspected() {
         if (suspected
                 && System.nanoTime() - suspectedSinceNanos >= PROBE_DELAY_NANOS

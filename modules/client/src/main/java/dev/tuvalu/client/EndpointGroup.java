@@ -34,18 +34,18 @@ record EndpointGroup(List<Endpoint> readyEndpoints, List<Endpoint> allEndpoints)
         return selected != null ? selected : selectLastResponder(isAllowed);
     }
 
-    /** Among suspected nodes, one that is waiting for a new leader still answers probes, and a paused one does not. */
+    /** Among suspected nodes, one that is waiting for a new leader still responds to probes, and a paused one does not. */
     private @Nullable Endpoint selectLastResponder(Predicate<Endpoint> filter) {
         long nowNanos = System.nanoTime();
         return allEndpoints.stream()
                 .filter(filter)
-                .min(Comparator.comparingLong(endpoint -> endpoint.getSilenceNanos(nowNanos)))
+                .min(Comparator.comparingLong(endpoint -> endpoint.getNanosSinceResponse(nowNanos)))
                 .orElse(null);
     }
 
     /**
      * Compares two random members, which balances nearly as well as a full scan and does not send all clients to one
-     * node. No member gets more than twice the average share.
+     * node. No member gets more than twice the average load.
      */
     private static @Nullable Endpoint selectLessLoaded(List<Endpoint> endpoints, Predicate<Endpoint> filter) {
         Endpoint first = selectRandom(endpoints, filter);

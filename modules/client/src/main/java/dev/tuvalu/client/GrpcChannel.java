@@ -77,7 +77,7 @@ final class GrpcChannel implements AutoCloseable {
                 usesTls ? createTlsCredentials(settings.trustManagers()) : InsecureChannelCredentials.create();
         channel = createChannel(uri, credentials);
         overloadError =
-                new TuvaluException(ErrorCode.OVERLOADED, url + ": too many calls are unanswered on this connection");
+                new TuvaluException(ErrorCode.OVERLOADED, url + ": too many calls are pending on this connection");
     }
 
     <Q, R> CompletableFuture<R> startCall(MethodDescriptor<Q, R> method, Q request, long timeoutNanos) {

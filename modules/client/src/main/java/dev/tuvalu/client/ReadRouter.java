@@ -13,10 +13,10 @@ import org.jspecify.annotations.Nullable;
  * were compared are in journal/client-failover.md.
  */
 final class ReadRouter<R> implements CallPolicy.Feedback<R> {
-    /** A token is normally reflected within this time, so a longer silence indicates a fault and not a wait. */
+    /** A token is normally reflected within this time, so a longer response time indicates a fault and not a wait. */
     private static final long MAX_EXPECTED_WAIT_MILLIS = 200;
 
-    private static final int MAX_UNANSWERED_ATTEMPTS = 3;
+    private static final int MAX_PENDING_ATTEMPTS = 3;
 
     /** A refusal is fast, so its real latency would attract calls. */
     private static final double REFUSAL_LATENCY_NANOS = (double) MILLISECONDS.toNanos(500);
@@ -45,7 +45,7 @@ final class ReadRouter<R> implements CallPolicy.Feedback<R> {
         hedgeDelay = new HedgeDelay(settings.minHedgeDelay().toNanos());
     }
 
-    /** Returns the policy of a new call, for which a replica may wait {@code waitMillis} before it answers. */
+    /** Returns the policy of a new call, for which a replica may wait {@code waitMillis} before it responds. */
     CallPolicy<R> createPolicy(long waitMillis) {
         long delayNanos =
                 hedgeDelay.getDelayNanos() + MILLISECONDS.toNanos(Math.min(waitMillis, MAX_EXPECTED_WAIT_MILLIS));
@@ -70,9 +70,9 @@ final class ReadRouter<R> implements CallPolicy.Feedback<R> {
         endpoint.recordLatency(REFUSAL_LATENCY_NANOS);
     }
 
-    private @Nullable Endpoint selectReplica(@Nullable Endpoint previous, List<Endpoint> unanswered) {
-        return unanswered.size() >= MAX_UNANSWERED_ATTEMPTS
+    private @Nullable Endpoint selectReplica(@Nullable Endpoint previous, List<Endpoint> pendingEndpoints) {
+        return pendingEndpoints.size() >= MAX_PENDING_ATTEMPTS
                 ? null
-                : replicas.get().selectEndpoint(previous, unanswered);
+                : replicas.get().selectEndpoint(previous, pendingEndpoints);
     }
 }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * One idempotent call, attempted on several nodes until the first response, a permanent error or the timeout.
  *
  * <p>An unfinished call has exactly one timer, which starts the next attempt: after the hedge delay while the latest
- * attempt is unanswered, and after a backoff once it has failed. Attempts are never cancelled, because a late response
+ * attempt is pending, and after a backoff once it has failed. Attempts are never cancelled, because a late response
  * shows that its node has recovered. The result is completed outside the lock.
  */
 final class RetryingCall<R> {
@@ -34,7 +34,7 @@ final class RetryingCall<R> {
     private final Function<NodeClient, CompletableFuture<R>> operation;
     private final long startNanos = System.nanoTime();
     private final CompletableFuture<R> result = new CompletableFuture<>();
-    private final List<Endpoint> unanswered = new ArrayList<>(2);
+    private final List<Endpoint> pendingEndpoints = new ArrayList<>(2);
     private final Backoff backoff = new Backoff(MIN_BACKOFF, MAX_BACKOFF, RANDOM);
     private @Nullable Endpoint previous;
     private @Nullable TuvaluException lastError;
@@ -93,11 +93,11 @@ final class RetryingCall<R> {
         if (elapsedNanos >= policy.timeoutNanos()) {
             throw createTimeoutError();
         }
-        boolean isHedge = previous != null && unanswered.contains(previous);
+        boolean isHedge = previous != null && pendingEndpoints.contains(previous);
         if (previous != null && isHedge) {
-            previous.markSuspectedIfSilentSince(previousStartNanos);
+            previous.markSuspectedIfNoResponseSince(previousStartNanos);
         }
-        Endpoint endpoint = policy.selector().selectEndpoint(previous, unanswered);
+        Endpoint endpoint = policy.selector().selectEndpoint(previous, pendingEndpoints);
         // The delay grows with the age of the call, so that a long outage causes few attempts.
         long delayNanos = Math.max(policy.hedgeDelayNanos(), elapsedNanos / 4);
         setTimer(endpoint == null ? Math.min(delayNanos, MAX_BACKOFF.toNanos()) : delayNanos);
@@ -106,7 +106,7 @@ final class RetryingCall<R> {
         }
         previous = endpoint;
         previousStartNanos = System.nanoTime();
-        unanswered.add(endpoint);
+        pendingEndpoints.add(endpoint);
         return endpoint;
     }
 
@@ -115,7 +115,7 @@ final class RetryingCall<R> {
         boolean isLimitedRetry =
                 policy.limitsOverloadRetries() && lastError != null && lastError.getCode() == ErrorCode.OVERLOADED;
         if ((isHedge || isLimitedRetry) && !policy.budget().tryAcquireAttempt()) {
-            if (lastError != null && unanswered.isEmpty()) {
+            if (lastError != null && pendingEndpoints.isEmpty()) {
                 throw lastError;
             }
             return false;
@@ -147,7 +147,7 @@ final class RetryingCall<R> {
     }
 
     private synchronized void scheduleRetry(Endpoint endpoint, TuvaluException error) {
-        unanswered.remove(endpoint);
+        pendingEndpoints.remove(endpoint);
         lastError = error;
         outcomeUnknown |= error.getCode() == ErrorCode.UNAVAILABLE;
         if (!result.isDone() && endpoint.equals(previous)) {
@@ -168,14 +168,15 @@ final class RetryingCall<R> {
     }
 
     private TuvaluException createTimeoutError() {
-        String prefix = "No %s answered within %d ms"
+        String prefix = "No %s responded within %d ms"
                 .formatted(policy.targetName(), NANOSECONDS.toMillis(policy.timeoutNanos()));
         if (lastError == null) {
             return new TuvaluException(
                     ErrorCode.UNAVAILABLE, previous == null ? prefix + "; the topology lists none" : prefix);
         }
         // OVERLOADED implies that nothing was saved, so it is reported only if every attempt was refused.
-        boolean isAmbiguous = lastError.getCode() == ErrorCode.OVERLOADED && (outcomeUnknown || !unanswered.isEmpty());
+        boolean isAmbiguous =
+                lastError.getCode() == ErrorCode.OVERLOADED && (outcomeUnknown || !pendingEndpoints.isEmpty());
         ErrorCode code = isAmbiguous ? ErrorCode.UNAVAILABLE : lastError.getCode();
         return new TuvaluException(code, prefix + "; last error: " + lastError.getMessage(), lastError);
     }

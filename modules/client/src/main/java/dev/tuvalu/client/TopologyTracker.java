@@ -32,7 +32,7 @@ final class TopologyTracker implements AutoCloseable {
                 Topology.getDefaultInstance(), this.seedUrls, this::getOrCreateEndpoint);
         refreshPolicy = CallPolicy.createFixedPolicy(
                 "node",
-                (previous, unanswered) -> resolved.topologySources().selectEndpoint(previous, unanswered),
+                (previous, pendingEndpoints) -> resolved.topologySources().selectEndpoint(previous, pendingEndpoints),
                 CallPolicy.createBudget(),
                 REFRESH_INTERVAL_NANOS,
                 settings.readTimeout().toNanos());

@@ -61,7 +61,7 @@ public final class TuvaluClient implements AutoCloseable {
     /**
      * Blocks until one of {@code seedUrls} has returned the topology, from which the other nodes are discovered.
      *
-     * @throws TuvaluException if the API token is refused, or no seed answers within the read timeout
+     * @throws TuvaluException if the API token is refused, or no seed responds within the read timeout
      */
     public static TuvaluClient connect(List<String> seedUrls, ClientSettings settings) {
         checkArgument(!seedUrls.isEmpty(), "seedUrls is empty; expected the URL of at least one node");
@@ -185,7 +185,7 @@ public final class TuvaluClient implements AutoCloseable {
         return leader != null && !leader.isSuspected() ? leader : selectIngestNode(previous);
     }
 
-    /** A node with an unanswered attempt stays eligible: that attempt may be waiting for a leader since replaced. */
+    /** A node with a pending attempt stays eligible: that attempt may be waiting for a leader since replaced. */
     private @Nullable Endpoint selectIngestNode(@Nullable Endpoint previous) {
         return tracker.getResolvedTopology().ingestNodes().selectEndpoint(previous, List.of());
     }

@@ -41,11 +41,11 @@ class EndpointGroupTest {
     }
 
     @Test
-    void suspectsLateNodeOnlyIfItAnsweredNothingElse() {
+    void suspectsLateNodeOnlyIfItSentNoOtherResponse() {
         long startNanos = System.nanoTime();
         second.startCall(_ -> completedFuture("response")).join();
-        first.markSuspectedIfSilentSince(startNanos);
-        second.markSuspectedIfSilentSince(startNanos);
+        first.markSuspectedIfNoResponseSince(startNanos);
+        second.markSuspectedIfNoResponseSince(startNanos);
         assertThat(first.isSuspected()).isTrue();
         assertThat(second.isSuspected()).isFalse();
     }

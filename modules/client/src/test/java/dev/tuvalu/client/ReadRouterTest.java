@@ -42,7 +42,7 @@ class ReadRouterTest {
     }
 
     @Test
-    void avoidsLaggingReplicaThatAnswersFast() {
+    void avoidsLaggingReplicaThatRespondsFast() {
         ScoreResponse response = ScoreResponse.newBuilder().setAgeMs(20_000).build();
         assertAvoided(feedback -> feedback.recordResponse(target, response, NORMAL_LATENCY_NANOS));
     }

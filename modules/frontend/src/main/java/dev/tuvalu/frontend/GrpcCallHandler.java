@@ -44,7 +44,7 @@ final class GrpcCallHandler<Q extends Message, R extends Message> implements Ser
         return new ServerCall.Listener<>() {};
     }
 
-    /** The reservation is held by the stream until it is closed, and by the service until it has answered. */
+    /** The reservation is held by the stream until it is closed, and by the service until it has responded. */
     private final class RequestListener extends ServerCall.Listener<Q> {
         private final ServerCall<Q, R> call;
         private final Reservation reservation;

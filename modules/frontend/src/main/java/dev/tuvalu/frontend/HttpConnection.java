@@ -93,7 +93,7 @@ final class HttpConnection extends ChannelDuplexHandler {
         }
     }
 
-    /** The server closes its connections when it stops; a request in progress is answered first. */
+    /** The server closes its connections when it stops; a request in progress gets its response first. */
     @Override
     public void close(ChannelHandlerContext context, ChannelPromise promise) {
         if (exchange == null) {
@@ -186,9 +186,9 @@ final class HttpConnection extends ChannelDuplexHandler {
     }
 
     private void refuseMalformedRequest(ChannelHandlerContext context) {
-        boolean isAnswered = exchange != null && responseStarted;
+        boolean hasResponse = exchange != null && responseStarted;
         releaseExchange();
-        if (isAnswered) {
+        if (hasResponse) {
             closeConnection(context);
             return;
         }

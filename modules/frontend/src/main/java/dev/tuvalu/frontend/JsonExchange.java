@@ -64,7 +64,7 @@ final class JsonExchange<Q, R extends Message> implements HttpExchange {
     @Override
     public void releaseResources() {
         if (isExecuting) {
-            // A disconnect does not stop the service, which holds the request until it answers.
+            // A disconnect does not stop the service, which holds the request until it responds.
             var _ = response.thenRun(reservation::releaseBytes);
         } else {
             reservation.releaseBytes();

@@ -52,7 +52,7 @@ final class Operations {
         admin = services.admin();
         var dataBudget = new ByteBudget("frontend.max_in_flight_size", maxInFlightBytes);
         Gauge.builder("tuvalu.api.in.flight", dataBudget, ByteBudget::getUsedBytes)
-                .description("The admitted size of unanswered requests")
+                .description("The admitted size of pending requests")
                 .baseUnit("bytes")
                 .register(metrics);
         events = new Operation<>("events", dataBudget, metrics, request -> {

@@ -56,7 +56,7 @@ final class BenchmarkClient {
         }
         Histogram histogram = latencies.getIntervalHistogram();
         System.out.printf(
-                "client: %d of %d answered, %d errors, p50 %.2f ms, p99 %.2f ms, %.1f us CPU per request%n",
+                "client: %d of %d succeeded, %d errors, p50 %.2f ms, p99 %.2f ms, %.1f us CPU per request%n",
                 histogram.getTotalCount(),
                 requestCount,
                 errorCount.sum(),

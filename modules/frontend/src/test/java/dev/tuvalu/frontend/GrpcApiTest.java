@@ -151,7 +151,7 @@ class GrpcApiTest {
     }
 
     @Test
-    void holdsTheReservationOfCancelledCallUntilTheServiceAnswers() {
+    void holdsTheReservationOfCancelledCallUntilTheServiceResponds() {
         fixture.node.precondition = new CompletableFuture<>();
         var call = fixture.grpc.sendEvents(BATCH);
         await().atMost(TIMEOUT).until(() -> !fixture.node.requests.isEmpty());

@@ -80,7 +80,7 @@ class HttpConnectionTest {
     }
 
     @Test
-    void answersPipelinedRequestsInOrder() throws Exception {
+    void respondsToPipelinedRequestsInOrder() throws Exception {
         fixture.node.precondition = new CompletableFuture<>();
         String healthRequests = "GET /healthz HTTP/1.1\r\n\r\n".repeat(100);
         try (Socket socket =
@@ -129,7 +129,7 @@ class HttpConnectionTest {
     }
 
     @Test
-    void refusesRequestsBeyondTheBudgetUntilTheServiceAnswers() throws Exception {
+    void refusesRequestsBeyondTheBudgetUntilTheServiceResponds() throws Exception {
         fixture.node.precondition = new CompletableFuture<>();
         String largeBatch = BATCH.replace('\'', '"') + " ".repeat(24 << 20);
         String request = formatPostHead("/v1/events", largeBatch.length(), "") + largeBatch;

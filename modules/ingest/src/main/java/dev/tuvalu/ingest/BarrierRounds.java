@@ -70,7 +70,7 @@ final class BarrierRounds {
         startRoundIfRequested();
     }
 
-    /** Shares this round's unanswered call to {@code leader}, if there is one. */
+    /** Shares this round's pending call to {@code leader}, if there is one. */
     private CompletableFuture<Long> readHead(
             Map<String, CompletableFuture<GetHeadsResponse>> callsByLeader, String leader, int partition) {
         CompletableFuture<GetHeadsResponse> call = callsByLeader.get(leader);

@@ -20,8 +20,8 @@ final class IngestMetrics {
     /** The budget that made a node refuse a batch. */
     enum Refusal {
         PENDING("the node's unacknowledged bytes reached ingest.max_pending"),
-        BACKLOG("the partition's untrained bytes reached its share of ingest.max_backlog"),
-        FINGERPRINTS("the partition's batches within the retry horizon reached its share of ingest.max_fingerprints");
+        BACKLOG("the partition's untrained bytes reached its quota of ingest.max_backlog"),
+        FINGERPRINTS("the partition's batches within the retry horizon reached its quota of ingest.max_fingerprints");
 
         private final String description;
 

@@ -24,7 +24,7 @@ final class LeaderProbes {
     private final String nodeName;
     private final EventLoop loop;
     private final Cluster cluster;
-    private final Map<String, Long> answeredAtNanos = new TreeMap<>();
+    private final Map<String, Long> lastResponseNanos = new TreeMap<>();
     private final NavigableSet<String> unreachableLeaders = new ConcurrentSkipListSet<>();
 
     LeaderProbes(NodeContext context, Cluster cluster) {
@@ -44,26 +44,26 @@ final class LeaderProbes {
                 .filter(leader -> !leader.isEmpty() && !leader.equals(nodeName))
                 .distinct()
                 .toList();
-        answeredAtNanos.keySet().retainAll(leaders);
+        lastResponseNanos.keySet().retainAll(leaders);
         unreachableLeaders.retainAll(leaders);
         for (String leader : leaders) {
-            answeredAtNanos.putIfAbsent(leader, loop.getNanos());
+            lastResponseNanos.putIfAbsent(leader, loop.getNanos());
             loop.onComplete(
                     cluster.call(leader, LeaderMethods.PROBE, Empty.getDefaultInstance(), PROBE_TIMEOUT),
-                    _ -> recordAnswer(leader),
+                    _ -> recordResponse(leader),
                     _ -> recordFailure(leader));
         }
         loop.schedule(PROBE_INTERVAL, this::probeLeaders);
     }
 
-    private void recordAnswer(String leader) {
-        answeredAtNanos.replace(leader, loop.getNanos());
+    private void recordResponse(String leader) {
+        lastResponseNanos.replace(leader, loop.getNanos());
         unreachableLeaders.remove(leader);
     }
 
     private void recordFailure(String leader) {
         long nowNanos = loop.getNanos();
-        if (nowNanos - answeredAtNanos.getOrDefault(leader, nowNanos) > PROBE_TIMEOUT.toNanos()) {
+        if (nowNanos - lastResponseNanos.getOrDefault(leader, nowNanos) > PROBE_TIMEOUT.toNanos()) {
             unreachableLeaders.add(leader);
         }
     }

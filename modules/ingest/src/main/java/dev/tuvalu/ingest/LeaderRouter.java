@@ -88,7 +88,7 @@ final class LeaderRouter {
         if (attempt == 1 && error instanceof TuvaluException failure && failure.getCode() == ErrorCode.OVERLOADED) {
             failCall(call, failure);
         } else if (loop.getNanos() - call.deadlineNanos >= 0) {
-            String message = "No answer from the leader of partition=%d within timeoutMillis=%d: %s"
+            String message = "No response from the leader of partition=%d within timeoutMillis=%d: %s"
                     .formatted(call.partition, timeout.toMillis(), error.getMessage());
             failCall(call, new TuvaluException(ErrorCode.UNAVAILABLE, message, error));
         } else {

@@ -87,7 +87,7 @@ final class Partition {
         return callLeader(PartitionLeader::readHead);
     }
 
-    /** A recovering node answers too, possibly with no entries, so that workers do not report it as unreachable. */
+    /** A recovering node responds too, possibly with no entries, so that workers do not report it as unreachable. */
     CompletableFuture<List<ByteString>> fetchEntries(FetchEventsRequest request) {
         if (progress.state() == State.UNASSIGNED) {
             return CompletableFuture.failedFuture(createNotLeaderError());

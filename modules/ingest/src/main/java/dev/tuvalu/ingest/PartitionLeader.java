@@ -108,7 +108,7 @@ final class PartitionLeader {
         return requestedHead;
     }
 
-    /** Fails every unanswered request with {@code cause}. The outcome of each unanswered batch is unknown. */
+    /** Fails every pending request with {@code cause}. The outcome of each pending batch is unknown. */
     void stop(TuvaluException cause) {
         stopped = true;
         writer.close();

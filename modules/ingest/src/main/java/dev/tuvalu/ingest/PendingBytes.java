@@ -3,7 +3,7 @@ package dev.tuvalu.ingest;
 import dev.tuvalu.core.proto.StoredBatch;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Bounds the memory of the batches that a node has accepted and not yet answered. Thread-safe. */
+/** Bounds the memory of the batches that a node has accepted and not yet acknowledged or refused. Thread-safe. */
 final class PendingBytes {
     /** Accounts for the futures, timers and request objects of a batch, so that tiny batches are bounded too. */
     private static final int OVERHEAD_BYTES = 1024;

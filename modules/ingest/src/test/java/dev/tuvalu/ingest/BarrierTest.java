@@ -26,7 +26,7 @@ final class BarrierTest {
     }
 
     @Test
-    void deposedLeaderDoesNotAnswerFromMemory() {
+    void deposedLeaderDoesNotRespondFromMemory() {
         var cluster = new IngestCluster(1, 2, "cluster.partitions = 1");
         Node deposed = cluster.nodes.get(0);
         Node successor = cluster.nodes.get(1);

@@ -215,7 +215,7 @@ final class IngestNodeTest {
     }
 
     @Test
-    void refusesAtPendingLimitUntilBatchesAreAnswered() {
+    void refusesAtPendingLimitUntilBatchesAreAcknowledged() {
         startCluster("ingest.max_pending = 1000");
         var admitted = follower.ingest.sendEvents(createBatch(0, 1000));
 
