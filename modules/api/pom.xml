@@ -11,6 +11,11 @@
   <artifactId>tuvalu-api</artifactId>
   <description>The public gRPC interface, tokens, limits and error codes.</description>
 
+  <properties>
+    <maven.compiler.release>17</maven.compiler.release>
+    <maven.compiler.testRelease>25</maven.compiler.testRelease>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>com.google.guava</groupId>

@@ -11,6 +11,11 @@
   <artifactId>tuvalu-client</artifactId>
   <description>The Java client library.</description>
 
+  <properties>
+    <maven.compiler.release>17</maven.compiler.release>
+    <maven.compiler.testRelease>25</maven.compiler.testRelease>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.tuvalu</groupId>

@@ -50,8 +50,8 @@ public final class GrpcErrors {
             case INVALID_ARGUMENT, UNIMPLEMENTED -> ErrorCode.INVALID_ARGUMENT;
             case UNAUTHENTICATED, PERMISSION_DENIED -> ErrorCode.UNAUTHENTICATED;
             case RESOURCE_EXHAUSTED -> ErrorCode.OVERLOADED;
-            case UNAVAILABLE, DEADLINE_EXCEEDED, CANCELLED -> ErrorCode.UNAVAILABLE;
-            default -> ErrorCode.INTERNAL;
+            // gRPC reports a closed connection or a reset stream as UNAVAILABLE, CANCELLED, INTERNAL or UNKNOWN.
+            default -> ErrorCode.UNAVAILABLE;
         };
     }
 }

@@ -34,7 +34,7 @@ public final class RetryBudget {
         refillNanos = nanoClock.getAsLong();
     }
 
-    /** Records the first attempt of a call. While the bucket is full, this is one volatile read. */
+    /** Records a call. While the bucket is full, this is one volatile read. */
     public void recordCall() {
         if (credits < maxCredits) {
             addCredits(1);
@@ -51,6 +51,11 @@ public final class RetryBudget {
         }
         addCredits(-CREDITS_PER_ATTEMPT);
         return true;
+    }
+
+    /** Returns the charge of an attempt that turned out to be useful. */
+    public void refundAttempt() {
+        addCredits(CREDITS_PER_ATTEMPT);
     }
 
     private synchronized void addCredits(long creditCount) {

@@ -177,7 +177,7 @@ public final class Token {
         byte[] bytes;
         try {
             bytes = Base64.getUrlDecoder().decode(text);
-        } catch (IllegalArgumentException _) {
+        } catch (IllegalArgumentException error) {
             throw createMalformedError(text, fieldName);
         }
         var buffer = ByteBuffer.wrap(bytes);

@@ -8,13 +8,15 @@ import org.jspecify.annotations.Nullable;
  * The routing and timing of one {@link RetryingCall}.
  *
  * @param targetName describes the nodes that can serve the call, for the error when there is none
- * @param limitsOverloadRetries whether a retry after {@code OVERLOADED} needs the budget, as a hedge does
+ * @param budget limits hedges, and every retry of a call that does not fail fast. Only successes refill it.
+ * @param failsFast if true, only a retry after {@code OVERLOADED} needs the budget, and without it the call fails;
+ *     otherwise the call waits for the budget
  */
 record CallPolicy<R>(
         String targetName,
         EndpointSelector selector,
         RetryBudget budget,
-        boolean limitsOverloadRetries,
+        boolean failsFast,
         long hedgeDelayNanos,
         long timeoutNanos,
         Feedback<R> feedback) {
@@ -23,8 +25,8 @@ record CallPolicy<R>(
 
     static final int MIN_RETRIES_PER_SECOND = 10;
 
-    static RetryBudget createBudget() {
-        return new RetryBudget(MAX_RETRY_BURST, MIN_RETRIES_PER_SECOND, System::nanoTime);
+    static RetryBudget createBudget(ClientRuntime runtime) {
+        return new RetryBudget(MAX_RETRY_BURST, MIN_RETRIES_PER_SECOND, runtime::getNanos);
     }
 
     /** Chooses the node of each attempt. */

@@ -18,9 +18,18 @@ public record ClientSettings(
         long maxInFlightBytes) {
     public ClientSettings {
         checkArgument(!apiToken.isBlank(), "apiToken is blank; expected the cluster's API token");
-        checkArgument(ingestTimeout.isPositive(), "ingestTimeout is %s; expected a positive duration", ingestTimeout);
-        checkArgument(readTimeout.isPositive(), "readTimeout is %s; expected a positive duration", readTimeout);
-        checkArgument(minHedgeDelay.isPositive(), "minHedgeDelay is %s; expected a positive duration", minHedgeDelay);
+        checkArgument(
+                ingestTimeout.compareTo(Duration.ZERO) > 0,
+                "ingestTimeout is %s; expected a positive duration",
+                ingestTimeout);
+        checkArgument(
+                readTimeout.compareTo(Duration.ZERO) > 0,
+                "readTimeout is %s; expected a positive duration",
+                readTimeout);
+        checkArgument(
+                minHedgeDelay.compareTo(Duration.ZERO) > 0,
+                "minHedgeDelay is %s; expected a positive duration",
+                minHedgeDelay);
         checkArgument(connectionsPerNode > 0, "connectionsPerNode is %s; expected at least 1", connectionsPerNode);
         checkArgument(maxInFlightBytes > 0, "maxInFlightBytes is %s; expected at least 1", maxInFlightBytes);
     }

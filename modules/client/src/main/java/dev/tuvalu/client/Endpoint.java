@@ -20,22 +20,26 @@ final class Endpoint implements AutoCloseable {
     /** Most suspicions end with the late response, so a probe before this time would be wasted. */
     private static final long PROBE_DELAY_NANOS = MILLISECONDS.toNanos(40);
 
-    private final NodeClient client;
-    private final PeakLatency latency = new PeakLatency(System.nanoTime());
+    private final NodeCalls client;
+    private final ClientRuntime runtime;
+    private final PeakLatency latency;
     private final AtomicInteger inFlightCount = new AtomicInteger();
     private final AtomicBoolean probing = new AtomicBoolean();
     private volatile boolean suspected;
     private volatile long suspectedSinceNanos;
-    private volatile long lastResponseNanos = System.nanoTime();
+    private volatile long lastResponseNanos;
 
-    Endpoint(NodeClient client) {
-        this.client = client;
+    Endpoint(ClientRuntime runtime, String url) {
+        this.runtime = runtime;
+        client = runtime.connectNode(url);
+        lastResponseNanos = runtime.getNanos();
+        latency = new PeakLatency(lastResponseNanos);
     }
 
-    <R> CompletableFuture<R> startCall(Function<NodeClient, CompletableFuture<R>> operation) {
+    <R> CompletableFuture<R> startCall(Function<NodeCalls, CompletableFuture<R>> operation) {
         CompletableFuture<R> result = operation.apply(client);
         inFlightCount.incrementAndGet();
-        var _ = result.whenComplete((_, error) -> {
+        var unused = result.whenComplete((unusedResult, error) -> {
             inFlightCount.decrementAndGet();
             if (error == null) {
                 recordResponse(true);
@@ -45,7 +49,7 @@ final class Endpoint implements AutoCloseable {
     }
 
     void recordLatency(double latencyNanos) {
-        latency.recordSample(latencyNanos, System.nanoTime());
+        latency.recordSample(latencyNanos, runtime.getNanos());
     }
 
     /** Returns the relative cost of one more call. The calls in flight reveal a stall before any response does. */
@@ -59,7 +63,7 @@ final class Endpoint implements AutoCloseable {
 
     void markSuspected() {
         if (!suspected) {
-            suspectedSinceNanos = System.nanoTime();
+            suspectedSinceNanos = runtime.getNanos();
             suspected = true;
         }
     }
@@ -77,9 +81,9 @@ final class Endpoint implements AutoCloseable {
     /** Requests a suspected node's status, unless an earlier probe is pendingEndpoints. */
     void probeIfSuspected() {
         if (suspected
-                && System.nanoTime() - suspectedSinceNanos >= PROBE_DELAY_NANOS
+                && runtime.getNanos() - suspectedSinceNanos >= PROBE_DELAY_NANOS
                 && probing.compareAndSet(false, true)) {
-            var _ = client.getStatus().whenComplete((status, error) -> {
+            var unused = client.getStatus().whenComplete((status, error) -> {
                 if (error == null) {
                     recordResponse(status.getReady());
                 }
@@ -94,7 +98,7 @@ final class Endpoint implements AutoCloseable {
     }
 
     private void recordResponse(boolean isReady) {
-        lastResponseNanos = System.nanoTime();
+        lastResponseNanos = runtime.getNanos();
         suspected = !isReady;
     }
 }

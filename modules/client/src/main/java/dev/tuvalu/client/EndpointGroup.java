@@ -2,16 +2,15 @@ package dev.tuvalu.client;
 
 import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Nodes that can serve the same call.
  *
- * @param readyEndpoints the members that the topology lists as ready and not draining
+ * @param preferredEndpoints the members that the topology lists as ready and not draining and, among ingest nodes, as a leader
  */
-record EndpointGroup(List<Endpoint> readyEndpoints, List<Endpoint> allEndpoints) {
+record EndpointGroup(ClientRuntime runtime, List<Endpoint> preferredEndpoints, List<Endpoint> allEndpoints) {
     /**
      * Selects the target of a call's next attempt, or null when there is none. The topology and the suspicions may be
      * outdated, so they only order the members and never exclude one.
@@ -24,7 +23,7 @@ record EndpointGroup(List<Endpoint> readyEndpoints, List<Endpoint> allEndpoints)
         Predicate<Endpoint> isAllowed = endpoint -> !excluded.contains(endpoint);
         Predicate<Endpoint> isAlternative = isAllowed.and(endpoint -> !endpoint.equals(previous));
         Predicate<Endpoint> isHealthy = isAlternative.and(endpoint -> !endpoint.isSuspected());
-        Endpoint selected = selectLessLoaded(readyEndpoints, isHealthy);
+        Endpoint selected = selectLessLoaded(preferredEndpoints, isHealthy);
         if (selected == null) {
             selected = selectLessLoaded(allEndpoints, isHealthy);
         }
@@ -36,7 +35,7 @@ record EndpointGroup(List<Endpoint> readyEndpoints, List<Endpoint> allEndpoints)
 
     /** Among suspected nodes, one that is waiting for a new leader still responds to probes, and a paused one does not. */
     private @Nullable Endpoint selectLastResponder(Predicate<Endpoint> filter) {
-        long nowNanos = System.nanoTime();
+        long nowNanos = runtime.getNanos();
         return allEndpoints.stream()
                 .filter(filter)
                 .min(Comparator.comparingLong(endpoint -> endpoint.getNanosSinceResponse(nowNanos)))
@@ -47,27 +46,25 @@ record EndpointGroup(List<Endpoint> readyEndpoints, List<Endpoint> allEndpoints)
      * Compares two random members, which balances nearly as well as a full scan and does not send all clients to one
      * node. No member gets more than twice the average load.
      */
-    private static @Nullable Endpoint selectLessLoaded(List<Endpoint> endpoints, Predicate<Endpoint> filter) {
+    private @Nullable Endpoint selectLessLoaded(List<Endpoint> endpoints, Predicate<Endpoint> filter) {
         Endpoint first = selectRandom(endpoints, filter);
         Endpoint second = selectRandom(endpoints, filter);
         if (first == null || second == null) {
             return first;
         }
-        long nowNanos = System.nanoTime();
+        long nowNanos = runtime.getNanos();
         return first.estimateCost(nowNanos) <= second.estimateCost(nowNanos) ? first : second;
     }
 
-    private static @Nullable Endpoint selectRandom(List<Endpoint> endpoints, Predicate<Endpoint> filter) {
+    private @Nullable Endpoint selectRandom(List<Endpoint> endpoints, Predicate<Endpoint> filter) {
         if (endpoints.isEmpty()) {
             return null;
         }
-        Endpoint sample = endpoints.get(ThreadLocalRandom.current().nextInt(endpoints.size()));
+        Endpoint sample = endpoints.get(runtime.getRandom().nextInt(endpoints.size()));
         if (filter.test(sample)) {
             return sample;
         }
         List<Endpoint> matches = endpoints.stream().filter(filter).toList();
-        return matches.isEmpty()
-                ? null
-                : matches.get(ThreadLocalRandom.current().nextInt(matches.size()));
+        return matches.isEmpty() ? null : matches.get(runtime.getRandom().nextInt(matches.size()));
     }
 }

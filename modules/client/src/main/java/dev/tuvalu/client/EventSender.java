@@ -102,12 +102,12 @@ public final class EventSender implements AutoCloseable {
         synchronized (this) {
             closed = true;
         }
-        flushEvents().exceptionally(_ -> null).join();
+        flushEvents().exceptionally(ignored -> null).join();
     }
 
     private Batch createBatch(EventBatchBuilder events) {
         var batch = new Batch(events, new CompletableFuture<>(), new CompletableFuture<>());
-        client.getScheduler().scheduleTask(lingerNanos, () -> {
+        client.getRuntime().scheduleTask(lingerNanos, () -> {
             if (detachBatch(batch)) {
                 sendBatch(batch);
             }
@@ -126,7 +126,7 @@ public final class EventSender implements AutoCloseable {
     }
 
     private void sendBatch(Batch batch) {
-        var _ = client.sendEvents(batch.events().build(UUID.randomUUID().toString()))
+        var unused = client.sendEvents(batch.events().build(UUID.randomUUID().toString()))
                 .thenApply(response -> Token.parse(response.getToken(), "token"))
                 .whenComplete((token, error) -> {
                     if (error == null) {

@@ -51,7 +51,7 @@ final class GrpcChannel implements AutoCloseable {
 
     /** With gRPC's default of two threads per core, nearly every request and every response wakes a sleeping one. */
     private static final EventLoopGroup IO_THREADS = new MultiThreadIoEventLoopGroup(
-            Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2),
+            (Runtime.getRuntime().availableProcessors() + 1) / 2,
             new DefaultThreadFactory("tuvalu-client-io", true),
             Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
 
@@ -95,10 +95,16 @@ final class GrpcChannel implements AutoCloseable {
         // This wakes the I/O thread, which would go back to sleep if the message were not queued yet.
         call.request(1);
         Timeout timeout = TIMEOUTS.newTimeout(
-                _ -> call.cancel("no response within " + NANOSECONDS.toMillis(timeoutNanos) + " ms", null),
+                ignored -> call.cancel("no response within " + NANOSECONDS.toMillis(timeoutNanos) + " ms", null),
                 timeoutNanos,
                 NANOSECONDS);
-        var _ = listener.result.whenComplete((_, _) -> timeout.cancel());
+        var unused = listener.result.whenComplete((unusedResult, error) -> {
+            timeout.cancel();
+            if (error != null) {
+                // After a refusal on the headers, gRPC would still send the queued message. Cancelling discards it.
+                call.cancel("The call has failed", null);
+            }
+        });
         return listener.result;
     }
 

@@ -30,7 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** Calls exactly one node, without retries. A call beyond a connection's bound fails at once with OVERLOADED. */
-public final class NodeClient implements AutoCloseable {
+public final class NodeClient implements NodeCalls {
     /** A digest spans many steps of a shard, so it can take far longer than a read. */
     private static final Duration DIGEST_TIMEOUT = Duration.ofMinutes(10);
 
@@ -45,7 +45,7 @@ public final class NodeClient implements AutoCloseable {
     private NodeClient(String url, ClientSettings settings) {
         this.url = url;
         connections = new GrpcChannel[settings.connectionsPerNode()];
-        Arrays.setAll(connections, _ -> new GrpcChannel(url, settings));
+        Arrays.setAll(connections, ignored -> new GrpcChannel(url, settings));
         ingestTimeoutNanos = settings.ingestTimeout().toNanos();
         readTimeoutNanos = settings.readTimeout().toNanos();
     }
@@ -55,30 +55,37 @@ public final class NodeClient implements AutoCloseable {
         return new NodeClient(url, settings);
     }
 
+    @Override
     public String getUrl() {
         return url;
     }
 
+    @Override
     public CompletableFuture<TokenResponse> sendEvents(SendEventsRequest request) {
         return startCall(IngestGrpc.getSendEventsMethod(), request, ingestTimeoutNanos);
     }
 
+    @Override
     public CompletableFuture<TokenResponse> createBarrier() {
         return startCall(IngestGrpc.getCreateBarrierMethod(), BarrierRequest.getDefaultInstance(), ingestTimeoutNanos);
     }
 
+    @Override
     public CompletableFuture<ScoreResponse> scoreCandidates(ScoreRequest request) {
         return startCall(ScoringGrpc.getScoreMethod(), request, getReadTimeoutNanos(request.getMaxWaitMs()));
     }
 
+    @Override
     public CompletableFuture<RowsResponse> getRows(RowsRequest request) {
         return startCall(RowsGrpc.getGetRowsMethod(), request, getReadTimeoutNanos(request.getMaxWaitMs()));
     }
 
+    @Override
     public CompletableFuture<StatusResponse> getStatus() {
         return startCall(AdminGrpc.getGetStatusMethod(), StatusRequest.getDefaultInstance(), readTimeoutNanos);
     }
 
+    @Override
     public CompletableFuture<Topology> getTopology() {
         return startCall(AdminGrpc.getGetTopologyMethod(), TopologyRequest.getDefaultInstance(), readTimeoutNanos);
     }
@@ -95,7 +102,6 @@ public final class NodeClient implements AutoCloseable {
         return startCall(AdminGrpc.getDrainMethod(), DrainRequest.getDefaultInstance(), readTimeoutNanos);
     }
 
-    /** Fails the calls in flight. */
     @Override
     public void close() {
         for (GrpcChannel connection : connections) {

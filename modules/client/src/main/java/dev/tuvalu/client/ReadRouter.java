@@ -28,7 +28,7 @@ final class ReadRouter<R> implements CallPolicy.Feedback<R> {
     private final ToLongFunction<R> getAgeMillis;
     private final long timeoutNanos;
     private final HedgeDelay hedgeDelay;
-    private final RetryBudget budget = CallPolicy.createBudget();
+    private final RetryBudget budget;
 
     /** The latency of a call that waits for a token says nothing about its replica's load, but a refusal does. */
     private final CallPolicy.Feedback<R> waitingCallFeedback = new CallPolicy.Feedback<>() {
@@ -38,8 +38,13 @@ final class ReadRouter<R> implements CallPolicy.Feedback<R> {
         }
     };
 
-    ReadRouter(ClientSettings settings, Supplier<EndpointGroup> replicas, ToLongFunction<R> getAgeMillis) {
+    ReadRouter(
+            ClientRuntime runtime,
+            ClientSettings settings,
+            Supplier<EndpointGroup> replicas,
+            ToLongFunction<R> getAgeMillis) {
         this.replicas = replicas;
+        budget = CallPolicy.createBudget(runtime);
         this.getAgeMillis = getAgeMillis;
         timeoutNanos = settings.readTimeout().toNanos();
         hedgeDelay = new HedgeDelay(settings.minHedgeDelay().toNanos());

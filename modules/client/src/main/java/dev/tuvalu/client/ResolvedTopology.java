@@ -17,38 +17,36 @@ record ResolvedTopology(
         EndpointGroup replicas,
         EndpointGroup topologySources) {
     static ResolvedTopology resolveTopology(
-            Topology topology, List<String> seedUrls, Function<String, Endpoint> resolveUrl) {
+            ClientRuntime runtime, Topology topology, List<String> seedUrls, Function<String, Endpoint> resolveUrl) {
         List<Topology.Node> nodes = topology.getNodesList().stream()
                 .filter(node -> !node.getUrl().isEmpty())
                 .toList();
         var endpointsByName = new HashMap<String, Endpoint>();
         nodes.forEach(node -> endpointsByName.put(node.getName(), resolveUrl.apply(node.getUrl())));
-        EndpointGroup members = createGroup(nodes, _ -> true, resolveUrl);
-        List<Endpoint> membersAndSeeds = Stream.concat(
-                        members.allEndpoints().stream(), seedUrls.stream().map(resolveUrl))
+        Function<Predicate<Topology.Node>, List<Endpoint>> selectNodes = filter -> nodes.stream()
+                .filter(filter)
+                .map(node -> resolveUrl.apply(node.getUrl()))
+                .toList();
+        Predicate<Topology.Node> isReady = node -> node.getReady() && !node.getDraining();
+        Predicate<Topology.Node> isIngest = node -> node.getRole().equals("ingest");
+        Predicate<Topology.Node> isReplica = node -> node.getRole().equals("replica");
+        // The controller takes every partition from a slow ingest node, which would delay forwarded batches as well.
+        Predicate<Topology.Node> isLeader =
+                node -> topology.getPartitionLeadersList().contains(node.getName());
+        List<Endpoint> membersAndSeeds = Stream.concat(nodes.stream().map(Topology.Node::getUrl), seedUrls.stream())
                 .distinct()
+                .map(resolveUrl)
                 .toList();
         return new ResolvedTopology(
                 topology,
                 endpointsByName,
-                createGroup(nodes, node -> node.getRole().equals("ingest"), resolveUrl),
-                createGroup(nodes, node -> node.getRole().equals("replica"), resolveUrl),
-                new EndpointGroup(members.readyEndpoints(), membersAndSeeds));
+                new EndpointGroup(runtime, selectNodes.apply(isLeader.and(isReady)), selectNodes.apply(isIngest)),
+                new EndpointGroup(runtime, selectNodes.apply(isReplica.and(isReady)), selectNodes.apply(isReplica)),
+                new EndpointGroup(runtime, selectNodes.apply(isReady), membersAndSeeds));
     }
 
     @Nullable
     Endpoint findLeader(int partition) {
         return endpointsByName.get(topology.getPartitionLeaders(partition));
-    }
-
-    private static EndpointGroup createGroup(
-            List<Topology.Node> nodes, Predicate<Topology.Node> isMember, Function<String, Endpoint> resolveUrl) {
-        Function<Topology.Node, Endpoint> resolveNode = node -> resolveUrl.apply(node.getUrl());
-        return new EndpointGroup(
-                nodes.stream()
-                        .filter(isMember.and(node -> node.getReady() && !node.getDraining()))
-                        .map(resolveNode)
-                        .toList(),
-                nodes.stream().filter(isMember).map(resolveNode).toList());
     }
 }

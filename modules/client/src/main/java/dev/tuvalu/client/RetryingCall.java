@@ -5,14 +5,11 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import dev.tuvalu.api.Backoff;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
-import io.netty.util.Timeout;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,41 +22,42 @@ import org.jspecify.annotations.Nullable;
 final class RetryingCall<R> {
     private static final Duration MIN_BACKOFF = Duration.ofMillis(4);
     private static final Duration MAX_BACKOFF = Duration.ofMillis(200);
-    private static final RandomGenerator RANDOM =
-            () -> ThreadLocalRandom.current().nextLong();
+    private static final long MAX_BUDGET_WAIT_NANOS = Duration.ofSeconds(2).toNanos();
 
-    private final Scheduler scheduler;
+    private final ClientRuntime runtime;
     private final CallPolicy<R> policy;
     private final CallListener listener;
-    private final Function<NodeClient, CompletableFuture<R>> operation;
-    private final long startNanos = System.nanoTime();
+    private final Function<NodeCalls, CompletableFuture<R>> operation;
+    private final long startNanos;
     private final CompletableFuture<R> result = new CompletableFuture<>();
     private final List<Endpoint> pendingEndpoints = new ArrayList<>(2);
-    private final Backoff backoff = new Backoff(MIN_BACKOFF, MAX_BACKOFF, RANDOM);
+    private final Backoff backoff;
     private @Nullable Endpoint previous;
     private @Nullable TuvaluException lastError;
-    private @Nullable Timeout timer;
+    private ClientRuntime.@Nullable Timer timer;
     private long previousStartNanos;
     private boolean outcomeUnknown;
+    private volatile boolean isChargedRetry;
 
     private RetryingCall(
-            Scheduler scheduler,
+            ClientRuntime runtime,
             CallPolicy<R> policy,
             CallListener listener,
-            Function<NodeClient, CompletableFuture<R>> operation) {
-        this.scheduler = scheduler;
+            Function<NodeCalls, CompletableFuture<R>> operation) {
+        this.runtime = runtime;
         this.policy = policy;
         this.listener = listener;
         this.operation = operation;
+        startNanos = runtime.getNanos();
+        backoff = new Backoff(MIN_BACKOFF, MAX_BACKOFF, runtime.getRandom());
     }
 
     static <R> CompletableFuture<R> startCall(
-            Scheduler scheduler,
+            ClientRuntime runtime,
             CallPolicy<R> policy,
             CallListener listener,
-            Function<NodeClient, CompletableFuture<R>> operation) {
-        policy.budget().recordCall();
-        var call = new RetryingCall<>(scheduler, policy, listener, operation);
+            Function<NodeCalls, CompletableFuture<R>> operation) {
+        var call = new RetryingCall<>(runtime, policy, listener, operation);
         call.startAttempt();
         return call.result;
     }
@@ -68,10 +66,10 @@ final class RetryingCall<R> {
         try {
             Endpoint endpoint = prepareAttempt();
             if (endpoint != null) {
-                long attemptStartNanos = System.nanoTime();
-                var _ = endpoint.startCall(operation).whenComplete((response, error) -> {
+                long attemptStartNanos = runtime.getNanos();
+                var unused = endpoint.startCall(operation).whenComplete((response, error) -> {
                     if (error == null) {
-                        policy.feedback().recordResponse(endpoint, response, System.nanoTime() - attemptStartNanos);
+                        policy.feedback().recordResponse(endpoint, response, runtime.getNanos() - attemptStartNanos);
                         handleResponse(response);
                     } else {
                         handleError(endpoint, (TuvaluException) error);
@@ -89,7 +87,7 @@ final class RetryingCall<R> {
         if (result.isDone()) {
             return null;
         }
-        long elapsedNanos = System.nanoTime() - startNanos;
+        long elapsedNanos = runtime.getNanos() - startNanos;
         if (elapsedNanos >= policy.timeoutNanos()) {
             throw createTimeoutError();
         }
@@ -100,26 +98,28 @@ final class RetryingCall<R> {
         Endpoint endpoint = policy.selector().selectEndpoint(previous, pendingEndpoints);
         // The delay grows with the age of the call, so that a long outage causes few attempts.
         long delayNanos = Math.max(policy.hedgeDelayNanos(), elapsedNanos / 4);
-        setTimer(endpoint == null ? Math.min(delayNanos, MAX_BACKOFF.toNanos()) : delayNanos);
         if (endpoint == null || !admitAttempt(isHedge)) {
+            setTimer(Math.min(delayNanos, endpoint == null ? MAX_BACKOFF.toNanos() : MAX_BUDGET_WAIT_NANOS));
             return null;
         }
+        setTimer(delayNanos);
         previous = endpoint;
-        previousStartNanos = System.nanoTime();
+        previousStartNanos = runtime.getNanos();
         pendingEndpoints.add(endpoint);
         return endpoint;
     }
 
-    /** Returns whether the budget allows an attempt. If not, and none is in flight, throws the last error. */
+    /** Returns whether the budget allows an attempt. If not, a call that fails fast may throw its last error. */
     private boolean admitAttempt(boolean isHedge) {
-        boolean isLimitedRetry =
-                policy.limitsOverloadRetries() && lastError != null && lastError.getCode() == ErrorCode.OVERLOADED;
-        if ((isHedge || isLimitedRetry) && !policy.budget().tryAcquireAttempt()) {
-            if (lastError != null && pendingEndpoints.isEmpty()) {
+        boolean needsBudget =
+                isHedge || (lastError != null && (!policy.failsFast() || lastError.getCode() == ErrorCode.OVERLOADED));
+        if (needsBudget && !policy.budget().tryAcquireAttempt()) {
+            if (policy.failsFast() && lastError != null && pendingEndpoints.isEmpty()) {
                 throw lastError;
             }
             return false;
         }
+        isChargedRetry = needsBudget && pendingEndpoints.isEmpty();
         if (isHedge) {
             listener.recordHedge();
         }
@@ -127,7 +127,14 @@ final class RetryingCall<R> {
     }
 
     private void handleResponse(R response) {
-        result.complete(response);
+        if (result.complete(response)) {
+            policy.budget().recordCall();
+            // A successful retry wasted no capacity, so the calls that an outage has queued drain at the cluster's
+            // rate.
+            if (isChargedRetry) {
+                policy.budget().refundAttempt();
+            }
+        }
         cancelTimer();
     }
 
@@ -156,9 +163,9 @@ final class RetryingCall<R> {
     }
 
     private synchronized void setTimer(long delayNanos) {
-        long remainingNanos = policy.timeoutNanos() - (System.nanoTime() - startNanos);
+        long remainingNanos = policy.timeoutNanos() - (runtime.getNanos() - startNanos);
         cancelTimer();
-        timer = scheduler.scheduleTask(Math.min(delayNanos, remainingNanos), this::startAttempt);
+        timer = runtime.scheduleTask(Math.min(delayNanos, remainingNanos), this::startAttempt);
     }
 
     private synchronized void cancelTimer() {

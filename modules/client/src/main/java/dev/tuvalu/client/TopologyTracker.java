@@ -17,23 +17,21 @@ final class TopologyTracker implements AutoCloseable {
     private static final long REFRESH_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
 
     private final List<String> seedUrls;
-    private final ClientSettings settings;
-    private final Scheduler scheduler;
+    private final ClientRuntime runtime;
     private final CallPolicy<Topology> refreshPolicy;
     private final Map<String, Endpoint> endpointsByUrl = new HashMap<>();
     private volatile ResolvedTopology resolved;
     private boolean closed;
 
-    TopologyTracker(List<String> seedUrls, ClientSettings settings, Scheduler scheduler) {
+    TopologyTracker(List<String> seedUrls, ClientSettings settings, ClientRuntime runtime) {
         this.seedUrls = List.copyOf(seedUrls);
-        this.settings = settings;
-        this.scheduler = scheduler;
+        this.runtime = runtime;
         resolved = ResolvedTopology.resolveTopology(
-                Topology.getDefaultInstance(), this.seedUrls, this::getOrCreateEndpoint);
+                runtime, Topology.getDefaultInstance(), this.seedUrls, this::getOrCreateEndpoint);
         refreshPolicy = CallPolicy.createFixedPolicy(
                 "node",
                 (previous, pendingEndpoints) -> resolved.topologySources().selectEndpoint(previous, pendingEndpoints),
-                CallPolicy.createBudget(),
+                CallPolicy.createBudget(runtime),
                 REFRESH_INTERVAL_NANOS,
                 settings.readTimeout().toNanos());
     }
@@ -55,10 +53,10 @@ final class TopologyTracker implements AutoCloseable {
     }
 
     private CompletableFuture<Void> refreshTopology() {
-        return RetryingCall.startCall(scheduler, refreshPolicy, CallListener.NONE, TopologyTracker::fetchTopology)
+        return RetryingCall.startCall(runtime, refreshPolicy, CallListener.NONE, TopologyTracker::fetchTopology)
                 .thenAccept(this::updateTopology)
-                .whenComplete((_, _) -> scheduleUnlessClosed(REFRESH_INTERVAL_NANOS, () -> {
-                    var _ = refreshTopology();
+                .whenComplete((unusedResult, unusedError) -> scheduleUnlessClosed(REFRESH_INTERVAL_NANOS, () -> {
+                    var unused = refreshTopology();
                 }));
     }
 
@@ -69,7 +67,7 @@ final class TopologyTracker implements AutoCloseable {
 
     private synchronized void scheduleUnlessClosed(long delayNanos, Runnable task) {
         if (!closed) {
-            scheduler.scheduleTask(delayNanos, task);
+            runtime.scheduleTask(delayNanos, task);
         }
     }
 
@@ -77,7 +75,7 @@ final class TopologyTracker implements AutoCloseable {
         if (closed || topology.equals(resolved.topology())) {
             return;
         }
-        resolved = ResolvedTopology.resolveTopology(topology, seedUrls, this::getOrCreateEndpoint);
+        resolved = ResolvedTopology.resolveTopology(runtime, topology, seedUrls, this::getOrCreateEndpoint);
         Set<Endpoint> members = Set.copyOf(resolved.topologySources().allEndpoints());
         endpointsByUrl.values().stream()
                 .filter(endpoint -> !members.contains(endpoint))
@@ -86,13 +84,13 @@ final class TopologyTracker implements AutoCloseable {
     }
 
     private Endpoint getOrCreateEndpoint(String url) {
-        return endpointsByUrl.computeIfAbsent(url, _ -> new Endpoint(NodeClient.connect(url, settings)));
+        return endpointsByUrl.computeIfAbsent(url, ignored -> new Endpoint(runtime, url));
     }
 
     /** A node that has not yet joined reports no nodes, and that must not replace a known topology. */
-    private static CompletableFuture<Topology> fetchTopology(NodeClient client) {
+    private static CompletableFuture<Topology> fetchTopology(NodeCalls client) {
         var result = new CompletableFuture<Topology>();
-        var _ = client.getTopology().whenComplete((topology, error) -> {
+        var unused = client.getTopology().whenComplete((topology, error) -> {
             if (error != null) {
                 result.completeExceptionally(error);
             } else if (topology.getNodesCount() == 0) {

@@ -39,23 +39,26 @@ public final class TuvaluClient implements AutoCloseable {
     private static final int CALL_OVERHEAD_BYTES = 2048;
 
     private final ClientSettings settings;
-    private final Scheduler scheduler = new Scheduler();
+    private final ClientRuntime runtime;
     private final TopologyTracker tracker;
     private final ByteBudget ingestBytes;
     private final ByteBudget readBytes;
-    private final RetryBudget ingestHedges = CallPolicy.createBudget();
+    private final RetryBudget ingestBudget;
     private final ReadRouter<ScoreResponse> scoreRouter;
     private final ReadRouter<RowsResponse> rowsRouter;
 
-    private TuvaluClient(List<String> seedUrls, ClientSettings settings) {
+    private TuvaluClient(List<String> seedUrls, ClientSettings settings, ClientRuntime runtime) {
+        checkArgument(!seedUrls.isEmpty(), "seedUrls is empty; expected the URL of at least one node");
         this.settings = settings;
-        tracker = new TopologyTracker(seedUrls, settings, scheduler);
+        this.runtime = runtime;
+        ingestBudget = CallPolicy.createBudget(runtime);
+        tracker = new TopologyTracker(seedUrls, settings, runtime);
         ingestBytes = new ByteBudget("maxInFlightBytes", settings.maxInFlightBytes());
         readBytes = new ByteBudget("maxInFlightBytes", settings.maxInFlightBytes());
-        scoreRouter =
-                new ReadRouter<>(settings, () -> tracker.getResolvedTopology().replicas(), ScoreResponse::getAgeMs);
-        rowsRouter =
-                new ReadRouter<>(settings, () -> tracker.getResolvedTopology().replicas(), _ -> 0);
+        scoreRouter = new ReadRouter<>(
+                runtime, settings, () -> tracker.getResolvedTopology().replicas(), ScoreResponse::getAgeMs);
+        rowsRouter = new ReadRouter<>(
+                runtime, settings, () -> tracker.getResolvedTopology().replicas(), ignored -> 0);
     }
 
     /**
@@ -64,16 +67,23 @@ public final class TuvaluClient implements AutoCloseable {
      * @throws TuvaluException if the API token is refused, or no seed responds within the read timeout
      */
     public static TuvaluClient connect(List<String> seedUrls, ClientSettings settings) {
-        checkArgument(!seedUrls.isEmpty(), "seedUrls is empty; expected the URL of at least one node");
-        var client = new TuvaluClient(seedUrls, settings);
         try {
-            client.tracker.startTracking().join();
-            return client;
+            return connectAsync(seedUrls, settings, new GrpcRuntime(settings)).join();
         } catch (CompletionException error) {
-            client.close();
             Throwables.throwIfUnchecked(Objects.requireNonNull(error.getCause()));
             throw error;
         }
+    }
+
+    /** Connects like {@link #connect}, without blocking, on a runtime that the client then owns. */
+    public static CompletableFuture<TuvaluClient> connectAsync(
+            List<String> seedUrls, ClientSettings settings, ClientRuntime runtime) {
+        var client = new TuvaluClient(seedUrls, settings, runtime);
+        return client.tracker.startTracking().thenApply(ignored -> client).whenComplete((unusedResult, error) -> {
+            if (error != null) {
+                client.close();
+            }
+        });
     }
 
     /** Returns the latest known topology, without a call. */
@@ -93,15 +103,16 @@ public final class TuvaluClient implements AutoCloseable {
         } catch (TuvaluException error) {
             return CompletableFuture.failedFuture(error);
         }
-        CallPolicy<TokenResponse> policy = createIngestPolicy((previous, _) -> selectLeader(routingHash, previous));
+        CallPolicy<TokenResponse> policy =
+                createIngestPolicy((previous, unusedPending) -> selectLeader(routingHash, previous));
         return startCall(ingestBytes, policy, listener, request, node -> node.sendEvents(request));
     }
 
     /** Returns a token that covers every event acknowledged before this call. */
     public CompletableFuture<TokenResponse> createBarrier() {
-        CallPolicy<TokenResponse> policy = createIngestPolicy((previous, _) -> selectIngestNode(previous));
+        CallPolicy<TokenResponse> policy = createIngestPolicy((previous, unusedPending) -> selectIngestNode(previous));
         return startCall(
-                ingestBytes, policy, CallListener.NONE, BarrierRequest.getDefaultInstance(), NodeClient::createBarrier);
+                ingestBytes, policy, CallListener.NONE, BarrierRequest.getDefaultInstance(), NodeCalls::createBarrier);
     }
 
     public CompletableFuture<ScoreResponse> scoreCandidates(ScoreRequest request) {
@@ -125,11 +136,11 @@ public final class TuvaluClient implements AutoCloseable {
     @Override
     public void close() {
         tracker.close();
-        scheduler.close();
+        runtime.close();
     }
 
-    Scheduler getScheduler() {
-        return scheduler;
+    ClientRuntime getRuntime() {
+        return runtime;
     }
 
     private <R> CompletableFuture<R> startCall(
@@ -137,7 +148,7 @@ public final class TuvaluClient implements AutoCloseable {
             CallPolicy<R> policy,
             CallListener listener,
             MessageLite request,
-            Function<NodeClient, CompletableFuture<R>> operation) {
+            Function<NodeCalls, CompletableFuture<R>> operation) {
         int sizeBytes = request.getSerializedSize();
         try {
             // The server's transport refuses an oversized message with the status of a retryable overload.
@@ -150,14 +161,15 @@ public final class TuvaluClient implements AutoCloseable {
         }
         // A separate future releases the bytes before the caller's callbacks run, and leaves errors unwrapped.
         var result = new CompletableFuture<R>();
-        var _ = RetryingCall.startCall(scheduler, policy, listener, operation).whenComplete((response, error) -> {
-            budget.releaseBytes((long) sizeBytes + CALL_OVERHEAD_BYTES);
-            if (error == null) {
-                result.complete(response);
-            } else {
-                result.completeExceptionally(error);
-            }
-        });
+        var unused = RetryingCall.startCall(runtime, policy, listener, operation)
+                .whenComplete((response, error) -> {
+                    budget.releaseBytes((long) sizeBytes + CALL_OVERHEAD_BYTES);
+                    if (error == null) {
+                        result.complete(response);
+                    } else {
+                        result.completeExceptionally(error);
+                    }
+                });
         return result;
     }
 
@@ -165,7 +177,7 @@ public final class TuvaluClient implements AutoCloseable {
         return CallPolicy.createFixedPolicy(
                 "ingest node",
                 selector,
-                ingestHedges,
+                ingestBudget,
                 INGEST_HEDGE_DELAY_NANOS,
                 settings.ingestTimeout().toNanos());
     }

@@ -9,9 +9,12 @@ import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 
 class EndpointGroupTest {
+    static final ClientRuntime RUNTIME =
+            new GrpcRuntime(FakeCluster.createSettings().build());
+
     private final Endpoint first = createEndpoint();
     private final Endpoint second = createEndpoint();
-    private final EndpointGroup group = new EndpointGroup(List.of(first, second), List.of(first, second));
+    private final EndpointGroup group = new EndpointGroup(RUNTIME, List.of(first, second), List.of(first, second));
 
     @AfterEach
     void closeEndpoints() {
@@ -52,7 +55,6 @@ class EndpointGroupTest {
 
     /** No test calls the node, so it is never connected to. */
     static Endpoint createEndpoint() {
-        return new Endpoint(NodeClient.connect(
-                "http://127.0.0.1:1", FakeCluster.createSettings().build()));
+        return new Endpoint(RUNTIME, "http://127.0.0.1:1");
     }
 }

@@ -16,6 +16,7 @@ import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.api.v1.TopologyRequest;
 import io.grpc.Server;
+import io.grpc.Status;
 import io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
@@ -75,6 +76,9 @@ final class FakeCluster implements AutoCloseable {
         /** When set, batches and score requests fail with this code. */
         volatile ErrorCode errorCode;
 
+        /** When set, batches fail with this status and no trailer, as on a closed connection. */
+        volatile Status transportStatus;
+
         volatile boolean draining;
 
         private final String name;
@@ -114,6 +118,10 @@ final class FakeCluster implements AutoCloseable {
 
         @Override
         public void sendEvents(SendEventsRequest request, StreamObserver<TokenResponse> observer) {
+            if (transportStatus != null) {
+                observer.onError(transportStatus.asException());
+                return;
+            }
             batches.add(request);
             String token = Token.of(0, batches.size()).encode();
             sendResponse(observer, TokenResponse.newBuilder().setToken(token).build(), errorCode);

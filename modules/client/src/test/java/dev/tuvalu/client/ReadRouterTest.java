@@ -19,7 +19,10 @@ class ReadRouterTest {
             Stream.generate(EndpointGroupTest::createEndpoint).limit(10).toList();
     private final Endpoint target = replicas.getFirst();
     private final ReadRouter<ScoreResponse> router = new ReadRouter<>(
-            FakeCluster.createSettings().build(), () -> new EndpointGroup(replicas, replicas), ScoreResponse::getAgeMs);
+            EndpointGroupTest.RUNTIME,
+            FakeCluster.createSettings().build(),
+            () -> new EndpointGroup(EndpointGroupTest.RUNTIME, replicas, replicas),
+            ScoreResponse::getAgeMs);
 
     @AfterEach
     void closeEndpoints() {

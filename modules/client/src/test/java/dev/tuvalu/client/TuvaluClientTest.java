@@ -11,11 +11,13 @@ import dev.tuvalu.api.RoutingHash;
 import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.client.FakeCluster.Node;
+import io.grpc.Status;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -146,6 +148,60 @@ class TuvaluClientTest {
                             + callCount / 10
                             + CallPolicy.MAX_RETRY_BURST
                             + (int) (CallPolicy.MIN_RETRIES_PER_SECOND * (System.nanoTime() - startNanos) / 1e9));
+        }
+    }
+
+    @Test
+    void limitsRetriesOfRefusedBatchesAndSendsThemAllAfterTheOverload() {
+        firstIngest.errorCode = ErrorCode.OVERLOADED;
+        secondIngest.errorCode = ErrorCode.OVERLOADED;
+        int callCount = 2000;
+        var failureCount = new AtomicInteger();
+        var listener = new CallListener() {
+            @Override
+            public void recordFailedAttempt(ErrorCode code) {
+                failureCount.incrementAndGet();
+            }
+        };
+        long startNanos = System.nanoTime();
+        try (var client = cluster.connectClient(createSettings())) {
+            var calls = Stream.generate(() -> client.sendEvents(BATCH, listener))
+                    .limit(callCount)
+                    .toList();
+            await().atMost(TIMEOUT).pollDelay(Duration.ofSeconds(1)).until(() -> failureCount.get() >= callCount);
+            assertThat(failureCount.get())
+                    .isLessThanOrEqualTo(callCount
+                            + CallPolicy.MAX_RETRY_BURST
+                            + (int) (CallPolicy.MIN_RETRIES_PER_SECOND * (System.nanoTime() - startNanos) / 1e9));
+
+            firstIngest.errorCode = null;
+            secondIngest.errorCode = null;
+            assertThat(calls).allSatisfy(call -> assertThat(call).succeedsWithin(TIMEOUT));
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"INTERNAL", "UNKNOWN"})
+    void retriesStatusThatNoNodeSent(Status.Code code) {
+        cluster.partitionLeaders = List.of("ingest-0");
+        firstIngest.transportStatus = code.toStatus();
+        try (var client = cluster.connectClient(createSettings())) {
+            assertThat(client.sendEvents(BATCH)).succeedsWithin(TIMEOUT);
+        }
+    }
+
+    @Test
+    void avoidsIngestNodeWithoutPartitionsAsAnEntryPoint() {
+        cluster.partitionLeaders = List.of("ingest-0", "");
+        try (var client = cluster.connectClient(createSettings())) {
+            // A slow start can make the client hedge.
+            await().atMost(TIMEOUT).untilAsserted(() -> {
+                secondIngest.batches.clear();
+                for (int index = 0; index < 40; index++) {
+                    client.sendEvents(createBatch("b" + index)).join();
+                }
+                assertThat(secondIngest.batches).isEmpty();
+            });
         }
     }
 

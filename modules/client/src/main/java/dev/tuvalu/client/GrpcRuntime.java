@@ -8,23 +8,47 @@ import dev.tuvalu.api.TuvaluException;
 import io.netty.util.HashedWheelTimer;
 import io.netty.util.Timeout;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.random.RandomGenerator;
 
-/** A client's timers. A timing wheel sets and cancels one timer per call without a lock or a thread wakeup. */
-final class Scheduler implements AutoCloseable {
+/** The system clock, gRPC connections, and a timing wheel, which sets a timer without a lock or a thread wakeup. */
+final class GrpcRuntime implements ClientRuntime {
+    private static final RandomGenerator RANDOM =
+            () -> ThreadLocalRandom.current().nextLong();
     private static final int TICK_MILLIS = 2;
 
     private final HashedWheelTimer timer =
             new HashedWheelTimer(new DefaultThreadFactory("tuvalu-client-timer", true), TICK_MILLIS, MILLISECONDS);
+    private final ClientSettings settings;
     private volatile boolean closed;
 
-    /** Runs a task after a delay, or on {@link #close} if that is earlier. Throws {@code UNAVAILABLE} once closed. */
-    Timeout scheduleTask(long delayNanos, Runnable task) {
+    GrpcRuntime(ClientSettings settings) {
+        this.settings = settings;
+    }
+
+    @Override
+    public long getNanos() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public RandomGenerator getRandom() {
+        return RANDOM;
+    }
+
+    @Override
+    public NodeCalls connectNode(String url) {
+        return NodeClient.connect(url, settings);
+    }
+
+    @Override
+    public Timer scheduleTask(long delayNanos, Runnable task) {
         if (closed) {
             throw createClosedError();
         }
         try {
-            return timer.newTimeout(_ -> task.run(), delayNanos, NANOSECONDS);
-        } catch (IllegalStateException _) {
+            return timer.newTimeout(ignored -> task.run(), delayNanos, NANOSECONDS)::cancel;
+        } catch (IllegalStateException error) {
             throw createClosedError();
         }
     }
@@ -33,7 +57,7 @@ final class Scheduler implements AutoCloseable {
     public void close() {
         closed = true;
         // The timer refuses to be stopped from its own thread, on which a caller's callback may run.
-        Thread.startVirtualThread(() -> timer.stop().forEach(Scheduler::runTask));
+        new Thread(() -> timer.stop().forEach(GrpcRuntime::runTask), "tuvalu-client-close").start();
     }
 
     private static void runTask(Timeout timeout) {

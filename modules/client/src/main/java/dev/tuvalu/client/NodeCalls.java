@@ -1,0 +1,32 @@
+package dev.tuvalu.client;
+
+import dev.tuvalu.api.v1.RowsRequest;
+import dev.tuvalu.api.v1.RowsResponse;
+import dev.tuvalu.api.v1.ScoreRequest;
+import dev.tuvalu.api.v1.ScoreResponse;
+import dev.tuvalu.api.v1.SendEventsRequest;
+import dev.tuvalu.api.v1.StatusResponse;
+import dev.tuvalu.api.v1.TokenResponse;
+import dev.tuvalu.api.v1.Topology;
+import java.util.concurrent.CompletableFuture;
+
+/** The calls that a {@link TuvaluClient} makes to one node. Each future fails with an unwrapped TuvaluException. */
+public interface NodeCalls extends AutoCloseable {
+    String getUrl();
+
+    CompletableFuture<TokenResponse> sendEvents(SendEventsRequest request);
+
+    CompletableFuture<TokenResponse> createBarrier();
+
+    CompletableFuture<ScoreResponse> scoreCandidates(ScoreRequest request);
+
+    CompletableFuture<RowsResponse> getRows(RowsRequest request);
+
+    CompletableFuture<StatusResponse> getStatus();
+
+    CompletableFuture<Topology> getTopology();
+
+    /** Fails the calls in flight. */
+    @Override
+    void close();
+}
