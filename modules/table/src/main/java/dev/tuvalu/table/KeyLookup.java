@@ -25,7 +25,8 @@ final class KeyLookup {
     /** Each key may add the row of a second matching tag after the block's own entries. */
     private static final int MAX_CANDIDATES = 2 * BLOCK_SIZE;
 
-    private static final AtomicLongArray NO_DESCRIPTORS = new AtomicLongArray(new long[] {KeyIndex.EMPTY_DESCRIPTOR});
+    private static final AtomicLongArray NO_DESCRIPTORS =
+            new AtomicLongArray(new long[] {SegmentIndex.EMPTY_DESCRIPTOR});
 
     private final long[] hashes = new long[MAX_CANDIDATES];
     private final int[] shards = new int[MAX_CANDIDATES];
@@ -136,7 +137,7 @@ final class KeyLookup {
         for (int offset = 0; offset < count; offset++) {
             long descriptor = descriptors[offset];
             addresses[offset] =
-                    KeyIndex.getBucketAddress(descriptor, KeyIndex.getHomeBucket(descriptor, hashes[offset]));
+                    SegmentIndex.getBucketAddress(descriptor, SegmentIndex.getHomeBucket(descriptor, hashes[offset]));
         }
     }
 
@@ -159,7 +160,7 @@ final class KeyLookup {
             int remainingCount = 0;
             for (int index = 0; index < pendingCount; index++) {
                 int offset = pendingOffsets[index];
-                addresses[offset] = KeyIndex.getNextBucketAddress(descriptors[offset], addresses[offset]);
+                addresses[offset] = SegmentIndex.getNextBucketAddress(descriptors[offset], addresses[offset]);
                 pendingOffsets[remainingCount] = offset;
                 remainingCount += probeBucket(offset);
             }
@@ -175,17 +176,17 @@ final class KeyLookup {
     private int probeBucket(int offset) {
         long address = addresses[offset];
         long header = NativeMemory.getLong(address);
-        long slots = KeyIndex.matchSlots(header, hashes[offset]);
+        long slots = SegmentIndex.matchSlots(header, hashes[offset]);
         int missMask = (int) ((slots - 1) >> 63);
-        rowIndexes[offset] = KeyIndex.getRowIndex(address, slots) | missMask;
+        rowIndexes[offset] = SegmentIndex.getRowIndex(address, slots) | missMask;
         long otherSlots = slots & (slots - 1);
         if (otherSlots != 0) {
             // The first tag may be another key's. The full lookup that follows then finds this row in the cache.
             hashes[candidateCount] = hashes[offset];
             shards[candidateCount] = shards[offset];
-            rowIndexes[candidateCount++] = KeyIndex.getRowIndex(address, otherSlots);
+            rowIndexes[candidateCount++] = SegmentIndex.getRowIndex(address, otherSlots);
         }
-        return (missMask & -KeyIndex.getOverflowCount(header)) >>> 31;
+        return (missMask & -SegmentIndex.getOverflowCount(header)) >>> 31;
     }
 
     /** The stores share the arithmetic of {@code pages}, and differ only in their page tables. */
@@ -220,7 +221,7 @@ final class KeyLookup {
         for (int offset = 0; offset < count; offset++) {
             int feature = keys.getFeature(start + offset);
             long id = keys.getId(start + offset);
-            if (!format.peekKey(addresses[offset], feature, id) && rowIndexes[offset] >= 0) {
+            if (!format.hasKeyWithoutFence(addresses[offset], feature, id) && rowIndexes[offset] >= 0) {
                 RowStore store = storesByShard[shards[offset]];
                 if (store != null) {
                     positions[offset] = store.findPosition(hashes[offset], feature, id);

@@ -64,7 +64,7 @@ record RowFormat(int weightCount, int featureOffset, int replicaRowBytes, int ro
     }
 
     /** Compares without a fence, for a caller that discards the result if the writer has changed any row meanwhile. */
-    boolean peekKey(long row, int feature, long id) {
+    boolean hasKeyWithoutFence(long row, int feature, long id) {
         return getId(row) == id && getFeature(row) == feature;
     }
 

@@ -5,7 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.math.IntMath;
 import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowBatch;
-import dev.tuvalu.table.SnapshotPublisher.Snapshot;
+import dev.tuvalu.table.ReadViewPublisher.ReadView;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads batches of rows from the tables of several shards, each at exactly one version. Reusable; one per thread.
  *
- * <p>A read notes each table's snapshot, copies the rows without synchronization, and then checks the undo logs. If a
+ * <p>A read notes each table's read view, copies the rows without synchronization, and then checks the undo logs. If a
  * writer has changed a table meanwhile, the reader looks that shard's keys up again and overwrites the changed ones
- * with their logged values. It takes a newer snapshot only when the log no longer reaches back to its own, which
+ * with their logged values. It takes a newer read view only when the log no longer reaches back to its own, which
  * requires the writer to have made progress. Neither side ever waits for the other.
  */
 public final class RowReader {
@@ -27,7 +27,7 @@ public final class RowReader {
     private final IntList shardKeys = new IntList();
     private final IntList chainLinks = new IntList();
     private @Nullable RowStore[] stores = new RowStore[0];
-    private @Nullable Snapshot[] snapshots = new Snapshot[0];
+    private @Nullable ReadView[] views = new ReadView[0];
     private boolean[] shardsRead = new boolean[0];
     private int[] chainHeads = new int[0];
 
@@ -35,7 +35,7 @@ public final class RowReader {
      * Reads the row of each key whose shard has a table, and leaves the other rows untouched. An absent row is zeros.
      *
      * @param tablesByShard one element per sparse shard, so that its length is the shard count; the tables have one layout
-     * @param rows has room for all keys
+     * @param rows has capacity for all keys
      * @param versions receives the version of each shard that has a table and a key, which is at least that of every
      *     step applied before this call; or {@link ShardTable#NO_VERSION}, with undefined rows, if the table is loading
      *     or closed. Other elements are untouched.
@@ -48,7 +48,7 @@ public final class RowReader {
             long[] versions,
             boolean withEventCounts) {
         reserveBuffers(tablesByShard.length);
-        RowFormat format = takeSnapshots(tablesByShard, rows);
+        RowFormat format = loadReadViews(tablesByShard, rows);
         if (format == null) {
             return;
         }
@@ -67,26 +67,26 @@ public final class RowReader {
         }
         // Until here these references keep the tables' memory mapped.
         Arrays.fill(stores, null);
-        Arrays.fill(snapshots, null);
+        Arrays.fill(views, null);
     }
 
     private void reserveBuffers(int shardCount) {
         if (stores.length != shardCount) {
             stores = new RowStore[shardCount];
-            snapshots = new Snapshot[shardCount];
+            views = new ReadView[shardCount];
             shardsRead = new boolean[shardCount];
         }
     }
 
     /** Returns the row format of the tables, or null without a table. */
-    private @Nullable RowFormat takeSnapshots(@Nullable ShardTable[] tablesByShard, RowBatch rows) {
+    private @Nullable RowFormat loadReadViews(@Nullable ShardTable[] tablesByShard, RowBatch rows) {
         RowStore firstStore = null;
         for (int shard = 0; shard < tablesByShard.length; shard++) {
             ShardTable table = tablesByShard[shard];
             shardsRead[shard] = false;
             stores[shard] = table == null ? null : table.getStore();
             if (table != null) {
-                snapshots[shard] = table.getSnapshot();
+                views[shard] = table.getReadView();
                 firstStore = firstStore == null ? table.getStore() : firstStore;
                 checkArgument(
                         table.getLayout().equals(firstStore.getLayout()),
@@ -120,23 +120,23 @@ public final class RowReader {
 
     /** Makes the shard's rows consistent, if the writer interfered, and returns their version. */
     private long validateShard(ShardTable table, int shard, KeyBatch keys, RowBatch rows, boolean withEventCounts) {
-        Snapshot snapshot = snapshots[shard];
-        if (snapshot != null && snapshot.undoLog().getEndSequence() == snapshot.startSequence()) {
-            return snapshot.version();
+        ReadView view = views[shard];
+        if (view != null && view.undoLog().getEndSequence() == view.startSequence()) {
+            return view.version();
         }
         indexShardKeys(shard, keys);
         for (int attempt = 0; ; attempt++) {
-            snapshot = table.getSnapshot();
-            if (snapshot == null) {
+            view = table.getReadView();
+            if (view == null) {
                 return ShardTable.NO_VERSION;
             }
             rereadRows(table.getStore(), keys, rows, withEventCounts);
-            if (undoChanges(snapshot, keys, rows, withEventCounts)) {
-                return snapshot.version();
+            if (undoChanges(view, keys, rows, withEventCounts)) {
+                return view.version();
             }
             // One failure is usually a descheduled reader; more mean that the log is too short for this batch.
             if (attempt > 0) {
-                snapshot.undoLog().requestGrowth();
+                view.undoLog().requestGrowth();
             }
         }
     }
@@ -172,10 +172,10 @@ public final class RowReader {
         }
     }
 
-    /** Restores the rows that changed after the snapshot; returns false if the log no longer has their values. */
-    private boolean undoChanges(Snapshot snapshot, KeyBatch keys, RowBatch rows, boolean withEventCounts) {
-        UndoLog log = snapshot.undoLog();
-        long start = snapshot.startSequence();
+    /** Restores the rows that changed after the read view; returns false if the log no longer has their values. */
+    private boolean undoChanges(ReadView view, KeyBatch keys, RowBatch rows, boolean withEventCounts) {
+        UndoLog log = view.undoLog();
+        long start = view.startSequence();
         VarHandle.loadLoadFence();
         long end = log.getEndSequence();
         if (!log.retainsEntries(start)) {

@@ -81,21 +81,21 @@ final class RowStore {
     /** Returns the position of a key's row, or {@link #NO_POSITION}. */
     int findPosition(long hash, int feature, long id) {
         long descriptor = getIndexDescriptor(hash);
-        int homeBucket = KeyIndex.getHomeBucket(descriptor, hash);
+        int homeBucket = SegmentIndex.getHomeBucket(descriptor, hash);
         int bucket = homeBucket;
         do {
-            long address = KeyIndex.getBucketAddress(descriptor, bucket);
+            long address = SegmentIndex.getBucketAddress(descriptor, bucket);
             long header = NativeMemory.getLong(address);
-            for (long slots = KeyIndex.matchSlots(header, hash); slots != 0; slots &= slots - 1) {
-                int position = getPosition(hash, KeyIndex.getRowIndex(address, slots));
+            for (long slots = SegmentIndex.matchSlots(header, hash); slots != 0; slots &= slots - 1) {
+                int position = getPosition(hash, SegmentIndex.getRowIndex(address, slots));
                 if (format.hasKey(getAddress(position), feature, id)) {
                     return position;
                 }
             }
-            if (KeyIndex.getOverflowCount(header) == 0) {
+            if (SegmentIndex.getOverflowCount(header) == 0) {
                 break;
             }
-            bucket = KeyIndex.getNextBucket(descriptor, bucket);
+            bucket = SegmentIndex.getNextBucket(descriptor, bucket);
         } while (bucket != homeBucket);
         return NO_POSITION;
     }
@@ -133,9 +133,9 @@ final class RowStore {
         eventCountsByFeature[format.getFeature(row)] += eventCount;
     }
 
-    /** Takes over the rows that the caller has written to the pages of an empty segment. */
-    void adoptRows(int number, int rowIndexLimit) {
-        segments[number].adoptRows(rowIndexLimit);
+    /** Indexes the rows that the caller has written to the pages of an empty segment. */
+    void indexImportedRows(int number, int rowIndexLimit) {
+        segments[number].indexImportedRows(rowIndexLimit);
         maxRowIndexLimit = Math.max(maxRowIndexLimit, rowIndexLimit);
         addToTotals(segments[number], 1);
     }

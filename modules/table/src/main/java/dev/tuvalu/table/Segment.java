@@ -37,8 +37,8 @@ final class Segment {
         this.rowPages = rowPages;
         this.descriptors = descriptors;
         this.memory = memory;
-        this.maxRowCount = Math.min(KeyIndex.MAX_ROW_INDEX, rowPages.getRowIndex(Integer.MAX_VALUE));
-        descriptors.set(number, KeyIndex.EMPTY_DESCRIPTOR);
+        this.maxRowCount = Math.min(SegmentIndex.MAX_ROW_INDEX, rowPages.getRowIndex(Integer.MAX_VALUE));
+        descriptors.set(number, SegmentIndex.EMPTY_DESCRIPTOR);
     }
 
     int getRowCount() {
@@ -65,22 +65,22 @@ final class Segment {
 
     /** Allocates the lowest free row for an absent key and returns its address. Its other fields are zero. */
     long insertRow(long hash, int feature, long id) {
-        if (rowCount >= KeyIndex.getCapacity(descriptors.get(number))) {
+        if (rowCount >= SegmentIndex.getCapacity(descriptors.get(number))) {
             replaceIndex();
         }
         int rowIndex = rowCount < rowIndexLimit ? takeFreeRow() : appendRow();
         long row = getRowAddress(rowIndex);
         format.writeKey(row, feature, id);
-        KeyIndex.addEntry(descriptors.get(number), hash, rowIndex);
+        SegmentIndex.addEntry(descriptors.get(number), hash, rowIndex);
         rowCount++;
         return row;
     }
 
     void removeRow(int rowIndex) {
         long row = getRowAddress(rowIndex);
-        KeyIndex.removeEntry(descriptors.get(number), hashRowKey(row), rowIndex);
+        SegmentIndex.removeEntry(descriptors.get(number), hashRowKey(row), rowIndex);
         format.markFree(row);
-        announceReclaim();
+        incrementReclaimCount();
         NativeMemory.clearBytes(row, format.rowBytes());
         freeRows.set(rowIndex);
         lowestFreeRow = Math.min(lowestFreeRow, rowIndex);
@@ -88,7 +88,7 @@ final class Segment {
     }
 
     /** Indexes the rows below {@code limit}, which the caller has written to the pages of this empty segment. */
-    void adoptRows(int limit) {
+    void indexImportedRows(int limit) {
         rowIndexLimit = limit;
         for (int rowIndex = 0; rowIndex < limit; rowIndex++) {
             if (format.getFeature(getRowAddress(rowIndex)) == RowFormat.NO_FEATURE) {
@@ -103,7 +103,7 @@ final class Segment {
 
     /** Frees all memory and leaves the segment empty. */
     void clearRows() {
-        publishIndex(KeyIndex.EMPTY_DESCRIPTOR);
+        publishIndex(SegmentIndex.EMPTY_DESCRIPTOR);
         rowPages.freePages(number);
         freeRows.clear();
         lowestFreeRow = 0;
@@ -131,16 +131,16 @@ final class Segment {
     }
 
     /**
-     * Rebuilds the index with room for a fifth more rows, which is all that the memory budget allows. A small index
+     * Rebuilds the index with capacity for a fifth more rows, which is all that the memory budget allows. A small index
      * grows by the rows of a page, whose entries take a seventh of that page's memory.
      */
     private void replaceIndex() {
-        long descriptor = KeyIndex.allocateIndex(memory, rowCount + Math.max(rowCount / 5, RowPages.ROWS_PER_PAGE));
+        long descriptor = SegmentIndex.allocateIndex(memory, rowCount + Math.max(rowCount / 5, RowPages.ROWS_PER_PAGE));
         long row = 0;
         for (int rowIndex = 0; rowIndex < rowIndexLimit; rowIndex++) {
             row = rowIndex % RowPages.ROWS_PER_PAGE == 0 ? getRowAddress(rowIndex) : row + format.rowBytes();
             if (format.getFeature(row) != RowFormat.NO_FEATURE) {
-                KeyIndex.addEntry(descriptor, hashRowKey(row), rowIndex);
+                SegmentIndex.addEntry(descriptor, hashRowKey(row), rowIndex);
             }
         }
         publishIndex(descriptor);
@@ -148,12 +148,12 @@ final class Segment {
 
     private void publishIndex(long descriptor) {
         long previousDescriptor = descriptors.getAndSet(number, descriptor);
-        announceReclaim();
-        KeyIndex.freeIndex(memory, previousDescriptor);
+        incrementReclaimCount();
+        SegmentIndex.freeIndex(memory, previousDescriptor);
     }
 
     @SuppressWarnings("NonAtomicVolatileUpdate") // There is one writer.
-    private void announceReclaim() {
+    private void incrementReclaimCount() {
         reclaimCount++;
         VarHandle.storeStoreFence();
     }

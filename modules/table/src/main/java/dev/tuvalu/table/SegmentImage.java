@@ -1,6 +1,6 @@
 package dev.tuvalu.table;
 
-import static dev.tuvalu.table.Envelope.SEGMENT;
+import static dev.tuvalu.table.FrameFormat.SEGMENT;
 import static dev.tuvalu.table.NativeMemory.ADDRESS_SPACE;
 import static dev.tuvalu.table.RowPages.ROWS_PER_PAGE;
 
@@ -10,7 +10,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 
 /**
- * A verified copy of one segment at one version. The importer rebuilds the index. Inside an {@link Envelope}:
+ * A verified copy of one segment at one version. The importer rebuilds the index. Inside a {@link FrameFormat} frame:
  *
  * <pre>
  * int64  version
@@ -49,7 +49,7 @@ record SegmentImage(long version, int number, int rowIndexLimit, RowFormat forma
                     rowBytes,
                     Math.min(ROWS_PER_PAGE, limit - rowIndex));
         }
-        Envelope.finishFrame(frame.position(frame.position() + limit * rowBytes));
+        FrameFormat.finishFrame(frame.position(frame.position() + limit * rowBytes));
         return UnsafeByteOperations.unsafeWrap(frame);
     }
 
@@ -92,7 +92,7 @@ record SegmentImage(long version, int number, int rowIndexLimit, RowFormat forma
                     store.getFormat().rowBytes(),
                     Math.min(ROWS_PER_PAGE, rowIndexLimit - rowIndex));
         }
-        store.adoptRows(number, rowIndexLimit);
+        store.indexImportedRows(number, rowIndexLimit);
     }
 
     /** Copies rows; a shorter target row omits the optimizer fields. */

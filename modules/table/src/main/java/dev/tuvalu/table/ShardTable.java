@@ -17,21 +17,21 @@ import org.jspecify.annotations.Nullable;
  * at one version; <i>closed</i> after {@link #close}, or after a change failed midway. A {@link RowReader} gets rows
  * only from a readable table.
  *
- * <p>All methods belong to one writer thread, except those marked as safe on any thread. Corrupt input is refused with
+ * <p>All methods belong to one writer thread, except those marked as safe on any thread. Corrupt input is rejected with
  * a {@link TuvaluException} before anything changes.
  */
 public final class ShardTable implements AutoCloseable {
     /** The version of an absent segment, and of a read that got no rows. */
     public static final long NO_VERSION = -1;
 
-    /** About what a {@link KeyIndex} takes per entry at its maximum load. */
+    /** About what a {@link SegmentIndex} takes per entry at its maximum load. */
     static final int INDEX_BYTES_PER_ROW = 6;
 
     private final TableMemory memory;
     private final RowStore store;
     private final long[] segmentVersions;
     private final StepApplier applier;
-    private final SnapshotPublisher publisher;
+    private final ReadViewPublisher publisher;
     private volatile long minVersion;
     private volatile long maxVersion;
     private volatile long rowCount;
@@ -42,7 +42,7 @@ public final class ShardTable implements AutoCloseable {
         this.store = new RowStore(layout, memory);
         this.segmentVersions = new long[layout.segmentCount()];
         this.applier = new StepApplier(store, segmentVersions);
-        this.publisher = new SnapshotPublisher(store.getFormat());
+        this.publisher = new ReadViewPublisher(store.getFormat());
         Arrays.fill(segmentVersions, version);
         publishState();
     }
@@ -92,7 +92,7 @@ public final class ShardTable implements AutoCloseable {
     public int importSegment(ByteString bytes) {
         checkOpen();
         SegmentImage image = SegmentImage.parseSegment(bytes, getLayout());
-        publisher.withdrawSnapshot();
+        publisher.invalidateReadView();
         changeRowsOrClose(() -> image.restoreSegment(store));
         segmentVersions[image.number()] = image.version();
         publishState();
@@ -173,7 +173,7 @@ public final class ShardTable implements AutoCloseable {
     public void close() {
         if (!closed) {
             closed = true;
-            publisher.withdrawSnapshot();
+            publisher.invalidateReadView();
             store.clearSegments();
             Arrays.fill(segmentVersions, NO_VERSION);
             publishState();
@@ -185,8 +185,8 @@ public final class ShardTable implements AutoCloseable {
     }
 
     /** Returns the version to read, or null unless the table is readable. Safe on any thread. */
-    SnapshotPublisher.@Nullable Snapshot getSnapshot() {
-        return memory.isClosed() ? null : publisher.getSnapshot();
+    ReadViewPublisher.@Nullable ReadView getReadView() {
+        return memory.isClosed() ? null : publisher.getReadView();
     }
 
     boolean isMemoryClosed() {
@@ -209,7 +209,7 @@ public final class ShardTable implements AutoCloseable {
             lowest = Math.min(lowest, version);
             highest = Math.max(highest, version);
         }
-        // The snapshot goes first: a thread that has seen a version through a getter must be able to read it.
+        // The read view goes first: a thread that has seen a version through a getter must be able to read it.
         if (lowest == highest && lowest != NO_VERSION) {
             publisher.publishVersion(lowest);
         }

@@ -29,7 +29,7 @@ record Slab(long address, long sizeBytes) {
         long address = (long) callFunction(ALIGNED_ALLOC, huge ? HUGE_PAGE_BYTES : MIN_SIZE_BYTES, sizeBytes);
         if (address == 0) {
             throw new TuvaluException(
-                    ErrorCode.TOO_LARGE, "The operating system refused %d bytes of table memory".formatted(sizeBytes));
+                    ErrorCode.TOO_LARGE, "aligned_alloc failed for sizeBytes=%d of table memory".formatted(sizeBytes));
         }
         if (huge) {
             // The result is ignored: without transparent huge pages the table is slower, but correct.

@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.tuvalu.core.data.KeyBatch;
 
 /**
- * Applies steps to a store, on its writer thread. {@link #prepareStep} refuses a bad step and changes nothing;
+ * Applies steps to a store, on its writer thread. {@link #prepareStep} rejects an invalid step and changes nothing;
  * {@link #applyStep} records each row in the undo log before it changes it.
  */
 final class StepApplier {

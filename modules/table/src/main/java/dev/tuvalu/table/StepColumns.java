@@ -1,7 +1,7 @@
 package dev.tuvalu.table;
 
-import static dev.tuvalu.table.Envelope.OPTIMIZER_COLUMN;
-import static dev.tuvalu.table.Envelope.ROW_COLUMN;
+import static dev.tuvalu.table.FrameFormat.OPTIMIZER_COLUMN;
+import static dev.tuvalu.table.FrameFormat.ROW_COLUMN;
 
 import com.google.protobuf.ByteString;
 import dev.tuvalu.core.data.KeyBatch;
@@ -9,7 +9,7 @@ import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 
 /**
- * A reusable parser for the two columns of a step, each in an {@link Envelope}. The row column:
+ * A reusable parser for the two columns of a step, each in a {@link FrameFormat} frame. The row column:
  *
  * <pre>
  * int64     version
@@ -132,7 +132,7 @@ final class StepColumns {
         parseKeyedRows(keyedRowCount);
         parseRecords(updateCount, codec.getUpdateBytes(), updatePositions, updateOffsets);
         parseRecords(tombstoneCount, 0, tombstonePositions, tombstoneOffsets);
-        ROW_COLUMN.checkField("number of surplus bytes", input.remaining(), 0);
+        ROW_COLUMN.checkField("number of trailing bytes", input.remaining(), 0);
     }
 
     private void parseKeyedRows(int count) {
@@ -187,7 +187,7 @@ final class StepColumns {
         }
         input.position(offset);
         OPTIMIZER_COLUMN.checkField("row column checksum", input.getInt(), rowChecksum);
-        OPTIMIZER_COLUMN.checkField("number of surplus bytes", input.remaining(), 0);
+        OPTIMIZER_COLUMN.checkField("number of trailing bytes", input.remaining(), 0);
     }
 
     private static void checkOffset(int offset, int limit) {
@@ -196,7 +196,7 @@ final class StepColumns {
         }
     }
 
-    /** Copies to an array with room to read a whole word at any offset, whatever backs the {@code ByteString}. */
+    /** Copies to an array that is padded for reading a whole word at any offset, whatever backs the {@code ByteString}. */
     private static ByteBuffer copyColumn(ByteString column, ByteBuffer reusable) {
         int capacity = column.size() + Long.BYTES;
         ByteBuffer buffer =

@@ -12,7 +12,7 @@ import java.util.random.RandomGenerator;
 
 /**
  * Computes the next step of a shard from its table, without changing the table. Use one encoder per shard, on the
- * table's writer thread. Expiry advances only through {@link #encodeStep}, so an idle owner calls it for heartbeats
+ * table's writer thread. Expiry advances only through {@link #encodeStep}, so an idle owner calls it for empty steps
  * too.
  */
 public final class StepEncoder {
@@ -50,7 +50,7 @@ public final class StepEncoder {
     public EncodedStep encodeStep(ShardTable table, RowUpdates updates, long clockMillis, RandomGenerator random) {
         checkArgument(table.getLayout().hasOptimizerState(), "table has no optimizer state");
         checkState(
-                table.getSnapshot() != null,
+                table.getReadView() != null,
                 "table is not at one version: minVersion=%s, maxVersion=%s",
                 table.getMinVersion(),
                 table.getMaxVersion());

@@ -10,7 +10,7 @@ import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.VectorSpecies;
 
 /** Collects changes in any order and writes them in the format that {@link StepColumns} specifies. Reusable. */
-@SuppressWarnings("ByteBufferBackingArray") // Envelope allocates each frame, so its array offset is 0.
+@SuppressWarnings("ByteBufferBackingArray") // FrameFormat allocates each frame, so its array offset is 0.
 final class StepWriter {
     record Columns(ByteString rows, ByteString optimizer) {}
 
@@ -80,7 +80,7 @@ final class StepWriter {
 
     Columns finishStep(TableLayout layout, long version, IntList sortedTombstones) {
         Arrays.sort(updateOrder, 0, updateCount);
-        ByteBuffer rows = Envelope.ROW_COLUMN
+        ByteBuffer rows = FrameFormat.ROW_COLUMN
                 .startFrame(StepColumns.HEADER_BYTES
                         + keyedCount * keyedRowBytes
                         + updateCount * updateBytes
@@ -100,7 +100,7 @@ final class StepWriter {
             offset = writePosition(rows.array(), offset, position, previousPosition);
             previousPosition = position;
         }
-        ByteBuffer optimizer = createOptimizerColumn(Envelope.finishFrame(rows.position(offset)));
+        ByteBuffer optimizer = createOptimizerColumn(FrameFormat.finishFrame(rows.position(offset)));
         return new Columns(UnsafeByteOperations.unsafeWrap(rows), UnsafeByteOperations.unsafeWrap(optimizer));
     }
 
@@ -123,8 +123,8 @@ final class StepWriter {
 
     private ByteBuffer createOptimizerColumn(int rowChecksum) {
         int changeCount = keyedCount + updateCount;
-        ByteBuffer column =
-                Envelope.OPTIMIZER_COLUMN.startFrame(changeCount * (Integer.BYTES + Varints.MAX_BYTES) + PADDING_BYTES);
+        ByteBuffer column = FrameFormat.OPTIMIZER_COLUMN.startFrame(
+                changeCount * (Integer.BYTES + Varints.MAX_BYTES) + PADDING_BYTES);
         byte[] output = column.array();
         int offset = column.position();
         for (int index = 0; index < changeCount; index++) {
@@ -133,7 +133,7 @@ final class StepWriter {
             Bytes.putInt(output, offset, (int) (entry >>> Integer.SIZE));
             offset = Varints.writeVarint(output, offset + Integer.BYTES, (int) entry);
         }
-        Envelope.finishFrame(column.position(offset).putInt(rowChecksum));
+        FrameFormat.finishFrame(column.position(offset).putInt(rowChecksum));
         return column;
     }
 

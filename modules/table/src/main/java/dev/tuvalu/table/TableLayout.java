@@ -9,7 +9,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 public record TableLayout(int dimension, int featureCount, int segmentCount, boolean hasOptimizerState) {
     static final int MAX_DIMENSION = 1024;
     private static final int MAX_FEATURE_COUNT = 127;
-    private static final int MAX_SEGMENT_COUNT = 1 << KeyIndex.SEGMENT_HASH_BITS;
+    private static final int MAX_SEGMENT_COUNT = 1 << SegmentIndex.SEGMENT_HASH_BITS;
 
     public TableLayout {
         checkArgument(

@@ -73,7 +73,7 @@ public final class TableMemory implements AutoCloseable {
     }
 
     private synchronized long takeBlock(long sizeBytes) {
-        checkState(!closed, "The table memory is closed");
+        checkState(!closed, "TableMemory is closed");
         if (limitBytes > 0 && usedBytes + sizeBytes > limitBytes) {
             throw new TuvaluException(
                     ErrorCode.TOO_LARGE,

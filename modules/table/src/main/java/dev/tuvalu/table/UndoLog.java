@@ -93,7 +93,7 @@ final class UndoLog {
         }
     }
 
-    /** Asks the writer for a larger log, on behalf of a reader that it overtakes repeatedly. */
+    /** Requests a larger log; called by a reader whose entries the writer has overwritten repeatedly. */
     void requestGrowth() {
         growthRequested = true;
     }

@@ -34,50 +34,50 @@ class CorruptInputTest {
     }
 
     @Test
-    void refusesEveryFlippedByte() {
+    void rejectsEveryFlippedByte() {
         for (int index = 0; index < rows.size(); index++) {
-            verifyStepRefused(flipByte(rows, index), optimizer, "checksum");
+            verifyStepRejected(flipByte(rows, index), optimizer, "checksum");
         }
         for (int index = 0; index < optimizer.size(); index++) {
-            verifyStepRefused(rows, flipByte(optimizer, index), "checksum");
+            verifyStepRejected(rows, flipByte(optimizer, index), "checksum");
         }
         for (int index = 0; index < segment.size(); index++) {
-            verifySegmentRefused(flipByte(segment, index), "checksum");
+            verifySegmentRejected(flipByte(segment, index), "checksum");
         }
     }
 
     @Test
-    void refusesEveryTruncationEvenWithAValidChecksum() {
+    void rejectsEveryTruncationEvenWithAValidChecksum() {
         for (int size = Integer.BYTES; size < rows.size(); size++) {
-            verifyStepRefused(replaceChecksum(rows.substring(0, size)), optimizer, "row column");
+            verifyStepRejected(replaceChecksum(rows.substring(0, size)), optimizer, "row column");
         }
         for (int size = Integer.BYTES; size < optimizer.size(); size++) {
-            verifyStepRefused(rows, replaceChecksum(optimizer.substring(0, size)), "optimizer column");
+            verifyStepRejected(rows, replaceChecksum(optimizer.substring(0, size)), "optimizer column");
         }
         for (int size = Integer.BYTES; size < segment.size(); size++) {
-            verifySegmentRefused(replaceChecksum(segment.substring(0, size)), "segment");
+            verifySegmentRejected(replaceChecksum(segment.substring(0, size)), "segment");
         }
     }
 
     @Test
-    void refusesNewerFormatVersions() {
-        verifyStepRefused(replaceChecksum(flipByte(rows, 0)), optimizer, "format version is 3; expected 1");
-        verifySegmentRefused(replaceChecksum(flipByte(segment, 0)), "format version is 3; expected 1");
+    void rejectsNewerFormatVersions() {
+        verifyStepRejected(replaceChecksum(flipByte(rows, 0)), optimizer, "format version is 3; expected 1");
+        verifySegmentRejected(replaceChecksum(flipByte(segment, 0)), "format version is 3; expected 1");
     }
 
     @Test
-    void refusesAMissingOrForeignOptimizerColumn() {
-        verifyStepRefused(rows, ByteString.EMPTY, "optimizer column");
-        ByteString foreign =
+    void rejectsAMissingOrMismatchedOptimizerColumn() {
+        verifyStepRejected(rows, ByteString.EMPTY, "optimizer column");
+        ByteString mismatched =
                 shard.encodeStep(createKeys(0, 0, 8), _ -> 1).columns().optimizer();
-        verifyStepRefused(rows, foreign, "row column checksum");
-        verifySegmentRefused(shard.replica.exportSegment(0, false), "no optimizer state");
+        verifyStepRejected(rows, mismatched, "row column checksum");
+        verifySegmentRejected(shard.replica.exportSegment(0, false), "no optimizer state");
     }
 
     @Test
-    void refusesAStepOfAnotherVersion() {
+    void rejectsAStepOfAnotherVersion() {
         shard.owner.applyStep(2, 0, ByteString.EMPTY, ByteString.EMPTY);
-        verifyRefused(() -> shard.owner.applyStep(3, 0, rows, optimizer), "version is 2; expected 3");
+        verifyRejected(() -> shard.owner.applyStep(3, 0, rows, optimizer), "version is 2; expected 3");
     }
 
     @Test
@@ -93,9 +93,9 @@ class CorruptInputTest {
     }
 
     @Test
-    void refusesAnotherLayout() {
+    void rejectsAnotherLayout() {
         try (var other = new TestShard(8, shard.settings)) {
-            verifySegmentRefused(other.owner.exportSegment(0, true), "dimension is 8; expected 16");
+            verifySegmentRejected(other.owner.exportSegment(0, true), "dimension is 8; expected 16");
         }
     }
 
@@ -109,15 +109,15 @@ class CorruptInputTest {
         assertThat(copy.digestSegment(0)).isEqualTo(shard.owner.digestSegment(0));
     }
 
-    private void verifyStepRefused(ByteString rowColumn, ByteString optimizerColumn, String reason) {
-        verifyRefused(() -> shard.owner.applyStep(2, 0, rowColumn, optimizerColumn), reason);
+    private void verifyStepRejected(ByteString rowColumn, ByteString optimizerColumn, String reason) {
+        verifyRejected(() -> shard.owner.applyStep(2, 0, rowColumn, optimizerColumn), reason);
     }
 
-    private void verifySegmentRefused(ByteString bytes, String reason) {
-        verifyRefused(() -> shard.owner.importSegment(bytes), reason);
+    private void verifySegmentRejected(ByteString bytes, String reason) {
+        verifyRejected(() -> shard.owner.importSegment(bytes), reason);
     }
 
-    private void verifyRefused(ThrowingCallable call, String reason) {
+    private void verifyRejected(ThrowingCallable call, String reason) {
         List<SegmentDigest> digests = digestTable(shard.owner);
         long version = shard.owner.getMinVersion();
         assertThatThrownBy(call).isInstanceOf(TuvaluException.class).hasMessageContaining(reason);
@@ -133,7 +133,7 @@ class CorruptInputTest {
 
     private static ByteString replaceChecksum(ByteString bytes) {
         ByteBuffer frame = ByteBuffer.wrap(bytes.toByteArray()).order(ByteOrder.LITTLE_ENDIAN);
-        Envelope.finishFrame(frame.position(bytes.size() - Integer.BYTES));
+        FrameFormat.finishFrame(frame.position(bytes.size() - Integer.BYTES));
         return ByteString.copyFrom(frame);
     }
 }

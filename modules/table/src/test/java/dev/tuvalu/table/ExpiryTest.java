@@ -24,9 +24,9 @@ class ExpiryTest {
         shard.commitStep(createKeys(0, 0, 5000));
         shard.commitStep(createKeys(1, 0, 100));
 
-        commitHeartbeatsUntil(SHORT_TTL_MILLIS, stepMillis);
+        commitEmptyStepsUntil(SHORT_TTL_MILLIS, stepMillis);
         assertThat(shard.replica.getRowCount()).isEqualTo(5100);
-        commitHeartbeatsUntil(SHORT_TTL_MILLIS * 11 / 10, stepMillis);
+        commitEmptyStepsUntil(SHORT_TTL_MILLIS * 11 / 10, stepMillis);
         assertThat(shard.replica.getRowCount()).isEqualTo(100);
         assertThat(shard.owner.getEventCount(0)).isZero();
         assertThat(shard.owner.getEventCount(1)).isEqualTo(100);
@@ -43,12 +43,12 @@ class ExpiryTest {
     }
 
     @Test
-    void readsAnExpiredRowAsZerosAndStartsItAfreshWhenItReturns() {
+    void readsAnExpiredRowAsZerosAndReinitializesItOnItsNextUpdate() {
         List<Key> keys = createKeys(0, 5, 6);
         shard.commitStep(keys);
         short[] firstWeights = getWeights(readRows(shard.replica, keys), 0);
         shard.commitStep(keys);
-        commitHeartbeatsUntil(2 * SHORT_TTL_MILLIS, 2 * SHORT_TTL_MILLIS);
+        commitEmptyStepsUntil(2 * SHORT_TTL_MILLIS, 2 * SHORT_TTL_MILLIS);
         for (ShardTable table : List.of(shard.owner, shard.replica)) {
             RowBatch rows = readRows(table, keys);
             assertThat(rows.getPresence()).containsExactly(false);
@@ -81,15 +81,15 @@ class ExpiryTest {
 
     @Test
     void keepsMemoryFlatWhileNewIdsReplaceExpiredOnes() {
-        long settledBytes = 0;
+        long steadyStateBytes = 0;
         for (int step = 0; step < 1000; step++) {
             shard.clockMillis += 200;
             shard.commitStep(createKeys(0, step * 200L, (step + 1) * 200L));
             if (step == 300) {
-                settledBytes = shard.memory.getUsedBytes();
+                steadyStateBytes = shard.memory.getUsedBytes();
             }
         }
-        assertThat(shard.memory.getUsedBytes()).isLessThan(settledBytes * 105 / 100);
+        assertThat(shard.memory.getUsedBytes()).isLessThan(steadyStateBytes * 105 / 100);
     }
 
     @Test
@@ -121,7 +121,7 @@ class ExpiryTest {
         }
     }
 
-    private void commitHeartbeatsUntil(long endMillis, long stepMillis) {
+    private void commitEmptyStepsUntil(long endMillis, long stepMillis) {
         while (shard.clockMillis < endMillis) {
             shard.clockMillis += stepMillis;
             shard.commitStep(List.of());

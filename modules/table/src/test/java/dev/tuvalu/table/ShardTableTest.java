@@ -159,7 +159,7 @@ class ShardTableTest {
     }
 
     @Test
-    void refusesInvalidSettingsByName() {
+    void rejectsInvalidSettingsByName() {
         assertThat(TableSettings.fromConfig(ConfigFactory.load()).segmentCount())
                 .isEqualTo(1024);
         for (String setting : List.of("table.segments=1000", "table.max_rows=-1", "table.update_encoding=int3")) {

@@ -9,9 +9,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: the undo log can hold the whole step in progress. Otherwise readers would restart until a descheduled
  * writer finished it.
  */
-final class SnapshotPublisher {
+final class ReadViewPublisher {
     /** The table at {@code version} is its current memory with the changes from {@code startSequence} on undone. */
-    record Snapshot(long version, UndoLog undoLog, long startSequence) {}
+    record ReadView(long version, UndoLog undoLog, long startSequence) {}
 
     private static final int MAX_REQUESTED_CAPACITY = 1 << 18;
     /** The number of steps after which the log shrinks to what they needed. */
@@ -21,27 +21,27 @@ final class SnapshotPublisher {
     private UndoLog undoLog;
     private int periodStepCount;
     private int periodCapacity;
-    private volatile @Nullable Snapshot snapshot;
+    private volatile @Nullable ReadView view;
 
-    SnapshotPublisher(RowFormat format) {
+    ReadViewPublisher(RowFormat format) {
         this.format = format;
         this.undoLog = new UndoLog(format, 1);
     }
 
     /** Returns the version to read, or null while the table has none. Safe on any thread. */
     @Nullable
-    Snapshot getSnapshot() {
-        return snapshot;
+    ReadView getReadView() {
+        return view;
     }
 
     void publishVersion(long version) {
-        snapshot = new Snapshot(version, undoLog, undoLog.getEndSequence());
+        view = new ReadView(version, undoLog, undoLog.getEndSequence());
     }
 
     /** Must precede any change that is not recorded in the undo log. */
-    void withdrawSnapshot() {
-        if (snapshot != null) {
-            snapshot = null;
+    void invalidateReadView() {
+        if (view != null) {
+            view = null;
             replaceUndoLog(1);
         }
     }
@@ -67,7 +67,7 @@ final class SnapshotPublisher {
     private void replaceUndoLog(int capacity) {
         UndoLog previousLog = undoLog;
         undoLog = new UndoLog(format, capacity);
-        Snapshot current = snapshot;
+        ReadView current = view;
         if (current != null) {
             publishVersion(current.version());
         }

@@ -9,7 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
 /** The frame around each format: an int8 format version, the payload, and the int32 CRC32C of both. */
-enum Envelope {
+enum FrameFormat {
     ROW_COLUMN("step row column", 1),
     OPTIMIZER_COLUMN("step optimizer column", 1),
     SEGMENT("table segment", 1);
@@ -19,12 +19,12 @@ enum Envelope {
     private final String description;
     private final int formatVersion;
 
-    Envelope(String description, int formatVersion) {
+    FrameFormat(String description, int formatVersion) {
         this.description = description;
         this.formatVersion = formatVersion;
     }
 
-    /** Returns a buffer with room for a payload of {@code maxPayloadBytes}, positioned at its start. */
+    /** Returns a buffer with capacity for a payload of {@code maxPayloadBytes}, positioned at its start. */
     ByteBuffer startFrame(int maxPayloadBytes) {
         return ByteBuffer.allocate(maxPayloadBytes + OVERHEAD_BYTES)
                 .order(LITTLE_ENDIAN)
@@ -68,7 +68,7 @@ enum Envelope {
 
     @FormatMethod
     TuvaluException createFailure(String reason, Object... arguments) {
-        return new TuvaluException(ErrorCode.INTERNAL, "Refused a " + description + ": " + reason.formatted(arguments));
+        return new TuvaluException(ErrorCode.INTERNAL, "Invalid " + description + ": " + reason.formatted(arguments));
     }
 
     private static int computeChecksum(ByteBuffer frame, int length) {

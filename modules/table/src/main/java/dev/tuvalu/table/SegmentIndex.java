@@ -18,7 +18,7 @@ import java.lang.invoke.VarHandle;
  * <p>A <i>descriptor</i> packs the block's address and its bucket count into 64 bits, so that a reader gets both with
  * one atomic load and the descriptors of all tables fit in the L2 cache.
  */
-final class KeyIndex {
+final class SegmentIndex {
     /** The lowest hash bits select the segment, the next 32 the bucket, and the highest the shard. */
     static final int SEGMENT_HASH_BITS = 14;
 
@@ -39,7 +39,7 @@ final class KeyIndex {
     static final long EMPTY_DESCRIPTOR = createDescriptor(
             Arena.global().allocate(BUCKET_BYTES, 1 << ALIGNMENT_BITS).address(), 1);
 
-    private KeyIndex() {}
+    private SegmentIndex() {}
 
     /** Allocates an empty index with a capacity of at least {@code entryCount}, and returns its descriptor. */
     static long allocateIndex(TableMemory memory, int entryCount) {
