@@ -153,5 +153,5 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: The model has reached table.max_rows, and rows are removed before their TTL
+          summary: The model has reached its row capacity, and rows are removed before their TTL
           runbook: Memory and expiry

@@ -16,6 +16,7 @@ import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.core.storage.MetadataStore;
 import dev.tuvalu.core.storage.MetadataStore.VersionedValue;
+import dev.tuvalu.table.TableSettings;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -59,6 +60,7 @@ public final class Controller {
     private final int controllerCount;
     private final ControllerSettings settings;
     private final PlacementPlanner planner;
+    private final RowCapacityPlanner capacityPlanner;
     private final MembershipClient membership;
     private final HeartbeatResponder responder;
     private final WriterQuarantine quarantine;
@@ -83,6 +85,8 @@ public final class Controller {
         this.quarantine = new WriterQuarantine(settings.failureTimeout());
         this.planner = new PlacementPlanner(
                 settings, context.schema().shardCount(), context.schema().partitionCount());
+        this.capacityPlanner = new RowCapacityPlanner(
+                context.schema(), TableSettings.fromConfig(context.config()), settings.servingCopies());
         NodeReport report = NodeReport.newBuilder().setReady(true).build();
         this.membership = new MembershipClient(context, cluster, self, controllerAddresses, () -> report);
         this.responder = new HeartbeatResponder(membership, () -> acting && isNamed());
@@ -161,6 +165,7 @@ public final class Controller {
                 .collect(Collectors.toSet());
         Set<String> quarantined = quarantine.updateQuarantines(plan.placement(), nodes, nowNanos);
         Plan next = planner.computePlan(plan, new Observation(name, nodes, quarantined, reserved));
+        next = capacityPlanner.addRowCapacity(plan, next, nodes, nowNanos);
         plannedAtNanos = nowNanos;
         long intervalNanos = Math.max(MIN_WRITE_INTERVAL.toNanos(), WRITE_INTERVAL_PER_MEMBER.toNanos() * nodes.size());
         if (isUrgent(plan.placement(), next.placement())) {

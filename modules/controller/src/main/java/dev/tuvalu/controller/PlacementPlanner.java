@@ -66,7 +66,9 @@ record PlacementPlanner(ControllerSettings settings, int shardCount, int partiti
             placement.addPartitions(
                     describePartition(partitions.get(partition), leaders.get(partition), workers.get(partition)));
         }
-        List<List<LiveNode>> shardTrainers = ShardPlanner.assignShards(shards, trainers);
+        ShardPlanner.Result shardResult = ShardPlanner.assignShards(shards, trainers);
+        List<List<LiveNode>> shardTrainers = shardResult.trainers();
+        placement.setStandbyError(shardResult.standbyError());
         for (int shard = 0; shard <= shardCount; shard++) {
             ShardAssignment assignment = shards.get(shard);
             ShardReplicas shardReplicas = replicas.assignShard(shard, assignment);

@@ -29,8 +29,10 @@ final class PlanCodec {
         for (Member member : plan.placement().getMembersList()) {
             memberIndexes.put(member.getName(), memberIndexes.size());
         }
-        StoredPlan.Builder stored =
-                StoredPlan.newBuilder().setPlacement(plan.placement()).addAllShares(plan.shares());
+        StoredPlan.Builder stored = StoredPlan.newBuilder()
+                .setPlacement(plan.placement())
+                .addAllShares(plan.shares())
+                .addAllNodeMemories(plan.nodeMemories());
         for (ShardAssignment.Builder shard : stored.getPlacementBuilder().getShardsBuilderList()) {
             stored.addReplicaBitmaps(encodeNames(shard.getReplicasList(), memberIndexes));
             stored.addLoadedBitmaps(encodeNames(shard.getLoadedList(), memberIndexes));
@@ -67,7 +69,7 @@ final class PlanCodec {
                     .addAllReplicas(decodeNames(stored.getReplicaBitmaps(shard), names))
                     .addAllLoaded(decodeNames(stored.getLoadedBitmaps(shard), names));
         }
-        return new Plan(placement.build(), stored.getSharesList());
+        return new Plan(placement.build(), stored.getSharesList(), stored.getNodeMemoriesList());
     }
 
     private static ByteString encodeNames(List<String> names, Map<String, Integer> memberIndexes) {

@@ -1,6 +1,9 @@
 package dev.tuvalu.controller;
 
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -10,7 +13,7 @@ import java.util.List;
  * @param shardBytes the estimated table memory of one shard on a replica; 0 while it is unknown
  */
 record ReplicaMemory(int shardCount, long shardBytes) {
-    /** Leaves room for the estimate's error and for growth, below the level at which a node discards a loading copy. */
+    /** Leaves a margin for the estimate's error and for growth, below the level at which a node discards a loading copy. */
     private static final int LOADING_PERCENT = 90;
 
     /** Lower, so that a model whose size varies around a threshold does not add and remove a group repeatedly. */
@@ -23,6 +26,33 @@ record ReplicaMemory(int shardCount, long shardBytes) {
                 .max()
                 .orElse(0);
         return new ReplicaMemory(shardCount, reportedBytes > 0 ? reportedBytes : previousShardBytes);
+    }
+
+    /**
+     * Returns the largest shard size at which the machines form two serving groups, unless {@code copies} or their number
+     * is 1, and still one group without the largest machine. Further groups are given up rather than rows.
+     *
+     * @param machines for each machine, the {@code table.max_memory} of its replicas, which is not 0
+     */
+    static long computeMaxShardBytes(List<List<Long>> machines, int shardCount, int copies) {
+        int groupCount = Math.min(2, Math.min(copies, machines.size()));
+        List<Long> largest = Collections.max(machines, Comparator.comparingLong(ReplicaMemory::sumBytes));
+        List<List<Long>> survivors = new ArrayList<>(machines);
+        if (machines.size() > 1) {
+            survivors.remove(largest);
+        }
+        long low = 0;
+        long high = sumBytes(largest);
+        while (low < high) {
+            var memory = new ReplicaMemory(shardCount, (low + high + 1) >>> 1);
+            if (memory.countGroups(machines, NEW_GROUP_PERCENT) >= groupCount
+                    && memory.countGroups(survivors, NEW_GROUP_PERCENT) >= 1) {
+                low = memory.shardBytes();
+            } else {
+                high = memory.shardBytes() - 1;
+            }
+        }
+        return low;
     }
 
     /** Returns how many shards a replica may hold, at most all of them. A {@code maxTableBytes} of 0 is unlimited. */
@@ -48,18 +78,22 @@ record ReplicaMemory(int shardCount, long shardBytes) {
                 ? "The model does not fit on the replicas"
                 : "Only %d of serving.copies = %d copies fit on the replicas".formatted(completeCount, copies);
         return ("%s: a copy has %d shards of about %d bytes. The %d replicas have table.max_memory = %d bytes in total,"
-                        + " and room for %d shards within %d%% of it, or %d within the %d%% that adding a copy requires."
-                        + " Add replicas or memory, or set table.max_rows.")
+                        + " and capacity for %d shards within %d%% of it, or %d within the %d%% that adding a copy requires."
+                        + " Add replicas or memory.")
                 .formatted(
                         problem,
                         shardCount,
                         shardBytes,
                         maxTableBytes.size(),
-                        maxTableBytes.stream().mapToLong(Long::longValue).sum(),
+                        sumBytes(maxTableBytes),
                         sumCapacities(maxTableBytes, LOADING_PERCENT),
                         LOADING_PERCENT,
                         sumCapacities(maxTableBytes, NEW_GROUP_PERCENT),
                         NEW_GROUP_PERCENT);
+    }
+
+    private static long sumBytes(List<Long> maxTableBytes) {
+        return maxTableBytes.stream().mapToLong(Long::longValue).sum();
     }
 
     private int countGroups(Collection<List<Long>> machines, int percent) {

@@ -15,12 +15,22 @@ import java.util.stream.Stream;
  *
  * <p>A move needs no state of its own. It starts by appending a second standby; while a shard has three trainers, one
  * of the first two is leaving, and it is removed once the other two have loaded the shard.
+ *
+ * <p>Standbys yield to owners: a trainer gets no standby beyond its memory, and loses standbys when the shards that it
+ * must own need their memory.
  */
 final class ShardPlanner {
     private static final int COPY_COUNT = 2;
     private static final int MAX_LOADS_PER_TRAINER = 2;
 
+    /**
+     * @param trainers the trainers of each shard, the owner first; every list is empty when the pool is empty
+     * @param standbyError why the memory does not hold a standby of every shard, or the empty string
+     */
+    record Result(List<List<LiveNode>> trainers, String standbyError) {}
+
     private final NodePool pool;
+    private final TrainerMemory memory;
     private final List<ShardHolders> shards = new ArrayList<>();
     private final Multiset<String> ownedCounts = HashMultiset.create();
     private final Multiset<String> copyCounts = HashMultiset.create();
@@ -29,27 +39,33 @@ final class ShardPlanner {
 
     private ShardPlanner(NodePool pool) {
         this.pool = pool;
+        this.memory =
+                TrainerMemory.estimateFromReports(List.copyOf(pool.usable().values()));
     }
 
-    /** Returns the trainers of each shard, the owner first; every list is empty when the pool is empty. */
-    static List<List<LiveNode>> assignShards(List<ShardAssignment> previous, NodePool pool) {
+    static Result assignShards(List<ShardAssignment> previous, NodePool pool) {
         if (pool.targets().isEmpty()) {
-            return Collections.nCopies(previous.size(), List.of());
+            return new Result(Collections.nCopies(previous.size(), List.of()), "");
         }
         var planner = new ShardPlanner(pool);
         for (ShardAssignment assignment : previous) {
             planner.keepTrainers(assignment, planner.shards.size() == previous.size() - 1 ? 0 : 1);
         }
         planner.shards.forEach(planner::ensureOwner);
+        planner.shards.forEach(planner::replaceFullOwner);
         planner.shards.forEach(planner::continueMove);
         planner.shards.forEach(planner::ensureStandby);
+        // Standbys that are still loading are removed first.
+        planner.shards.forEach(holders -> planner.removeExcessStandby(holders, false));
+        planner.shards.forEach(holders -> planner.removeExcessStandby(holders, true));
         planner.shards.forEach(planner::finishMove);
         pool.stable().stream().sorted(planner.compareByCopies()).forEach(planner::startMove);
         // Each exchange interrupts a shard, and the remaining moves would undo some of them.
         if (planner.shards.stream().allMatch(holders -> holders.leaving.isEmpty())) {
             OwnerBalancer.balanceOwners(planner.shards, pool.stable());
         }
-        return planner.shards.stream().map(holders -> holders.trainers).toList();
+        return new Result(
+                planner.shards.stream().map(holders -> holders.trainers).toList(), planner.findStandbyError());
     }
 
     private void keepTrainers(ShardAssignment assignment, int weight) {
@@ -74,6 +90,26 @@ final class ShardPlanner {
         }
     }
 
+    /** Reassigns a shard that its owner has no memory to load, even without any standby. */
+    private void replaceFullOwner(ShardHolders holders) {
+        LiveNode owner = holders.getOwner();
+        if (holders.weight == 0
+                || owner.hasLoaded(holders.shard)
+                || memory.canHold(owner, ownedCounts.count(owner.getName()))) {
+            return;
+        }
+        pool.targets().stream()
+                .filter(this::canOwnAnother)
+                .min(compareByOwned())
+                .ifPresent(target -> {
+                    if (!holders.trainers.contains(target)) {
+                        addTrainer(holders, target);
+                    }
+                    promoteStandby(holders, target);
+                    removeStandby(holders, owner);
+                });
+    }
+
     private void continueMove(ShardHolders holders) {
         List<LiveNode> staying = holders.listStaying();
         if (staying.size() > COPY_COUNT) {
@@ -93,6 +129,8 @@ final class ShardPlanner {
         Collections.rotate(candidates, -candidates.indexOf(partner));
         candidates.stream()
                 .filter(trainer -> !holders.trainers.contains(trainer))
+                // When every holder is leaving, the new standby is the next owner.
+                .filter(trainer -> canAddStandby(holders, trainer) || (staying.isEmpty() && canOwnAnother(trainer)))
                 .min(Comparator.comparing(partner::sharesMachine)
                         .thenComparing(compareByCopies())
                         // Distinct standbys spread a failed owner's shards over several trainers.
@@ -101,9 +139,21 @@ final class ShardPlanner {
                 .ifPresent(trainer -> addTrainer(holders, trainer));
     }
 
+    private void removeExcessStandby(ShardHolders holders, boolean evenIfLoaded) {
+        LiveNode standby = holders.trainers.getLast();
+        if (holders.weight > 0
+                && holders.trainers.size() > 1
+                && holders.leaving.isEmpty()
+                && (evenIfLoaded || !standby.hasLoaded(holders.shard))
+                && !memory.canHold(standby, copyCounts.count(standby.getName()))) {
+            removeStandby(holders, standby);
+        }
+    }
+
     private void finishMove(ShardHolders holders) {
         List<LiveNode> staying = holders.listStaying();
-        if (staying.size() < Math.min(COPY_COUNT, pool.eligible().size()) || !holders.isLoadedBy(staying)) {
+        boolean awaitsStandby = staying.size() < COPY_COUNT && hasStandbyCandidate(holders);
+        if (staying.isEmpty() || awaitsStandby || !holders.isLoadedBy(staying)) {
             return;
         }
         if (holders.leaving.contains(holders.getOwner())) {
@@ -115,7 +165,7 @@ final class ShardPlanner {
 
     /** Starts the move to {@code target} that most improves first the spread over machines, then the balance. */
     private void startMove(LiveNode target) {
-        if (!canLoad(target)) {
+        if (!canLoad(target) || !memory.canAddStandby(target, copyCounts.count(target.getName()))) {
             return;
         }
         ShardHolders best = null;
@@ -166,6 +216,13 @@ final class ShardPlanner {
         }
     }
 
+    private void removeStandby(ShardHolders holders, LiveNode standby) {
+        holders.trainers.remove(standby);
+        if (!holders.leaving.remove(standby)) {
+            copyCounts.remove(standby.getName(), holders.weight);
+        }
+    }
+
     private void markLeaving(ShardHolders holders, LiveNode trainer) {
         holders.leaving.add(trainer);
         copyCounts.remove(trainer.getName(), holders.weight);
@@ -175,6 +232,28 @@ final class ShardPlanner {
         ownedCounts.remove(holders.getOwner().getName(), holders.weight);
         ownedCounts.add(standby.getName(), holders.weight);
         holders.setOwner(standby);
+    }
+
+    private String findStandbyError() {
+        long shardCount = shards.stream()
+                .filter(holders -> holders.trainers.size() == 1 && !hasStandbyCandidate(holders))
+                .count();
+        return shardCount > 0 && pool.eligible().size() > 1
+                ? memory.describeShortage(List.copyOf(pool.eligible().values()), shardCount)
+                : "";
+    }
+
+    private boolean hasStandbyCandidate(ShardHolders holders) {
+        return pool.eligible().values().stream()
+                .anyMatch(trainer -> !holders.trainers.contains(trainer) && canAddStandby(holders, trainer));
+    }
+
+    private boolean canAddStandby(ShardHolders holders, LiveNode trainer) {
+        return holders.weight == 0 || memory.canAddStandby(trainer, copyCounts.count(trainer.getName()));
+    }
+
+    private boolean canOwnAnother(LiveNode trainer) {
+        return memory.canHold(trainer, ownedCounts.count(trainer.getName()) + 1);
     }
 
     private boolean canLoad(LiveNode trainer) {

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.typesafe.config.ConfigFactory;
 import dev.tuvalu.controller.PlacementPlanner.Observation;
+import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.NodeReport;
 import dev.tuvalu.core.proto.Placement;
 import dev.tuvalu.core.proto.ShardAssignment;
+import dev.tuvalu.table.TableSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -35,27 +37,27 @@ final class PlannerFixture {
     final Set<String> quarantined = new HashSet<>();
     final Set<String> reserved = new HashSet<>();
     long shardBytes;
+    long nowNanos;
     private final int shardCount;
     private final int partitionCount;
     private PlacementPlanner planner;
+    private RowCapacityPlanner capacityPlanner;
     private Plan plan = Plan.EMPTY;
     private int loadCount;
 
     PlannerFixture(int shardCount, int partitionCount, int servingCopies) {
         this.shardCount = shardCount;
         this.partitionCount = partitionCount;
-        this.planner = createPlanner(servingCopies);
+        setServingCopies(servingCopies);
         addNode(CONTROLLER);
     }
 
     void setServingCopies(int servingCopies) {
-        planner = createPlanner(servingCopies);
-    }
-
-    private PlacementPlanner createPlanner(int servingCopies) {
-        var config =
-                ConfigFactory.parseMap(Map.of("serving.copies", servingCopies)).withFallback(ConfigFactory.load());
-        return new PlacementPlanner(ControllerSettings.fromConfig(config), shardCount, partitionCount);
+        var config = ConfigFactory.parseMap(Map.of("serving.copies", servingCopies, "cluster.shards", shardCount))
+                .withFallback(ConfigFactory.load());
+        planner = new PlacementPlanner(ControllerSettings.fromConfig(config), shardCount, partitionCount);
+        capacityPlanner =
+                new RowCapacityPlanner(Schema.fromConfig(config), TableSettings.fromConfig(config), servingCopies);
     }
 
     Node addNode(String name) {
@@ -85,11 +87,13 @@ final class PlannerFixture {
                                 .addAllLoadedShards(node.loadedShards)
                                 .setMaxTableBytes(node.maxTableBytes)
                                 .setReplicaShardBytes(shardBytes)
+                                .setTrainerShardBytes(shardBytes)
                                 .build(),
                         node.uptime))
                 .toList();
         Plan previous = plan;
         plan = planner.computePlan(previous, new Observation(CONTROLLER, liveNodes, quarantined, reserved));
+        plan = capacityPlanner.addRowCapacity(previous, plan, liveNodes, nowNanos);
         assertThat(PlanCodec.decodePlan(PlanCodec.encodePlan(plan))).isEqualTo(plan);
         for (int shard = 0; shard < previous.placement().getShardsCount(); shard++) {
             ShardAssignment before = previous.placement().getShards(shard);

@@ -43,7 +43,7 @@ final class ReplicaMemoryTest {
         assertThat(listSparseShards(fixture.getPlacement()))
                 .filteredOn(shard -> shard.getReplicasCount() > 0)
                 .hasSize(15);
-        assertThat(fixture.getPlacement().getCapacityError()).contains("does not fit", "room for 15 shards");
+        assertThat(fixture.getPlacement().getCapacityError()).contains("does not fit", "capacity for 15 shards");
     }
 
     @Test

@@ -53,8 +53,6 @@ record NodeAdmin(
                 .setReady(isReady())
                 .setWritableStorageCount(NodeSampler.countStorageNodes(context.metrics(), "writable"))
                 .setReadOnlyStorageCount(NodeSampler.countStorageNodes(context.metrics(), "read_only"))
-                .setCapacityError(
-                        role == Role.REPLICA ? cluster.getView().getPlacement().getCapacityError() : "")
                 .build();
     }
 

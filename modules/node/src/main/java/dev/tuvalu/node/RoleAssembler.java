@@ -6,6 +6,7 @@ import dev.tuvalu.controller.MembershipClient;
 import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.NodeReport;
+import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.core.storage.Storage;
 import dev.tuvalu.frontend.NodeServices;
@@ -18,6 +19,7 @@ import dev.tuvalu.monitoring.NodeSampler;
 import dev.tuvalu.monitoring.OverviewCollector;
 import dev.tuvalu.node.proto.FixedSettings;
 import dev.tuvalu.serving.ReplicaNode;
+import dev.tuvalu.shard.CapacityReporter;
 import dev.tuvalu.shard.ShardStore;
 import dev.tuvalu.table.TableMemory;
 import dev.tuvalu.trainer.LogSealer;
@@ -87,8 +89,12 @@ public final class RoleAssembler {
         MembershipClient membership =
                 joinAsWriter(health, trainer::start, () -> trainer.getStore().addMemoryReport(trainer.createReport()));
         BooleanSupplier readiness = () -> health.isProbed() && trainer.isReady();
+        var capacity = new CapacityReporter(context, cluster, trainer.getStore(), Role.TRAINER);
         var admin = createAdmin(
-                membership, readiness, () -> health.completeStatus(trainer.buildStatus()), trainer.getStore());
+                membership,
+                readiness,
+                () -> capacity.addCapacity(health.completeStatus(trainer.buildStatus())),
+                trainer.getStore());
         return new NodeServices(admin, null, null, trainer.getRowService());
     }
 
@@ -100,8 +106,12 @@ public final class RoleAssembler {
                 () -> replica.getStore()
                         .addMemoryReport(
                                 isWarm.getAsBoolean() ? replica.createReport() : NodeReport.getDefaultInstance()));
+        var capacity = new CapacityReporter(context, cluster, replica.getStore(), Role.REPLICA);
         var admin = createAdmin(
-                membership, () -> isWarm.getAsBoolean() && replica.isReady(), replica::buildStatus, replica.getStore());
+                membership,
+                () -> isWarm.getAsBoolean() && replica.isReady(),
+                () -> capacity.addCapacity(replica.buildStatus()),
+                replica.getStore());
         return new NodeServices(admin, null, replica.getService(), replica.getService());
     }
 

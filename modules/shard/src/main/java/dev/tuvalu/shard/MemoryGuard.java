@@ -3,79 +3,83 @@ package dev.tuvalu.shard;
 import dev.tuvalu.table.ShardTable;
 import dev.tuvalu.table.TableMemory;
 import java.time.Duration;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps one copy within its node's {@code table.max_memory}. A committed step cannot be refused halfway, so the limit
- * is checked between steps and chunks, at three levels:
+ * Keeps one copy within its node's {@code table.max_memory}. The controller's row capacity and placement normally keep a
+ * node below these thresholds; they apply until a new placement arrives, and when the node is too small for its copies.
  *
- * <ol>
- *   <li>At 90%, an owner accepts no gradients. Events wait in the log, and every committed step still fits on a restart.
- *   <li>At 98%, a loading copy is discarded, before it can displace a complete one.
- *   <li>At 100%, a complete copy that follows another node is discarded.
- * </ol>
+ * <ul>
+ *   <li>A follower's copy is discarded at 98% while it loads, and at 100% once it is complete.
+ *   <li>An owned copy that is being restored is discarded at 100%, not counting the complete followers, which yield to it.
+ *   <li>An owner that is writing steps is not checked, because its table grows only up to the row capacity.
+ * </ul>
  *
- * <p>Confined to the copy's loop, except for {@link #getError}.
+ * <p>A committed step cannot be refused halfway, so the limit is checked between steps and chunks. Confined to the copy's
+ * loop, except for {@link #getError} and {@link #getFollowerBytes}.
  */
 public final class MemoryGuard {
     /** The delay before a discarded copy is loaded again. */
     public static final Duration RELOAD_DELAY = Duration.ofSeconds(30);
 
     private static final Logger LOGGER = LoggerFactory.getLogger(MemoryGuard.class);
-    private static final int TRAINING_PERCENT = 90;
     private static final int LOADING_PERCENT = 98;
+    private static final String TRAINER_ADVICE = "Add trainers or memory.";
+    private static final String REPLICA_ADVICE = "Set serving.copies and add replicas, or add memory.";
 
-    /** New rows take free ones first; with this many rows or fewer per free row, a table does not grow. */
-    private static final int MAX_ROWS_PER_FREE_ROW = 20;
-
-    private static final String TRAINER_ADVICE = "Add trainers or memory, or set table.max_rows.";
-    private static final String REPLICA_ADVICE =
-            "Set serving.copies and add replicas, add memory, or set table.max_rows.";
+    /**
+     * The table memory of one node.
+     *
+     * @param limitBytes {@code table.max_memory}; 0 is unlimited
+     * @param followerBytes the sum of {@link #getFollowerBytes} over the node's copies
+     */
+    record NodeBudget(TableMemory memory, long limitBytes, LongSupplier followerBytes) {}
 
     private final ShardCopy copy;
-    private final TableMemory memory;
-    private final long limitBytes;
+    private final NodeBudget budget;
+    private volatile boolean owned;
     private volatile String error = "";
 
-    /** Creates a guard that never objects if {@code limitBytes} is 0. */
-    MemoryGuard(ShardCopy copy, TableMemory memory, long limitBytes) {
+    MemoryGuard(ShardCopy copy, NodeBudget budget) {
         this.copy = copy;
-        this.memory = memory;
-        this.limitBytes = limitBytes;
+        this.budget = budget;
     }
 
-    /** Returns why the copy is absent or untrained, or the empty string. */
+    /** Sets whether the placement names this node as the shard's owner. */
+    public void setOwned(boolean owned) {
+        this.owned = owned;
+    }
+
+    /** Returns why the copy is absent, or the empty string. */
     String getError() {
-        return error;
+        return copy.isComplete() ? "" : error;
     }
 
-    /** Returns whether the owner may accept more gradients. */
-    public boolean permitsTraining() {
-        if (exceedsLimit(TRAINING_PERCENT)
-                && copy.getState() instanceof SparseState(ShardTable table)
-                && table.countFreeRows() * MAX_ROWS_PER_FREE_ROW < table.getRowCount()) {
-            reportError("Training of shard %d is paused: tables use %d bytes, over %d%% of table.max_memory = %d. %s"
-                    .formatted(copy.getShard(), memory.getUsedBytes(), TRAINING_PERCENT, limitBytes, TRAINER_ADVICE));
-            return false;
-        }
-        error = "";
-        return true;
+    /** Returns the memory of the copy if it is complete and not owned, or else 0. */
+    long getFollowerBytes() {
+        ShardSnapshot snapshot = copy.getSnapshot();
+        return owned || snapshot == null || snapshot.table() == null
+                ? 0
+                : snapshot.table().getSizeBytes();
     }
 
     /** Returns whether the copy may keep its state. Otherwise the caller must discard it. */
     public boolean permitsCopy() {
-        if (exceedsLimit(copy.isComplete() ? 100 : LOADING_PERCENT)
-                && copy.getState() instanceof SparseState(ShardTable table)
-                && table.getRowCount() > 0) {
-            reportError(("Shard %d does not fit: it needs about %d bytes, and all tables already use %d bytes"
+        if (exceedsLimit() && copy.getState() instanceof SparseState(ShardTable table) && table.getRowCount() > 0) {
+            String message = ("Shard %d does not fit: it needs about %d bytes, and all tables already use %d bytes"
                             + " of table.max_memory = %d. %s")
                     .formatted(
                             copy.getShard(),
                             table.estimateCompleteBytes(),
-                            memory.getUsedBytes(),
-                            limitBytes,
-                            copy.hasOptimizerState() ? TRAINER_ADVICE : REPLICA_ADVICE));
+                            budget.memory().getUsedBytes(),
+                            budget.limitBytes(),
+                            copy.hasOptimizerState() ? TRAINER_ADVICE : REPLICA_ADVICE);
+            if (error.isEmpty()) {
+                LOGGER.error("{}", message);
+            }
+            error = message;
             return false;
         }
         if (copy.isComplete()) {
@@ -84,14 +88,15 @@ public final class MemoryGuard {
         return true;
     }
 
-    private boolean exceedsLimit(int percent) {
-        return limitBytes > 0 && memory.getUsedBytes() > limitBytes / 100 * percent;
-    }
-
-    private void reportError(String message) {
-        if (error.isEmpty()) {
-            LOGGER.error("{}", message);
+    private boolean exceedsLimit() {
+        long limitBytes = budget.limitBytes();
+        long usedBytes = budget.memory().getUsedBytes();
+        if (limitBytes == 0) {
+            return false;
         }
-        error = message;
+        if (owned) {
+            return usedBytes - budget.followerBytes().getAsLong() > limitBytes;
+        }
+        return usedBytes > (copy.isComplete() ? limitBytes : limitBytes / 100 * LOADING_PERCENT);
     }
 }

@@ -72,14 +72,19 @@ public final class ShardCopy {
     private Step lastStep = Step.getDefaultInstance();
     private volatile @Nullable ShardSnapshot snapshot;
 
-    ShardCopy(int shard, EventLoop loop, ShardStateFactory stateFactory, long windowBytes, long maxMemoryBytes) {
+    ShardCopy(
+            int shard,
+            EventLoop loop,
+            ShardStateFactory stateFactory,
+            long windowBytes,
+            MemoryGuard.NodeBudget budget) {
         this.shard = shard;
         this.loop = loop;
         this.stateFactory = stateFactory;
         this.windowBytes = windowBytes;
         this.window = new EntryWindow<>(
                 loop, windowBytes, MAX_WINDOW_STEPS, timed -> timed.step().getSerializedSize());
-        this.memoryGuard = new MemoryGuard(this, stateFactory.memory(), maxMemoryBytes);
+        this.memoryGuard = new MemoryGuard(this, budget);
     }
 
     public int getShard() {

@@ -15,7 +15,7 @@ import dev.tuvalu.core.runtime.LoopBalancer;
 import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.model.DenseNetwork;
 import dev.tuvalu.model.ModelSettings;
-import dev.tuvalu.table.TableLayout;
+import dev.tuvalu.table.ShardTable;
 import dev.tuvalu.table.TableMemory;
 import dev.tuvalu.table.TableSettings;
 import io.micrometer.core.instrument.Gauge;
@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.BiConsumer;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,8 +41,7 @@ public final class ShardStore {
     private final NodeContext context;
     private final ShardStateFactory stateFactory;
     private final long windowBytesPerShard;
-    private final long maxMemoryBytes;
-    private final TableLayout replicaLayout;
+    private final MemoryGuard.NodeBudget budget;
     private final AtomicReferenceArray<ShardCopy> copies;
 
     /** Creates a store whose copies keep optimizer state (a trainer's) or do not (a replica's). */
@@ -55,10 +55,9 @@ public final class ShardStore {
         this.stateFactory = new ShardStateFactory(
                 schema.getDenseShard(), layout, memory, encoded -> DenseNetwork.decode(schema, modelSettings, encoded));
         this.windowBytesPerShard = Math.max(1, settings.windowBytes() / schema.shardCount());
-        this.maxMemoryBytes = tableSettings.maxMemoryBytes();
-        this.replicaLayout = tableSettings.createLayout(schema, false);
+        this.budget = new MemoryGuard.NodeBudget(memory, tableSettings.maxMemoryBytes(), this::sumFollowerBytes);
         this.copies = new AtomicReferenceArray<>(schema.shardCount() + 1);
-        Gauge.builder("tuvalu.table.memory.limit", () -> maxMemoryBytes)
+        Gauge.builder("tuvalu.table.memory.limit", budget::limitBytes)
                 .description("The value of table.max_memory, or the one derived from the machine")
                 .baseUnit("bytes")
                 .register(context.metrics());
@@ -75,7 +74,7 @@ public final class ShardStore {
     public ShardCopy addCopy(int shard) {
         EventLoop loop = LoopBalancer.selectLoop(
                 context.getShardLoops(), streamCopies().map(ShardCopy::getLoop).toList());
-        var copy = new ShardCopy(shard, loop, stateFactory, windowBytesPerShard, maxMemoryBytes);
+        var copy = new ShardCopy(shard, loop, stateFactory, windowBytesPerShard, budget);
         copies.set(shard, copy);
         return copy;
     }
@@ -101,22 +100,21 @@ public final class ShardStore {
                 .toList();
     }
 
-    /** Returns {@code report} with the sizes by which the controller keeps each replica within its memory. */
+    /** Returns {@code report} with the sizes by which the controller keeps each node within its memory. */
     public NodeReport addMemoryReport(NodeReport report) {
-        long rowCount =
-                streamSnapshots().mapToLong(ShardSnapshot::rowCount).max().orElse(0);
-        long sizeBytes = replicaLayout.estimateTableBytes(rowCount);
-        long unitBytes = Math.max(1, Long.highestOneBit(sizeBytes) / SIZE_STEPS_PER_DOUBLING);
         return report.toBuilder()
-                .setMaxTableBytes(maxMemoryBytes)
-                .setReplicaShardBytes(Math.ceilDiv(sizeBytes, unitBytes) * unitBytes)
+                .setMaxTableBytes(budget.limitBytes())
+                .setReplicaShardBytes(findMaxShardBytes(ShardTable::getReplicaSizeBytes))
+                .setTrainerShardBytes(
+                        stateFactory.hasOptimizerState() ? findMaxShardBytes(ShardTable::getSizeBytes) : 0)
                 .build();
     }
 
     /** Returns the status of every copy; {@code completeStatus} adds the fields that depend on the node's role. */
     public StatusResponse.Builder buildStatus(BiConsumer<Integer, ShardStatus.Builder> completeStatus) {
-        var status =
-                StatusResponse.newBuilder().setTableBytes(stateFactory.memory().getUsedBytes());
+        var status = StatusResponse.newBuilder()
+                .setTableBytes(stateFactory.memory().getUsedBytes())
+                .setMaxTableBytes(budget.limitBytes());
         streamCopies().forEach(copy -> {
             var shardStatus = ShardStatus.newBuilder()
                     .setShard(copy.getShard())
@@ -163,6 +161,28 @@ public final class ShardStore {
         var result = new CompletableFuture<T>();
         copy.getLoop().execute(() -> operation.accept(copy, result));
         return result;
+    }
+
+    /** Returns the row count of the largest complete copy. */
+    long findMaxRowCount() {
+        return streamSnapshots().mapToLong(ShardSnapshot::rowCount).max().orElse(0);
+    }
+
+    private long findMaxShardBytes(ToLongFunction<ShardTable> getSizeBytes) {
+        long sizeBytes = streamSnapshots()
+                .map(ShardSnapshot::table)
+                .filter(Objects::nonNull)
+                .mapToLong(getSizeBytes)
+                .max()
+                .orElse(0);
+        long unitBytes = Math.max(1, Long.highestOneBit(sizeBytes) / SIZE_STEPS_PER_DOUBLING);
+        return Math.ceilDiv(sizeBytes, unitBytes) * unitBytes;
+    }
+
+    private long sumFollowerBytes() {
+        return streamCopies()
+                .mapToLong(copy -> copy.getMemoryGuard().getFollowerBytes())
+                .sum();
     }
 
     private long countRows() {

@@ -21,7 +21,7 @@ public record ClusterSpec(int ingestCount, int trainerCount, int replicaCount, L
                 random.nextInt(2, 4),
                 random.nextInt(3, random.nextInt(4) == 0 ? 13 : 6),
                 DEFAULT.overrides);
-        return spec.withOverrides(
+        spec = spec.withOverrides(
                 drawOverride(random, "cluster.shards", "1", "2", "3", "5"),
                 drawOverride(random, "cluster.partitions", "1", "2", "3"),
                 drawOverride(random, "table.segments", "1", "4", "16"),
@@ -41,6 +41,11 @@ public record ClusterSpec(int ingestCount, int trainerCount, int replicaCount, L
                 drawOverride(random, "log.ledger_max_age", "500ms", "3s", "30s"),
                 drawOverride(random, "log.orphan_delay", "6s", "3m"),
                 drawOverride(random, "controller.replica_grace", "3s", "20s"));
+        // One or two pages of rows per shard, at which two of three trainers cannot hold every standby.
+        return random.nextInt(8) == 0
+                ? spec.withOverrides(
+                        "cluster.shards=12", "table.segments=1", "table.max_rows=0", "table.max_memory=130000")
+                : spec;
     }
 
     public ClusterSpec withReplicas(int count) {

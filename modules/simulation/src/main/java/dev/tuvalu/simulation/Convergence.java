@@ -77,8 +77,24 @@ public final class Convergence {
                 trainedEventCount,
                 traffic.getSentEventCount());
         awaitStableCluster();
+        verifyTableMemory();
         verifyRows(traffic.getRequests(), acknowledged);
         cluster.runUntil("digests under one placement", this::tryVerifyDigests, TIMEOUT);
+    }
+
+    private void verifyTableMemory() {
+        long maxBytes = cluster.getHistory().getMaxTableBytes();
+        streamLiveNodes()
+                .filter(node -> maxBytes > 0 && node.getRole() != Role.COORDINATOR)
+                .forEach(node -> {
+                    long tableBytes = node.getAdmin().getStatus().getTableBytes();
+                    verify(
+                            tableBytes <= maxBytes,
+                            "%s has tableBytes=%s; expected at most %s",
+                            node,
+                            tableBytes,
+                            maxBytes);
+                });
     }
 
     /** The invariants compare the values. */

@@ -36,6 +36,9 @@ public final class SeededRun {
                 .setDelayRange(Duration.ofNanos(50_000), Duration.ofMillis(random.nextBoolean() ? 1 : 10));
         var traffic = new Traffic(cluster);
         traffic.start();
+        if (cluster.getHistory().getMaxTableBytes() > 0) {
+            traffic.startNewIds();
+        }
         simulator.runFor(Duration.ofMillis(random.nextLong(4000)));
         var faults = new ClusterFaults(
                 cluster, Duration.ofMillis(random.nextLong(300, 2000)), Duration.ofMillis(random.nextLong(500, 8000)));

@@ -47,10 +47,15 @@ public final class SimulatedCluster {
     }
 
     /** Starts a node whose name is its role and the next free index, such as {@code replica-3}. */
-    public SimulatedNode addNode(Role role) {
+    public SimulatedNode addNode(Role role, String... overrides) {
         String name =
                 role.name().toLowerCase(Locale.ROOT) + "-" + listNodes(role).size();
-        nodes.add(new SimulatedNode(simulator, config, name, role, COORDINATORS));
+        nodes.add(new SimulatedNode(
+                simulator,
+                Configuration.parseConfig(null, List.of(overrides)).withFallback(config),
+                name,
+                role,
+                COORDINATORS));
         return nodes.getLast();
     }
 

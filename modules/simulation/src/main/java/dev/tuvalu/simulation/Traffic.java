@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
 
 /** The load of an application: batches that are retried until acknowledged, barriers, and reads with random options. */
 public final class Traffic {
@@ -21,6 +22,7 @@ public final class Traffic {
     private final SimulatedClient client;
     private final Requests requests;
     private Token latestToken = Token.EMPTY;
+    private long nextNewId = 1L << 32;
     private long sentEventCount;
     private long acknowledgedEventCount;
     private long answeredReadCount;
@@ -44,6 +46,17 @@ public final class Traffic {
         repeatAction(Duration.ofMillis(20), this::sendRead);
         repeatAction(Duration.ofMillis(500), () -> {
             var _ = client.createBarrier(cluster.drawNode(Role.INGEST));
+        });
+    }
+
+    /** Starts about 600 new rows per second, in batches of which the largest exceed a small shard's row capacity. */
+    public void startNewIds() {
+        repeatAction(Duration.ofMillis(300), () -> {
+            long firstId = nextNewId;
+            nextNewId += random.nextInt(1, random.nextInt(16) == 0 ? 800 : 40);
+            var _ = sendBatch(
+                    requests.createBatch(LongStream.range(firstId, nextNewId).toArray())
+                            .build());
         });
     }
 

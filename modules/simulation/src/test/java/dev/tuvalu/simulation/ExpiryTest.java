@@ -29,6 +29,18 @@ class ExpiryTest {
     }
 
     @Test
+    void rowsExpireWithinASixteenthOfTheirTtl() {
+        var scenario = Scenario.startIdle(ClusterSpec.DEFAULT.withOverrides("feature_defaults.ttl=20s"));
+        scenario.trainRange(0, 5000);
+
+        scenario.simulator.runFor(ofMillis(19_900));
+        assertThat(scenario.cluster.listNodes(Role.REPLICA)).allMatch(replica -> Scenario.countRows(replica) == 20_000);
+        scenario.simulator.runFor(ofMillis(100 + 1250));
+
+        assertThat(scenario.cluster.listNodes(Role.REPLICA)).allMatch(replica -> Scenario.countRows(replica) == 0);
+    }
+
+    @Test
     void rowCountStaysFlatUnderAStreamOfNewIds() {
         var scenario = Scenario.startIdle(SHORT_TTL);
 

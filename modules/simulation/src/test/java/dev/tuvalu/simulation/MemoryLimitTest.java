@@ -5,97 +5,176 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tuvalu.api.Token;
 import dev.tuvalu.api.v1.ShardStatus;
+import dev.tuvalu.api.v1.StatusResponse;
 import dev.tuvalu.core.proto.Role;
 import java.util.List;
-import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MemoryLimitTest {
     private static final long MAX_MEMORY_BYTES = 1_000_000;
     private static final int BATCH_SIZE = 100;
     private static final int MAX_BATCH_COUNT = 1000;
+    private static final long ACTIVE_ID = -1;
 
     private long nextId;
 
-    @Test
-    void aFullTrainerPausesTrainingSurvivesARestartAndResumesWithMoreTrainers() {
-        var scenario = Scenario.startIdle(createSpec(2, 4, "serving.copies=1"));
+    @ParameterizedTest
+    @CsvSource({"2, 4, 1", "8, 2, 0", "8, 3, 2"})
+    void newRowsDisplaceIdleOnesWhileActiveRowsKeepTraining(int trainerCount, int replicaCount, int copies) {
+        var scenario = Scenario.startIdle(createSpec(trainerCount, replicaCount, "serving.copies=" + copies));
+        List<Throwable> failures = scenario.collectScoringFailures(() -> scenario.cluster.listNodes(Role.REPLICA));
+        int roundCount = 40;
 
-        fillUntilError(scenario, Role.TRAINER);
-        scenario.crashNodes(Role.TRAINER);
-        scenario.restartNodes(Role.TRAINER);
-        scenario.awaitStableCluster();
-        Token untrained = sendNewIds(scenario);
-        scenario.simulator.runFor(ofSeconds(5));
+        for (int round = 0; round < roundCount; round++) {
+            scenario.sendBatch(ACTIVE_ID);
+            trainNewIds(scenario, 500);
+            assertWithinLimit(scenario, Role.TRAINER);
+            assertWithinLimit(scenario, Role.REPLICA);
+        }
 
-        assertThat(listErrors(scenario, Role.TRAINER))
-                .isNotEmpty()
-                .allSatisfy(error -> assertThat(error)
-                        .contains("is paused", "table.max_memory = " + MAX_MEMORY_BYTES, "Add trainers"));
-        assertThat(scenario.cluster.getHistory().isTrained(untrained)).isFalse();
-        assertWithinLimit(scenario, Role.TRAINER);
-
-        scenario.cluster.addNode(Role.TRAINER);
-        scenario.cluster.addNode(Role.TRAINER);
-
+        SimulatedNode trainer = scenario.cluster.getNode("trainer-0");
+        assertThat(scenario.readClip(trainer, ACTIVE_ID, Token.EMPTY).getEventCounts(0))
+                .isEqualTo(roundCount);
+        assertThat(scenario.readClip(trainer, 0, Token.EMPTY).getPresent(0)).isFalse();
+        assertThat(scenario.readClip(trainer, nextId - 1, Token.EMPTY).getPresent(0))
+                .isTrue();
+        assertThat(failures).isEmpty();
         scenario.verifyConvergence();
-        assertThat(listErrors(scenario, Role.TRAINER)).isEmpty();
+        StatusResponse status = trainer.getAdmin().getStatus();
+        assertThat(status.getRowCapacity()).isEqualTo(countOwnedRows(scenario));
+        assertThat(status.getRowCapacityReason())
+                .contains("table.max_memory = ", trainerCount == 2 ? "trainer" : "replica");
+        assertThat(sumEvictedRows(scenario)).isEqualTo(4 * (nextId + 1) - status.getRowCapacity());
     }
 
     @Test
-    void aTrainerThatCannotHoldAnotherShardSaysSoAndKeepsRunning() {
-        var scenario = Scenario.startIdle(createSpec(4, 4, "serving.copies=1"));
-        fillUntilError(scenario, Role.TRAINER);
+    void rowsExpireAtTheLimit() {
+        var scenario = Scenario.startIdle(createSpec(2, 2, "feature_defaults.ttl=10s"));
+        for (int round = 0; round < 20; round++) {
+            trainNewIds(scenario, 500);
+        }
+        assertThat(countOwnedRows(scenario)).isGreaterThan(10_000);
+
+        scenario.simulator.runFor(ofSeconds(11));
+
+        assertThat(countOwnedRows(scenario)).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void losingOrDrainingOneOfThreeTrainersAtTwoThirdsOfTheirMemoryEvictsNothing(boolean drains) {
+        var scenario = Scenario.startIdle(createSpec(3, 2, "cluster.shards=12").withOverrides("table.segments=1"));
+        SimulatedNode lost = scenario.cluster.getNode("trainer-0");
+        while (lost.getAdmin().getStatus().getTableBytes() < MAX_MEMORY_BYTES * 2 / 3) {
+            trainNewIds(scenario, BATCH_SIZE);
+        }
+
+        if (drains) {
+            scenario.cluster.runUntil(
+                    "the trainer is drained", () -> lost.getAdmin().drainNode().getDrained(), Scenario.TIMEOUT);
+        }
+        lost.getProcess().crash();
+        scenario.simulator.runFor(ofSeconds(10));
+        trainNewIds(scenario, BATCH_SIZE);
+        scenario.verifyConvergence();
+
+        assertThat(countOwnedRows(scenario)).isEqualTo(4 * nextId);
+        SimulatedNode survivor = scenario.cluster.getNode("trainer-1");
+        assertThat(survivor.getAdmin().getStatus().getCapacityError()).contains("shards have no standby", "2 trainers");
+
+        lost.getProcess().restart();
+        scenario.verifyConvergence();
+
+        assertThat(scenario.cluster.getView().getPlacement().getShardsList())
+                .allMatch(shard -> shard.getStandbysCount() == 1);
+        assertThat(survivor.getAdmin().getStatus().getCapacityError()).isEmpty();
+        assertThat(countOwnedRows(scenario)).isEqualTo(4 * nextId);
+    }
+
+    @Test
+    void standbysYieldToOwnersUntilOnlyTheOwnersFit() {
+        var scenario = Scenario.startIdle(
+                createSpec(6, 8, "cluster.shards=12").withOverrides("table.segments=1", "serving.copies=1"));
+        fillToCapacity(scenario);
+        long rowCount = countOwnedRows(scenario);
+
+        scenario.cluster
+                .listNodes(Role.TRAINER)
+                .subList(3, 6)
+                .forEach(trainer -> trainer.getProcess().crash());
+        trainNewIds(scenario, BATCH_SIZE);
+        scenario.verifyConvergence();
+        scenario.cluster.listNodes(Role.TRAINER).subList(0, 3).forEach(trainer -> {
+            trainer.getProcess().crash();
+            trainer.getProcess().restart();
+        });
+        trainNewIds(scenario, BATCH_SIZE);
+
+        scenario.verifyConvergence();
+        assertThat(countOwnedRows(scenario)).isEqualTo(rowCount);
+    }
+
+    @Test
+    void aTrainerThatCannotHoldEveryOwnerSaysSoAndLosesNothing() {
+        var scenario = Scenario.startIdle(createSpec(8, 4, "serving.copies=1"));
+        fillToCapacity(scenario);
+        long rowCount = countOwnedRows(scenario);
         List<SimulatedNode> lostTrainers =
-                scenario.cluster.listNodes(Role.TRAINER).subList(1, 4);
+                scenario.cluster.listNodes(Role.TRAINER).subList(1, 8);
 
         lostTrainers.forEach(trainer -> trainer.getProcess().crash());
         scenario.simulator.runFor(ofSeconds(15));
 
         assertThat(listErrors(scenario, Role.TRAINER)).anyMatch(error -> error.contains("does not fit"));
         assertWithinLimit(scenario, Role.TRAINER);
+
+        lostTrainers.forEach(trainer -> trainer.getProcess().restart());
+        scenario.verifyConvergence();
+        assertThat(countOwnedRows(scenario)).isEqualTo(rowCount);
     }
 
     @Test
-    void aFullReplicaNamesTheShardThatDoesNotFitAndKeepsTheOthers() {
+    void aReplicaThatIsTooSmallNamesTheShardThatDoesNotFitAndEvictsNothing() {
         var scenario = Scenario.startIdle(createSpec(8, 2, "serving.copies=0"));
+        fillToCapacity(scenario);
+        long rowCount = countOwnedRows(scenario);
 
-        fillUntilError(scenario, Role.REPLICA);
-        scenario.trainRange(nextId, nextId + 4 * BATCH_SIZE);
+        SimulatedNode replica = scenario.cluster.addNode(Role.REPLICA, "table.max_memory=750000");
         scenario.simulator.runFor(ofSeconds(70));
 
-        SimulatedNode replica = scenario.cluster.getNode("replica-0");
         assertThat(replica.isReady()).isFalse();
         assertThat(replica.getAdmin().getStatus().getShardsList())
                 .extracting(ShardStatus::getState)
                 .containsExactlyInAnyOrder("serving", "serving", "serving", "loading");
         assertThat(listErrors(scenario, Role.REPLICA))
                 .isNotEmpty()
-                .allSatisfy(
-                        error -> assertThat(error)
-                                .matches(
-                                        "Shard \\d does not fit: it needs about \\d{6} bytes.* = 1000000\\. Set serving.copies.*"));
-        assertWithinLimit(scenario, Role.REPLICA);
+                .allMatch(error -> error.matches(
+                        "Shard \\d does not fit: it needs about \\d{6} bytes.* = 750000\\. Set serving.copies.*"));
+        assertThat(replica.getAdmin().getStatus().getTableBytes()).isLessThan(750_000);
+        assertThat(countOwnedRows(scenario)).isEqualTo(rowCount);
     }
 
     @Test
     void replicasHoldOnlyTheCopiesThatFitAndSaySoUntilMoreJoin() {
-        var scenario = Scenario.startIdle(createSpec(8, 2, "serving.copies=2"));
+        var scenario = Scenario.startIdle(createSpec(8, 4, "serving.copies=4").withOverrides("table.segments=1"));
         List<SimulatedNode> replicas = scenario.cluster.listNodes(Role.REPLICA);
         List<Throwable> failures = scenario.collectScoringFailures(() -> replicas);
 
         while (getCapacityError(scenario).isEmpty()) {
             assertThat(nextId).isLessThan(MAX_BATCH_COUNT * BATCH_SIZE);
-            sendNewIds(scenario);
+            trainNewIds(scenario, BATCH_SIZE);
         }
         scenario.simulator.runFor(ofSeconds(10));
 
         assertThat(getCapacityError(scenario))
-                .matches("Only 1 of serving.copies = 2 copies fit.* 4 shards of about \\d{6} bytes.* 2000000 bytes.*");
+                .matches("Only 2 of serving.copies = 4 copies fit.* 4 shards of about \\d{6} bytes.* 4000000 bytes.*");
         assertThat(replicas).allMatch(replica -> replica.getAdmin().getStatus().getShardsCount() == 2);
 
-        scenario.cluster.addNode(Role.REPLICA);
-        scenario.cluster.addNode(Role.REPLICA);
+        replicas.forEach(_ -> scenario.cluster.addNode(Role.REPLICA));
         for (int round = 0; round < 200; round++) {
             scenario.simulator.runFor(ofSeconds(1).dividedBy(10));
             assertWithinLimit(scenario, Role.REPLICA);
@@ -103,7 +182,7 @@ class MemoryLimitTest {
         }
 
         assertThat(getCapacityError(scenario)).isEmpty();
-        assertThat(scenario.cluster.getView().getShard(0).getReplicasCount()).isEqualTo(2);
+        assertThat(scenario.cluster.getView().getShard(0).getReplicasCount()).isEqualTo(4);
         assertThat(failures).isEmpty();
     }
 
@@ -111,31 +190,49 @@ class MemoryLimitTest {
         return scenario.cluster.getNode("replica-0").getAdmin().getStatus().getCapacityError();
     }
 
-    private static ClusterSpec createSpec(int trainerCount, int replicaCount, String copies) {
+    private static ClusterSpec createSpec(int trainerCount, int replicaCount, String override) {
         return new ClusterSpec(2, trainerCount, replicaCount, ClusterSpec.DEFAULT.overrides())
-                .withOverrides("table.max_memory=" + MAX_MEMORY_BYTES, copies);
+                .withOverrides("table.max_memory=" + MAX_MEMORY_BYTES, override);
     }
 
-    /** Sends new IDs until a node of {@code role} reports an error. */
-    private void fillUntilError(Scenario scenario, Role role) {
-        while (listErrors(scenario, role).isEmpty()) {
+    /** Sends new IDs until every shard is at the row capacity. */
+    private void fillToCapacity(Scenario scenario) {
+        do {
             assertThat(nextId).isLessThan(MAX_BATCH_COUNT * BATCH_SIZE);
-            sendNewIds(scenario);
-        }
+            trainNewIds(scenario, 500);
+        } while (countOwnedRows(scenario)
+                < scenario.cluster.getNode("trainer-0").getAdmin().getStatus().getRowCapacity());
     }
 
-    private Token sendNewIds(Scenario scenario) {
-        nextId += BATCH_SIZE;
-        Token token =
-                scenario.sendBatch(LongStream.range(nextId - BATCH_SIZE, nextId).toArray());
+    private void trainNewIds(Scenario scenario, int idCount) {
+        nextId += idCount;
+        scenario.trainRange(nextId - idCount, nextId);
         scenario.simulator.runFor(ofSeconds(1).dividedBy(10));
-        return token;
+    }
+
+    private static long countOwnedRows(Scenario scenario) {
+        return streamStatuses(scenario, Role.TRAINER)
+                .flatMap(status -> status.getShardsList().stream())
+                .filter(shard -> shard.getState().equals("owner"))
+                .mapToLong(ShardStatus::getRowCount)
+                .sum();
+    }
+
+    private static long sumEvictedRows(Scenario scenario) {
+        return streamStatuses(scenario, Role.TRAINER)
+                .mapToLong(StatusResponse::getEvictedRowCount)
+                .sum();
+    }
+
+    private static Stream<StatusResponse> streamStatuses(Scenario scenario, Role role) {
+        return scenario.cluster.listNodes(role).stream()
+                .filter(node -> node.getProcess().isAlive())
+                .map(node -> node.getAdmin().getStatus());
     }
 
     private static List<String> listErrors(Scenario scenario, Role role) {
-        return scenario.cluster.listNodes(role).stream()
-                .filter(node -> node.getProcess().isAlive())
-                .flatMap(node -> node.getAdmin().getStatus().getShardsList().stream())
+        return streamStatuses(scenario, role)
+                .flatMap(status -> status.getShardsList().stream())
                 .map(ShardStatus::getError)
                 .filter(error -> !error.isEmpty())
                 .toList();

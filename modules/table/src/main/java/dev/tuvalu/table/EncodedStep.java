@@ -2,7 +2,10 @@ package dev.tuvalu.table;
 
 import com.google.protobuf.ByteString;
 
-/** The two columns of one step, both empty when it changes no row, and the number of rows by kind of change. */
+/**
+ * The two columns of one step, both empty when it changes no row, and the number of rows by kind of change. A new row
+ * that the step omits for lack of capacity counts as inserted and as evicted.
+ */
 public record EncodedStep(
         ByteString rows,
         ByteString optimizer,

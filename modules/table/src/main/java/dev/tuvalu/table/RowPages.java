@@ -11,15 +11,15 @@ final class RowPages {
     static final int ROWS_PER_PAGE = 1 << ROWS_PER_PAGE_BITS;
     static final long[] NO_PAGES = {};
 
-    private final TableMemory memory;
+    private final TableAllocator allocator;
     private final int rowBytes;
     private final int segmentBits;
     private final int segmentMask;
     /** Page addresses at {@code pageIndex * segmentCount + segment}; 0 where a segment has no such page. */
     private volatile long[] pages = NO_PAGES;
 
-    RowPages(TableLayout layout, TableMemory memory) {
-        this.memory = memory;
+    RowPages(TableLayout layout, TableAllocator allocator) {
+        this.allocator = allocator;
         this.rowBytes = layout.getRowBytes();
         this.segmentBits = Integer.numberOfTrailingZeros(layout.segmentCount());
         this.segmentMask = layout.segmentCount() - 1;
@@ -74,7 +74,7 @@ final class RowPages {
         if (entry >= pages.length) {
             pages = Arrays.copyOf(pages, Math.max((entry | segmentMask) + 1, pages.length + pages.length / 4));
         }
-        long page = memory.allocateBlock(getPageBytes());
+        long page = allocator.allocateBlock(getPageBytes());
         pages[entry] = page;
         return page;
     }
@@ -83,7 +83,7 @@ final class RowPages {
         long[] currentPages = pages;
         for (int entry = segment; entry < currentPages.length; entry += segmentMask + 1) {
             if (currentPages[entry] != 0) {
-                memory.freeBlock(currentPages[entry], getPageBytes());
+                allocator.freeBlock(currentPages[entry], getPageBytes());
                 currentPages[entry] = 0;
             }
         }

@@ -10,6 +10,8 @@ final class RowStore {
 
     private final TableLayout layout;
     private final RowFormat format;
+    private final TableAllocator pageAllocator;
+    private final TableAllocator indexAllocator;
     private final RowPages pages;
     private final Segment[] segments;
     private final AtomicLongArray indexDescriptors;
@@ -20,11 +22,13 @@ final class RowStore {
     RowStore(TableLayout layout, TableMemory memory) {
         this.layout = layout;
         this.format = RowFormat.fromLayout(layout);
-        this.pages = new RowPages(layout, memory);
+        this.pageAllocator = new TableAllocator(memory);
+        this.indexAllocator = new TableAllocator(memory);
+        this.pages = new RowPages(layout, pageAllocator);
         this.segments = new Segment[layout.segmentCount()];
         this.indexDescriptors = new AtomicLongArray(layout.segmentCount());
         this.eventCountsByFeature = new long[layout.featureCount()];
-        Arrays.setAll(segments, number -> new Segment(number, format, pages, indexDescriptors, memory));
+        Arrays.setAll(segments, number -> new Segment(number, format, pages, indexDescriptors, indexAllocator));
     }
 
     TableLayout getLayout() {
@@ -49,6 +53,11 @@ final class RowStore {
 
     long getRowCount() {
         return rowCount;
+    }
+
+    /** Returns the memory of the pages and indexes if each row had {@code rowBytes}. Safe on any thread. */
+    long getSizeBytes(int rowBytes) {
+        return pageAllocator.getAllocatedBytes() / format.rowBytes() * rowBytes + indexAllocator.getAllocatedBytes();
     }
 
     long getEventCount(int feature) {

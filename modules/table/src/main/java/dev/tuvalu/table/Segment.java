@@ -18,7 +18,7 @@ final class Segment {
     private final int number;
     private final RowFormat format;
     private final RowPages rowPages;
-    private final TableMemory memory;
+    private final TableAllocator allocator;
     private final int maxRowCount;
     private final BitSet freeRows = new BitSet(0);
     /** The index descriptors of all segments of the table. */
@@ -31,14 +31,27 @@ final class Segment {
     private int rowIndexLimit;
     private int rowCount;
 
-    Segment(int number, RowFormat format, RowPages rowPages, AtomicLongArray descriptors, TableMemory memory) {
+    Segment(int number, RowFormat format, RowPages rowPages, AtomicLongArray descriptors, TableAllocator allocator) {
         this.number = number;
         this.format = format;
         this.rowPages = rowPages;
         this.descriptors = descriptors;
-        this.memory = memory;
-        this.maxRowCount = Math.min(SegmentIndex.MAX_ROW_INDEX, rowPages.getRowIndex(Integer.MAX_VALUE));
+        this.allocator = allocator;
+        this.maxRowCount = getMaxRowCount(descriptors.length());
         descriptors.set(number, SegmentIndex.EMPTY_DESCRIPTOR);
+    }
+
+    /** Returns the most rows that the index entries and the positions of one segment can address. */
+    static int getMaxRowCount(int segmentCount) {
+        return Math.min(SegmentIndex.MAX_ROW_INDEX, Integer.MAX_VALUE / segmentCount);
+    }
+
+    /**
+     * Returns the capacity of an index that is rebuilt at {@code rowCount}: a fifth more, which is all that the memory
+     * budget allows. A small index grows by the rows of a page, whose entries take a seventh of that page's memory.
+     */
+    static int computeIndexCapacity(int rowCount) {
+        return rowCount + Math.max(rowCount / 5, RowPages.ROWS_PER_PAGE);
     }
 
     int getRowCount() {
@@ -130,12 +143,8 @@ final class Segment {
         return rowIndexLimit++;
     }
 
-    /**
-     * Rebuilds the index with capacity for a fifth more rows, which is all that the memory budget allows. A small index
-     * grows by the rows of a page, whose entries take a seventh of that page's memory.
-     */
     private void replaceIndex() {
-        long descriptor = SegmentIndex.allocateIndex(memory, rowCount + Math.max(rowCount / 5, RowPages.ROWS_PER_PAGE));
+        long descriptor = SegmentIndex.allocateIndex(allocator, computeIndexCapacity(rowCount));
         long row = 0;
         for (int rowIndex = 0; rowIndex < rowIndexLimit; rowIndex++) {
             row = rowIndex % RowPages.ROWS_PER_PAGE == 0 ? getRowAddress(rowIndex) : row + format.rowBytes();
@@ -149,7 +158,7 @@ final class Segment {
     private void publishIndex(long descriptor) {
         long previousDescriptor = descriptors.getAndSet(number, descriptor);
         incrementReclaimCount();
-        SegmentIndex.freeIndex(memory, previousDescriptor);
+        SegmentIndex.freeIndex(allocator, previousDescriptor);
     }
 
     @SuppressWarnings("NonAtomicVolatileUpdate") // There is one writer.

@@ -42,15 +42,20 @@ final class SegmentIndex {
     private SegmentIndex() {}
 
     /** Allocates an empty index with a capacity of at least {@code entryCount}, and returns its descriptor. */
-    static long allocateIndex(TableMemory memory, int entryCount) {
-        int bucketPairCount = Math.toIntExact(Math.ceilDiv(entryCount * 100L, 2 * SLOTS_PER_BUCKET * MAX_LOAD_PERCENT));
-        int bucketCount = Math.max(MIN_BUCKET_COUNT, 2 * bucketPairCount);
-        return createDescriptor(memory.allocateBlock((long) bucketCount * BUCKET_BYTES), bucketCount);
+    static long allocateIndex(TableAllocator allocator, int entryCount) {
+        long sizeBytes = computeSizeBytes(entryCount);
+        return createDescriptor(allocator.allocateBlock(sizeBytes), Math.toIntExact(sizeBytes / BUCKET_BYTES));
     }
 
-    static void freeIndex(TableMemory memory, long descriptor) {
+    /** Returns the size of an index with a capacity of at least {@code entryCount}. */
+    static long computeSizeBytes(int entryCount) {
+        long bucketPairCount = Math.ceilDiv(entryCount * 100L, 2 * SLOTS_PER_BUCKET * MAX_LOAD_PERCENT);
+        return Math.max(MIN_BUCKET_COUNT, 2 * bucketPairCount) * BUCKET_BYTES;
+    }
+
+    static void freeIndex(TableAllocator allocator, long descriptor) {
         if (descriptor != EMPTY_DESCRIPTOR) {
-            memory.freeBlock(getBucketAddress(descriptor, 0), (long) getBucketCount(descriptor) * BUCKET_BYTES);
+            allocator.freeBlock(getBucketAddress(descriptor, 0), (long) getBucketCount(descriptor) * BUCKET_BYTES);
         }
     }
 

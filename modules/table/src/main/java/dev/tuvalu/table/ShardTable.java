@@ -7,7 +7,6 @@ import com.google.protobuf.ByteString;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.data.KeyBatch;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,9 +22,6 @@ import org.jspecify.annotations.Nullable;
 public final class ShardTable implements AutoCloseable {
     /** The version of an absent segment, and of a read that got no rows. */
     public static final long NO_VERSION = -1;
-
-    /** About what a {@link SegmentIndex} takes per entry at its maximum load. */
-    static final int INDEX_BYTES_PER_ROW = 6;
 
     private final TableMemory memory;
     private final RowStore store;
@@ -142,25 +138,22 @@ public final class ShardTable implements AutoCloseable {
         return rowCount;
     }
 
-    /** Returns the number of rows that were removed and whose memory new rows have not yet taken. */
-    public long countFreeRows() {
-        return IntStream.range(0, segmentVersions.length)
-                        .mapToLong(segment -> store.getSegment(segment).getRowIndexLimit())
-                        .sum()
-                - rowCount;
+    /** Returns the memory of the table, including the free rows of its pages. Safe on any thread. */
+    public long getSizeBytes() {
+        return store.getSizeBytes(store.getFormat().rowBytes());
+    }
+
+    /** Returns the memory that a copy of the table takes without optimizer state. Safe on any thread. */
+    public long getReplicaSizeBytes() {
+        return store.getSizeBytes(store.getFormat().replicaRowBytes());
     }
 
     /** Returns the approximate memory of the table with every segment, extrapolated from the present ones. */
     public long estimateCompleteBytes() {
-        double segmentBytes = IntStream.range(0, segmentVersions.length)
-                        .filter(segment -> segmentVersions[segment] != NO_VERSION)
-                        .map(segment ->
-                                Math.ceilDiv(store.getSegment(segment).getRowIndexLimit(), RowPages.ROWS_PER_PAGE))
-                        .average()
-                        .orElse(0)
-                * RowPages.ROWS_PER_PAGE
-                * (getLayout().getRowBytes() + INDEX_BYTES_PER_ROW);
-        return Math.round(segmentBytes * segmentVersions.length);
+        long presentCount = Arrays.stream(segmentVersions)
+                .filter(version -> version != NO_VERSION)
+                .count();
+        return getSizeBytes() * segmentVersions.length / Math.max(1, presentCount);
     }
 
     /** Returns the sum of the event counts of a feature's resident rows; 0 without optimizer state. */

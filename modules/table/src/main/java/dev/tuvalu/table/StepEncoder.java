@@ -9,6 +9,7 @@ import dev.tuvalu.core.data.RowUpdates;
 import dev.tuvalu.core.data.Schema;
 import java.util.Arrays;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /**
  * Computes the next step of a shard from its table, without changing the table. Use one encoder per shard, on the
@@ -30,15 +31,27 @@ public final class StepEncoder {
     private final int dimension;
     private final short[][] blockWeights;
     private final float[][] blockUpdates;
+    private long rowCapacity = Long.MAX_VALUE;
+
+    /** The number of further rows that the current step may insert. */
+    private long insertionBudget;
 
     public StepEncoder(Schema schema, TableSettings settings) {
         encoding = settings.updateEncoding();
-        maxRowCount = settings.maxRows() == 0 ? Long.MAX_VALUE : Math.ceilDiv(settings.maxRows(), schema.shardCount());
+        maxRowCount = settings.getMaxShardRows(schema.shardCount());
         tombstoneSelector = new TombstoneSelector(schema);
         writer = new StepWriter(new UpdateCodec(schema.dimension(), encoding.getBitsPerWeight()));
         dimension = schema.dimension();
         blockWeights = new short[BLOCK_ROWS][dimension + 1];
         blockUpdates = new float[BLOCK_ROWS][dimension + 1];
+    }
+
+    /**
+     * Sets the row count beyond which the table must not grow: there each new row displaces an idle one. Unlike {@code
+     * table.max_rows}, it never shrinks a table that already has more rows.
+     */
+    public void setRowCapacity(long rowCapacity) {
+        this.rowCapacity = rowCapacity;
     }
 
     /**
@@ -65,6 +78,10 @@ public final class StepEncoder {
         writer.startStep(keyCount, random.nextInt());
         updatedPositions.clear();
         RowStore[] singleStore = {store};
+        long rowLimit = Math.max(rowCapacity, store.getRowCount());
+        // The rows that a step updates cannot be evicted, so a step with more keys than rowLimit omits new rows.
+        long maxInsertedCount = keyCount > rowLimit ? rowLimit - countResidentKeys(store, updates.getKeys()) : keyCount;
+        insertionBudget = maxInsertedCount;
         KeyLookup.forEachBlock(keyCount, (start, count) -> {
             lookup.findRows(singleStore, store.getFormat(), updates.getKeys(), start, count);
             for (int from = 0; from < count; from += BLOCK_ROWS) {
@@ -75,17 +92,31 @@ public final class StepEncoder {
         });
 
         int updatedCount = updatedPositions.getSize();
-        int insertedCount = keyCount - updatedCount;
+        int insertedCount = (int) (maxInsertedCount - insertionBudget);
+        int omittedCount = keyCount - updatedCount - insertedCount;
         tombstoneSelector.startStep(store, updatedPositions);
         int expiredCount = tombstoneSelector.selectExpiredRows(store, version, clockMillis);
-        int evictedCount = tombstoneSelector.selectEvictedRows(store, insertedCount, maxRowCount, random);
+        int evictedCount =
+                tombstoneSelector.selectEvictedRows(store, insertedCount, Math.min(rowLimit, maxRowCount), random);
         if (keyCount + expiredCount + evictedCount == 0) {
             return EMPTY_STEP;
         }
         StepWriter.Columns columns =
                 writer.finishStep(table.getLayout(), version, tombstoneSelector.getSortedTombstones());
         return new EncodedStep(
-                columns.rows(), columns.optimizer(), insertedCount, updatedCount, expiredCount, evictedCount);
+                columns.rows(),
+                columns.optimizer(),
+                insertedCount + omittedCount,
+                updatedCount,
+                expiredCount,
+                evictedCount + omittedCount);
+    }
+
+    private static long countResidentKeys(RowStore store, KeyBatch keys) {
+        return IntStream.range(0, keys.getSize())
+                .filter(index -> store.findPosition(keys.getHash(index), keys.getFeature(index), keys.getId(index))
+                        != RowStore.NO_POSITION)
+                .count();
     }
 
     /** Computing and rounding are long dependency chains. In separate loops, the processor overlaps several rows. */
@@ -118,6 +149,12 @@ public final class StepEncoder {
             int position = lookup.getPosition(offset);
             short[] weights = blockWeights[offset - from];
             float[] update = blockUpdates[offset - from];
+            if (position == RowStore.NO_POSITION) {
+                if (insertionBudget == 0) {
+                    continue;
+                }
+                insertionBudget--;
+            }
             if (position == RowStore.NO_POSITION || encoding == UpdateEncoding.ABSOLUTE) {
                 writer.writeKeyedRow(index, keys.getFeature(index), keys.getId(index), weights, update);
             } else {

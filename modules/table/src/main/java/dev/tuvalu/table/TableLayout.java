@@ -11,6 +11,12 @@ public record TableLayout(int dimension, int featureCount, int segmentCount, boo
     private static final int MAX_FEATURE_COUNT = 127;
     private static final int MAX_SEGMENT_COUNT = 1 << SegmentIndex.SEGMENT_HASH_BITS;
 
+    /**
+     * A segment's row count is Poisson-distributed, and the segment keeps the pages of its highest count, which is about
+     * this many standard deviations above the mean after a thousand replacements of every row.
+     */
+    private static final double PEAK_DEVIATIONS = 4;
+
     public TableLayout {
         checkArgument(
                 dimension >= 1 && dimension <= MAX_DIMENSION,
@@ -33,14 +39,35 @@ public record TableLayout(int dimension, int featureCount, int segmentCount, boo
                 MAX_SEGMENT_COUNT);
     }
 
-    /** Returns the approximate memory of a table of {@code rowCount} rows, with each segment's last page half empty. */
-    public long estimateTableBytes(long rowCount) {
-        long unusedRowCount = Math.min(rowCount, segmentCount) * RowPages.ROWS_PER_PAGE / 2;
-        return (rowCount + unusedRowCount) * (getRowBytes() + ShardTable.INDEX_BYTES_PER_ROW);
+    /**
+     * Returns the row count at which a table stays within {@code maxBytes} while new rows keep replacing old ones. It is
+     * at least what one page per segment holds, because a table under such traffic is never smaller than that.
+     */
+    public long computeRowCapacity(long maxBytes) {
+        int low = RowPages.ROWS_PER_PAGE;
+        // The margin keeps the largest segment, and not only the typical one, within its addressable rows.
+        int high = Segment.getMaxRowCount(segmentCount) / 32 * 31;
+        while (low < high) {
+            int peakRowCount = (low + high + 1) >>> 1;
+            if (computeSegmentBytes(peakRowCount) <= maxBytes / segmentCount) {
+                low = peakRowCount;
+            } else {
+                high = peakRowCount - 1;
+            }
+        }
+        // Solves mean + PEAK_DEVIATIONS * sqrt(mean) = low for sqrt(mean).
+        double deviation = Math.sqrt(low + PEAK_DEVIATIONS * PEAK_DEVIATIONS / 4) - PEAK_DEVIATIONS / 2;
+        long meanRowCount = (long) (deviation * deviation);
+        return meanRowCount * segmentCount;
     }
 
     /** Returns the size of one row in memory, without its index entry. */
     public int getRowBytes() {
         return RowFormat.fromLayout(this).rowBytes();
+    }
+
+    private long computeSegmentBytes(int rowCount) {
+        return (long) Math.ceilDiv(rowCount, RowPages.ROWS_PER_PAGE) * RowPages.ROWS_PER_PAGE * getRowBytes()
+                + SegmentIndex.computeSizeBytes(Segment.computeIndexCapacity(rowCount));
     }
 }

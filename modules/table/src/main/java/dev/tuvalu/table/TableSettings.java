@@ -30,6 +30,11 @@ public record TableSettings(int segmentCount, long maxRows, long maxMemoryBytes,
                 encoding);
     }
 
+    /** Returns one shard's part of {@code table.max_rows}, or {@code Long.MAX_VALUE} without that limit. */
+    public long getMaxShardRows(int shardCount) {
+        return maxRows == 0 ? Long.MAX_VALUE : Math.ceilDiv(maxRows, shardCount);
+    }
+
     public TableLayout createLayout(Schema schema, boolean hasOptimizerState) {
         return new TableLayout(schema.dimension(), schema.getFeatureCount(), segmentCount, hasOptimizerState);
     }

@@ -14,19 +14,16 @@ import java.util.random.RandomGenerator;
  * owner starts from any point.
  */
 final class TombstoneSelector {
-    private static final int SCANS_PER_TTL = 16;
+    private static final int SCANS_PER_TTL = 20;
     private static final int MAX_SCANNED_ROWS_PER_STEP = 1 << 19;
     private static final int MAX_TOMBSTONES_PER_STEP = 1 << 15;
-    /** An evicted row is the longest idle of this many samples, which puts it in the oldest 6% on average. */
-    private static final int EVICTION_SAMPLE_COUNT = 16;
-    /** The number of draws after which one sample is enough, because few rows are eligible. */
-    private static final int MAX_EVICTION_DRAWS = 1024;
 
     /** The scan after the step of {@code version}, with {@code pageCredit} pages granted and not yet visited. */
     private record Progress(long version, long clockMillis, int nextPage, double pageCredit) {}
 
     private final long[] ttlMillisByFeature;
     private final double cycleMillis;
+    private final IdleRowSampler sampler = new IdleRowSampler();
     private final IntList tombstones = new IntList();
     /** One bit per position: the row already has a tombstone. */
     private long[] tombstoneBits = new long[0];
@@ -94,8 +91,8 @@ final class TombstoneSelector {
         long excessCount =
                 Math.min(remainingCount + insertedCount - maxRowCount, remainingCount - retainedPositions.getSize());
         int evictedCount = Math.clamp(excessCount, 0, insertedCount + MAX_TOMBSTONES_PER_STEP);
-        for (int index = 0; index < evictedCount; index++) {
-            addTombstone(sampleIdleRow(store, random));
+        if (evictedCount > 0) {
+            sampler.selectRows(store, evictedCount, this::isExcluded, random, this::addTombstone);
         }
         return evictedCount;
     }
@@ -123,27 +120,6 @@ final class TombstoneSelector {
             }
         }
         return rowCount;
-    }
-
-    /** Samples at random because neighboring rows were inserted together. At least one row must be eligible. */
-    private int sampleIdleRow(RowStore store, RandomGenerator random) {
-        RowFormat format = store.getFormat();
-        int positionLimit = store.getPages().getPosition(0, store.getMaxRowIndexLimit());
-        int oldestPosition = RowStore.NO_POSITION;
-        long oldestMillis = Long.MAX_VALUE;
-        int sampleCount = 0;
-        for (long draw = 0; sampleCount < (draw < MAX_EVICTION_DRAWS ? EVICTION_SAMPLE_COUNT : 1); draw++) {
-            int position = random.nextInt(positionLimit);
-            long row = store.getAddress(position);
-            if (format.getFeature(row) != RowFormat.NO_FEATURE && !isExcluded(position)) {
-                sampleCount++;
-                if (format.getUpdateMillis(row) <= oldestMillis) {
-                    oldestMillis = format.getUpdateMillis(row);
-                    oldestPosition = position;
-                }
-            }
-        }
-        return oldestPosition;
     }
 
     private boolean isExcluded(int position) {

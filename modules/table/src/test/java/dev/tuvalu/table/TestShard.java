@@ -81,6 +81,10 @@ final class TestShard implements AutoCloseable {
         return digestTable(table).stream().map(SegmentDigest::rowDigest).toList();
     }
 
+    StepEncoder getEncoder() {
+        return encoder;
+    }
+
     Step encodeStep(Collection<Key> keys, IntToDoubleFunction unitsByWeight) {
         return new Step(
                 owner.getMinVersion() + 1,

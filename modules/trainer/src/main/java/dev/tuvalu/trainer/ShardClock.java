@@ -4,16 +4,19 @@ import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The clock on which a shard's rows expire. It follows the owner's monotonic time, but only while every partition's
- * watermark advances, and by a bounded amount each time. An outage or a paused owner therefore expires no row whose
- * events are merely waiting.
+ * The clock on which a shard's rows expire. It follows the owner's monotonic time for {@link #MAX_STALL} after every
+ * partition's watermark has advanced, and then stops until all have advanced again. An outage or a paused owner therefore
+ * expires no row whose events are merely waiting. Between two steps it never advances by more than the real time, so no
+ * row expires early.
  */
 final class ShardClock {
-    static final Duration MAX_ADVANCE = Duration.ofSeconds(1);
+    /** An idle cluster must advance every watermark more often than this, or its rows expire late. */
+    static final Duration MAX_STALL = Duration.ofSeconds(1);
 
     private final long[] watermarksAtAdvance;
     private long clockMillis;
     private long advancedNanos;
+    private long remainingMillis = MAX_STALL.toMillis();
 
     ShardClock(long clockMillis, long[] watermarks, long nowNanos) {
         this.clockMillis = clockMillis;
@@ -23,14 +26,17 @@ final class ShardClock {
 
     /** Returns the clock value of a step with the given watermarks. */
     long advanceClock(long[] watermarks, long nowNanos) {
+        long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - advancedNanos);
+        long addedMillis = Math.min(elapsedMillis, remainingMillis);
+        clockMillis += addedMillis;
+        remainingMillis -= addedMillis;
+        advancedNanos += TimeUnit.MILLISECONDS.toNanos(elapsedMillis);
         for (int partition = 0; partition < watermarks.length; partition++) {
             if (watermarks[partition] == watermarksAtAdvance[partition]) {
                 return clockMillis;
             }
         }
-        long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - advancedNanos);
-        clockMillis += Math.min(elapsedMillis, MAX_ADVANCE.toMillis());
-        advancedNanos += TimeUnit.MILLISECONDS.toNanos(elapsedMillis);
+        remainingMillis = MAX_STALL.toMillis();
         System.arraycopy(watermarks, 0, watermarksAtAdvance, 0, watermarks.length);
         return clockMillis;
     }

@@ -91,7 +91,7 @@ final class ShardOwner {
         this.checkpointer = new Checkpointer(context, copy, writer);
         this.throttle = new FanOutThrottle(copy.getWindowBytes());
         this.throttledPushes = Counter.builder("tuvalu.owner.throttled.pushes")
-                .description("Pushes deferred by a full step, lagging replicas or the memory limit")
+                .description("Pushes deferred by a full step or lagging replicas")
                 .register(context.getMetrics());
         this.stepStage = FreshnessStage.STEP.createTimer(context.getMetrics());
         this.commitStage = FreshnessStage.COMMIT.createTimer(context.getMetrics());
@@ -111,9 +111,7 @@ final class ShardOwner {
     /** Accepts the ranges that continue the partition's watermark; returns null while it takes none. */
     @Nullable
     ShardProgress acceptPush(int partition, ShardPush push) {
-        if (builder.isFull()
-                || throttle.isThrottling(loop.getNanos())
-                || !copy.getMemoryGuard().permitsTraining()) {
+        if (builder.isFull() || throttle.isThrottling(loop.getNanos())) {
             throttledPushes.increment();
             return null;
         }

@@ -1,9 +1,9 @@
 package dev.tuvalu.trainer;
 
-import com.google.common.collect.ImmutableList;
 import com.google.protobuf.ByteString;
-import dev.tuvalu.core.data.Schema;
+import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.model.learning.GradientAccumulator;
+import dev.tuvalu.shard.CapacityReporter;
 import dev.tuvalu.shard.SparseState;
 import dev.tuvalu.shard.proto.Step;
 import dev.tuvalu.table.EncodedStep;
@@ -18,6 +18,7 @@ final class SparseStepBuilder implements StepBuilder {
     /** Keeps a step to a few megabytes, and the time to build and apply it to a few milliseconds. */
     private static final int MAX_ROWS = 65_536;
 
+    private final Cluster cluster;
     private final SparseState state;
     private final RandomGenerator random;
     private final GradientAccumulator accumulator;
@@ -26,13 +27,13 @@ final class SparseStepBuilder implements StepBuilder {
     private final Counter rowBytes;
 
     SparseStepBuilder(TrainerContext context, SparseState state, RandomGenerator random) {
+        this.cluster = context.cluster();
         this.state = state;
         this.random = random;
         this.accumulator = new GradientAccumulator(context.getSchema(), context.modelSettings());
         this.encoder = new StepEncoder(
-                extendTtls(context.getSchema()),
-                TableSettings.fromConfig(context.node().config()));
-        this.changedRows = Counter.builder("tuvalu.step.rows")
+                context.getSchema(), TableSettings.fromConfig(context.node().config()));
+        this.changedRows = Counter.builder(CapacityReporter.STEP_ROWS_METER)
                 .description("Row changes in the steps that this node built")
                 .withRegistry(context.getMetrics());
         this.rowBytes = Counter.builder("tuvalu.step.row")
@@ -53,6 +54,8 @@ final class SparseStepBuilder implements StepBuilder {
 
     @Override
     public void buildStep(Step.Builder step) {
+        encoder.setRowCapacity(
+                CapacityReporter.getMemoryCapacity(cluster.getView().getPlacement()));
         EncodedStep encoded = encoder.encodeStep(state.table(), accumulator, step.getClockMillis(), random);
         accumulator.clear();
         step.setRows(encoded.rows()).setOptimizer(encoded.optimizer());
@@ -61,19 +64,6 @@ final class SparseStepBuilder implements StepBuilder {
         countRows("expired", encoded.expiredCount());
         countRows("evicted", encoded.evictedCount());
         rowBytes.increment(encoded.rows().size());
-    }
-
-    /**
-     * A row's update time is the clock's last value, which may be one advance behind; this keeps expiry from being
-     * early.
-     */
-    private static Schema extendTtls(Schema schema) {
-        ImmutableList<Schema.Feature> features = schema.features().stream()
-                .map(feature -> new Schema.Feature(
-                        feature.name(), feature.side(), feature.ttl().plus(ShardClock.MAX_ADVANCE)))
-                .collect(ImmutableList.toImmutableList());
-        return new Schema(
-                features, schema.actionLabels(), schema.dimension(), schema.shardCount(), schema.partitionCount());
     }
 
     private void countRows(String change, int rowCount) {

@@ -33,7 +33,9 @@ final class TrainerShard {
 
     void updateAssignment(ShardAssignment assignment) {
         Ownership current = ownership;
-        if (!assignment.getOwner().equals(context.node().name())) {
+        boolean isOwner = assignment.getOwner().equals(context.node().name());
+        copy.getMemoryGuard().setOwned(isOwner);
+        if (!isOwner) {
             followOwner(assignment.getOwner());
         } else if (current == null || current.getEpoch() != assignment.getEpoch()) {
             stopFollowing();

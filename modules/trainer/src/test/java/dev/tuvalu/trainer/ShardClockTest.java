@@ -10,13 +10,17 @@ class ShardClockTest {
     private final ShardClock clock = new ShardClock(5000, new long[] {10, 10}, 0);
 
     @Test
-    void advancesOnlyAfterEveryPartitionHasAdvanced() {
+    void stopsAfterOneSecondUntilEveryPartitionHasAdvanced() {
         assertThat(clock.advanceClock(new long[] {11, 10}, 100 * MILLISECOND_NANOS))
-                .isEqualTo(5000);
-        assertThat(clock.advanceClock(new long[] {11, 11}, 300 * MILLISECOND_NANOS))
-                .isEqualTo(5300);
-        assertThat(clock.advanceClock(new long[] {11, 12}, 400 * MILLISECOND_NANOS))
-                .isEqualTo(5300);
+                .isEqualTo(5100);
+        assertThat(clock.advanceClock(new long[] {12, 10}, 1500 * MILLISECOND_NANOS))
+                .isEqualTo(6000);
+        assertThat(clock.advanceClock(new long[] {13, 10}, 9000 * MILLISECOND_NANOS))
+                .isEqualTo(6000);
+        assertThat(clock.advanceClock(new long[] {13, 11}, 9100 * MILLISECOND_NANOS))
+                .isEqualTo(6000);
+        assertThat(clock.advanceClock(new long[] {13, 11}, 9300 * MILLISECOND_NANOS))
+                .isEqualTo(6200);
     }
 
     @Test

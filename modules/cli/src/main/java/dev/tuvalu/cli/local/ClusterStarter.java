@@ -3,6 +3,8 @@ package dev.tuvalu.cli.local;
 import static com.google.common.base.Preconditions.checkArgument;
 import static dev.tuvalu.core.data.Ranges.checkRange;
 
+import com.google.common.collect.ImmutableMultiset;
+import com.google.common.collect.Multiset;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -10,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which processes a local cluster lacks and starts them. The caller holds the directory's lock. */
@@ -69,7 +72,13 @@ final class ClusterStarter {
     }
 
     private void launchNodes(List<NodeSlot> slots, int basePort, List<LocalNode> knownNodes) throws IOException {
-        var launcher = new NodeLauncher(directory, basePort, StoredConfig.loadConfig(directory));
+        Multiset<NodeRole> roles = Stream.concat(
+                        slots.stream(), knownNodes.stream().map(node -> NodeSlot.parseName(node.name())))
+                .distinct()
+                .map(NodeSlot::role)
+                .collect(ImmutableMultiset.toImmutableMultiset());
+        var memory = LocalMemory.readMachine(roles.count(NodeRole.TRAINER), roles.count(NodeRole.REPLICA));
+        var launcher = new NodeLauncher(directory, basePort, StoredConfig.loadConfig(directory), memory);
         for (NodeSlot slot : slots) {
             launcher.checkPorts(slot);
         }

@@ -1,11 +1,9 @@
 package dev.tuvalu.cli.local;
 
-import com.sun.management.OperatingSystemMXBean;
 import com.typesafe.config.Config;
 import dev.tuvalu.core.security.SecuritySettings;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
-import java.lang.management.ManagementFactory;
 import java.net.BindException;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -18,23 +16,21 @@ import org.jspecify.annotations.Nullable;
 
 /** Starts {@code bin/tuvalu node} for the nodes of one local cluster. */
 final class NodeLauncher {
-    /** Six nodes of the default cluster have large heaps, which together may take half of the machine's memory. */
-    private static final int HEAPS_PER_MACHINE = 12;
-
-    private static final long MIN_HEAP_MEGABYTES = 1536;
-    private static final long MAX_HEAP_MEGABYTES = 2048;
-
     /** On fewer cores, the optimizing compilers of the storage nodes would take more time than they save. */
     private static final int MIN_CORES_FOR_OPTIMIZED_STORAGE = 8;
 
     private final ClusterDirectory directory;
     private final int basePort;
     private final SecuritySettings security;
+    private final LocalMemory memory;
+    private final boolean hasTableLimit;
 
-    NodeLauncher(ClusterDirectory directory, int basePort, Config config) {
+    NodeLauncher(ClusterDirectory directory, int basePort, Config config, LocalMemory memory) {
         this.directory = directory;
         this.basePort = basePort;
         this.security = SecuritySettings.fromConfig(config);
+        this.memory = memory;
+        this.hasTableLimit = config.getBytes("table.max_memory") != 0;
     }
 
     static boolean isPortFree(int port) throws IOException {
@@ -101,6 +97,9 @@ final class NodeLauncher {
                 "--config=" + directory.getConfigFile()));
         security.secretFile().ifPresent(file -> command.add("--secret-file=" + file));
         security.apiTokenFile().ifPresent(file -> command.add("--api-token-file=" + file));
+        if (!hasTableLimit && (slot.role() == NodeRole.TRAINER || slot.role() == NodeRole.REPLICA)) {
+            command.add("--set=table.max_memory=" + memory.getTableBytes(slot.role()));
+        }
         if (dataDirectory != null) {
             command.add("--data-directory=" + dataDirectory);
         }
@@ -121,15 +120,12 @@ final class NodeLauncher {
     }
 
     /** The flags of {@code bin/tuvalu} assume that a node has its machine to itself. */
-    private static String getSharedMachineFlags(NodeRole role) {
+    private String getSharedMachineFlags(NodeRole role) {
         if (role.isStateful()) {
             int coreCount = Runtime.getRuntime().availableProcessors();
             return coreCount < MIN_CORES_FOR_OPTIMIZED_STORAGE ? "-XX:TieredStopAtLevel=1" : "";
         }
-        long memoryMegabytes =
-                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
-        return "-Xmx%dm"
-                .formatted(Math.clamp(memoryMegabytes / HEAPS_PER_MACHINE, MIN_HEAP_MEGABYTES, MAX_HEAP_MEGABYTES));
+        return "-Xmx%dm".formatted(memory.getHeapBytes() >> 20);
     }
 
     private static Path findExecutable() throws IOException {

@@ -43,6 +43,11 @@ public final class History {
         return config;
     }
 
+    /** Returns {@code table.max_memory}; 0 is unlimited. */
+    public long getMaxTableBytes() {
+        return config.getBytes("table.max_memory");
+    }
+
     public Schema getSchema() {
         return schema;
     }

@@ -35,8 +35,13 @@ final class ExactlyOnce implements Invariant {
     @Override
     public void checkStep(CommittedStep step) {
         for (RowChange change : step.changes()) {
+            // NoEarlyExpiry verifies that a shard omits a new row only at its row capacity.
+            boolean isOmitted = history.getMaxTableBytes() > 0
+                    && !change.before().isPresent()
+                    && !change.after().isPresent();
             verify(
                     change.coveredEventCount() == 0
+                            || isOmitted
                             || change.after().eventCount() == change.before().eventCount() + change.coveredEventCount(),
                     "Wrong event count: shard=%s, version=%s, change=%s",
                     step.shard(),

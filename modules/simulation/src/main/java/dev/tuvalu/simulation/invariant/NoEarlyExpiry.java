@@ -18,17 +18,24 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Without a row capacity, a step removes a row only when more than its TTL has passed since its last event was logged.
+ * A step removes a row only when more than its TTL has passed since its last event was logged, unless {@code
+ * table.max_rows} is set, or the shard remains at a row count that {@code table.max_memory} can limit.
  */
 final class NoEarlyExpiry implements Invariant {
     private final History history;
     private final boolean hasRowCapacity;
+    private final long minEvictingRowCount;
+    private final Multiset<Integer> rowCountsByShard = HashMultiset.create();
     private final Map<RowKey, List<Long>> loggedNanosByKey = new HashMap<>();
     private final Multiset<RowKey> trainedEventCounts = HashMultiset.create();
 
     NoEarlyExpiry(History history) {
         this.history = history;
-        this.hasRowCapacity = TableSettings.fromConfig(history.getConfig()).maxRows() > 0;
+        var settings = TableSettings.fromConfig(history.getConfig());
+        this.hasRowCapacity = settings.maxRows() > 0;
+        this.minEvictingRowCount = settings.maxMemoryBytes() == 0
+                ? Long.MAX_VALUE
+                : settings.createLayout(history.getSchema(), true).computeRowCapacity(0);
     }
 
     @Override
@@ -43,10 +50,17 @@ final class NoEarlyExpiry implements Invariant {
 
     @Override
     public void checkStep(CommittedStep step) {
+        step.changes().stream()
+                .filter(change -> change.after().isPresent())
+                .forEach(_ -> rowCountsByShard.add(step.shard()));
+        step.changes().stream()
+                .filter(change -> change.before().isPresent())
+                .forEach(_ -> rowCountsByShard.remove(step.shard()));
+        boolean mayEvict = hasRowCapacity || rowCountsByShard.count(step.shard()) >= minEvictingRowCount;
         for (RowChange change : step.changes()) {
             RowKey key = change.key();
             trainedEventCounts.add(key, change.coveredEventCount());
-            if (!change.after().isPresent() && !hasRowCapacity) {
+            if (!change.after().isPresent() && !mayEvict) {
                 // When n events have been trained, in any order, the latest of them was not logged before the nth.
                 long loggedNanos = requireNonNull(loggedNanosByKey.get(key)).get(trainedEventCounts.count(key) - 1);
                 Duration idleTime = Duration.ofNanos(history.getNanos() - loggedNanos);

@@ -1,0 +1,129 @@
+package dev.tuvalu.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tuvalu.controller.PlannerFixture.Node;
+import dev.tuvalu.core.proto.ShardAssignment;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RowCapacityTest {
+    private static final int SHARD_COUNT = 16;
+    private static final long NODE_BYTES = 16L << 30;
+
+    private final PlannerFixture fixture = new PlannerFixture(SHARD_COUNT, 4, 0);
+
+    @ParameterizedTest
+    @ValueSource(strings = {"trainer-1", "replica-0"})
+    void doesNotChangeWhileANodeIsDownOrAfterItsReplacement(String name) {
+        addNodes("trainer", 4, NODE_BYTES);
+        addNodes("replica", 2, 4 * NODE_BYTES);
+        fixture.addNode("replica-0").maxTableBytes = name.equals("replica-0") ? NODE_BYTES : 4 * NODE_BYTES;
+        long capacity = computeCapacity();
+        assertThat(fixture.getPlacement().getRowCapacityReason()).contains(name.substring(0, name.indexOf('-')));
+
+        fixture.nodes.remove(name);
+        assertThat(computeCapacity()).isEqualTo(capacity);
+        fixture.nowNanos += Duration.ofDays(30).toNanos();
+        assertThat(computeCapacity()).isEqualTo(capacity);
+        fixture.addNode(name + "0").maxTableBytes = NODE_BYTES;
+
+        assertThat(computeCapacity()).isEqualTo(capacity);
+        assertThat(fixture.getPlan().nodeMemories())
+                .hasSize(6)
+                .noneMatch(node -> node.getName().equals(name));
+    }
+
+    @Test
+    void risesWithANewTrainerAndFallsAnHourAfterItsDrain() {
+        addNodes("trainer", 3, NODE_BYTES);
+        long smallCapacity = computeCapacity();
+        addNodes("trainer", 4, NODE_BYTES);
+        long largeCapacity = computeCapacity();
+        assertThat(largeCapacity).isGreaterThan(smallCapacity * 5 / 4);
+
+        fixture.addNode("trainer-3").member.setDraining(true);
+        fixture.converge();
+        fixture.nodes.remove("trainer-3");
+        fixture.nowNanos += MemoryRegistry.DRAINED_RETENTION.toNanos() - 1;
+        assertThat(computeCapacity()).isEqualTo(largeCapacity);
+        fixture.nowNanos++;
+
+        assertThat(computeCapacity()).isEqualTo(smallCapacity);
+    }
+
+    @Test
+    void letsTheSurvivorsOfTheLargestMachineOwnEveryShard() {
+        addNodes("trainer", 4, NODE_BYTES);
+        List.of("trainer-0", "trainer-1", "trainer-2")
+                .forEach(name -> fixture.addNode(name).member.setMachine("large"));
+
+        computeCapacity();
+
+        assertThat(fixture.getPlacement().getRowCapacityReason()).endsWith("for 16 shards");
+    }
+
+    @Test
+    void followsTheOwnersMemoryAfterTheLossOfSeveralTrainers() {
+        addNodes("trainer", 8, NODE_BYTES);
+        long capacity = computeCapacity();
+
+        fixture.nodes.keySet().removeIf(name -> name.matches("trainer-[2-7]"));
+
+        assertThat(computeCapacity()).isLessThan(capacity);
+        assertThat(fixture.getPlacement().getRowCapacityReason()).endsWith("for 8 shards");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 5})
+    void keepsUpToTwoServingGroupsAndOneAfterTheLossOfAMachine(int servingCopies) {
+        fixture.setServingCopies(servingCopies);
+        addNodes("replica", 5, NODE_BYTES);
+
+        // Four replicas hold four shards each, or two groups of at least two replicas hold eight each.
+        long shardBytes = NODE_BYTES * 8 / 10 / (servingCopies == 1 ? 4 : 8);
+        assertThat((double) shardBytes / computeCapacity()).isBetween(50.0, 53.0);
+    }
+
+    @Test
+    void assignsOnlyTheStandbysThatFitAndStillFinishesADrain() {
+        fixture.shardBytes = NODE_BYTES * 9 / 10 / 12;
+        addNodes("trainer", 3, NODE_BYTES);
+        fixture.converge();
+        Node drained = fixture.addNode("trainer-2");
+
+        drained.member.setDraining(true);
+        fixture.converge(() -> assertThat(fixture.getPlacement().getShardsList())
+                .allMatch(shard -> shard.getLoadedList().contains(shard.getOwner())));
+
+        assertThat(drained.loadedShards).isEmpty();
+        assertThat(countSparseStandbys()).isEqualTo(8);
+        assertThat(fixture.getPlacement().getStandbyError()).startsWith("8 shards have no standby");
+
+        drained.member.setDraining(false);
+        fixture.converge();
+        assertThat(countSparseStandbys()).isEqualTo(SHARD_COUNT);
+        assertThat(fixture.getPlacement().getStandbyError()).isEmpty();
+    }
+
+    private void addNodes(String role, int count, long maxTableBytes) {
+        for (int index = 0; index < count; index++) {
+            fixture.addNode(role + "-" + index).maxTableBytes = maxTableBytes;
+        }
+    }
+
+    private long computeCapacity() {
+        fixture.converge();
+        return fixture.getPlacement().getShardRowCapacity();
+    }
+
+    private int countSparseStandbys() {
+        return fixture.getPlacement().getShardsList().stream()
+                .limit(SHARD_COUNT)
+                .mapToInt(ShardAssignment::getStandbysCount)
+                .sum();
+    }
+}

@@ -1,0 +1,68 @@
+package dev.tuvalu.shard;
+
+import dev.tuvalu.api.v1.StatusResponse;
+import dev.tuvalu.core.cluster.Cluster;
+import dev.tuvalu.core.proto.Placement;
+import dev.tuvalu.core.proto.Role;
+import dev.tuvalu.core.runtime.NodeContext;
+import dev.tuvalu.table.TableSettings;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+
+/** Reports the model's row capacity and its use, in a trainer's or replica's metrics and status. Thread-safe. */
+public final class CapacityReporter {
+    /** The counter of row changes, whose tag {@code change} is {@code evicted} for evictions. */
+    public static final String STEP_ROWS_METER = "tuvalu.step.rows";
+
+    private final NodeContext context;
+    private final Cluster cluster;
+    private final Role role;
+    private final TableSettings settings;
+    private final int shardCount;
+
+    public CapacityReporter(NodeContext context, Cluster cluster, ShardStore store, Role role) {
+        this.context = context;
+        this.cluster = cluster;
+        this.role = role;
+        this.settings = TableSettings.fromConfig(context.config());
+        this.shardCount = context.schema().shardCount();
+        Gauge.builder("tuvalu.model.row.capacity", this::getModelCapacity)
+                .description("The model's row count at which new rows displace the longest-idle ones; 0 is unlimited")
+                .register(context.metrics());
+        Gauge.builder(
+                        "tuvalu.model.row.capacity.used.ratio",
+                        () -> (double) store.findMaxRowCount() / getShardCapacity())
+                .description("The row count of this node's largest shard, divided by a shard's row capacity")
+                .register(context.metrics());
+    }
+
+    /** Returns the row count of a shard at which the nodes' memory is full, or {@code Long.MAX_VALUE} if it is unlimited. */
+    public static long getMemoryCapacity(Placement placement) {
+        return placement.getShardRowCapacity() == 0 ? Long.MAX_VALUE : placement.getShardRowCapacity();
+    }
+
+    /** Sets the capacity fields of {@code status}, and returns it. */
+    public StatusResponse.Builder addCapacity(StatusResponse.Builder status) {
+        Placement placement = cluster.getView().getPlacement();
+        Counter evictedRows =
+                context.metrics().find(STEP_ROWS_METER).tag("change", "evicted").counter();
+        return status.setRowCapacity(getModelCapacity())
+                .setRowCapacityReason(
+                        settings.getMaxShardRows(shardCount) < getMemoryCapacity(placement)
+                                ? "table.max_rows = " + settings.maxRows()
+                                : placement.getRowCapacityReason())
+                .setEvictedRowCount(evictedRows == null ? 0 : (long) evictedRows.count())
+                .setCapacityError(role == Role.TRAINER ? placement.getStandbyError() : placement.getCapacityError());
+    }
+
+    private long getShardCapacity() {
+        return Math.min(
+                settings.getMaxShardRows(shardCount),
+                getMemoryCapacity(cluster.getView().getPlacement()));
+    }
+
+    private long getModelCapacity() {
+        long shardCapacity = getShardCapacity();
+        return shardCapacity == Long.MAX_VALUE ? 0 : shardCapacity * shardCount;
+    }
+}

@@ -1,0 +1,78 @@
+package dev.tuvalu.table;
+
+import static dev.tuvalu.table.TestShard.createKeys;
+import static dev.tuvalu.table.TestShard.digestRows;
+import static dev.tuvalu.table.TestShard.readRows;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.primitives.Booleans;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class RowCapacityTest {
+    @ParameterizedTest
+    @CsvSource({"1, 500000", "16, 2000000", "64, 1500000"})
+    void staysWithinTheMemoryOfItsCapacityAtTenTimesAsManyIds(int segmentCount, long maxBytes) {
+        try (var shard = new TestShard(16, new TableSettings(segmentCount, 0, 0, UpdateEncoding.INT4))) {
+            long capacity = shard.owner.getLayout().computeRowCapacity(maxBytes);
+            shard.getEncoder().setRowCapacity(capacity);
+
+            for (long id = 0; id < 10 * capacity; id += 500) {
+                shard.clockMillis += 10;
+                shard.commitStep(createKeys(1, id, id + 500));
+            }
+
+            assertThat(shard.replica.getRowCount()).isEqualTo(capacity);
+            assertThat(shard.owner.getSizeBytes()).isBetween(maxBytes * 3 / 4, maxBytes);
+            assertThat(shard.owner.getReplicaSizeBytes()).isEqualTo(shard.replica.getSizeBytes());
+            assertThat(shard.memory.getUsedBytes())
+                    .isEqualTo(shard.owner.getSizeBytes() + shard.replica.getSizeBytes());
+        }
+    }
+
+    @Test
+    void evictsOnlyAmongTheOldestRowsAndNeverShrinksALargerTable() {
+        try (var shard = new TestShard(UpdateEncoding.INT4)) {
+            for (long id = 0; id < 20_000; id += 100) {
+                shard.clockMillis++;
+                shard.commitStep(createKeys(1, id, id + 100));
+            }
+            shard.getEncoder().setRowCapacity(1000);
+
+            assertThat(shard.commitStep(List.of()).columns().evictedCount()).isZero();
+            for (long id = 20_000; id < 21_000; id += 100) {
+                assertThat(shard.commitStep(createKeys(1, id, id + 100))
+                                .columns()
+                                .evictedCount())
+                        .isEqualTo(100);
+            }
+
+            assertThat(shard.replica.getRowCount()).isEqualTo(20_000);
+            assertThat(readRows(shard.replica, createKeys(1, 2000, 21_000)).getPresence())
+                    .containsOnly(true);
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void omitsNewRowsButNoUpdateOfAStepThatExceedsTheCapacity(UpdateEncoding encoding) {
+        try (var shard = new TestShard(encoding)) {
+            shard.getEncoder().setRowCapacity(100);
+            shard.commitStep(createKeys(1, 950, 1050));
+
+            EncodedStep step = shard.commitStep(createKeys(1, 0, 1000)).columns();
+
+            assertThat(List.of(step.insertedCount(), step.updatedCount(), step.evictedCount()))
+                    .containsExactly(950, 50, 950);
+            assertThat(readRows(shard.owner, createKeys(1, 950, 1000)).getEventCounts())
+                    .containsOnly(2);
+            assertThat(Booleans.countTrue(
+                            readRows(shard.replica, createKeys(1, 0, 1050)).getPresence()))
+                    .isEqualTo(100);
+            assertThat(digestRows(shard.replica)).isEqualTo(digestRows(shard.owner));
+        }
+    }
+}
