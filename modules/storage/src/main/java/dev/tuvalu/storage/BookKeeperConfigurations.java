@@ -111,6 +111,8 @@ final class BookKeeperConfigurations {
 
         // Ledgers share entry logs, and long-lived ledgers pin nearly all of them until they are compacted.
         bookie.setGcWaitTime(TimeUnit.SECONDS.toMillis(3));
+        // The listing is not atomic, so a ledger that it omits is looked up before its entries are deleted.
+        bookie.setVerifyMetadataOnGc(true);
         bookie.setMinorCompactionThreshold(0.2);
         bookie.setMinorCompactionInterval(5);
         bookie.setMajorCompactionThreshold(0.5);
@@ -154,6 +156,7 @@ final class BookKeeperConfigurations {
         client.setProperty(
                 BookieAuthentication.SECRET_FILE_PROPERTY,
                 settings.security().secretFile().orElseThrow().toString());
+        client.setProperty(BookieAuthentication.ALLOWS_OPEN_BOOKIES_PROPERTY, !settings.usesBundledZooKeeper());
         client.setClientAuthProviderFactoryClass(BookieAuthentication.ClientFactory.class.getName());
         settings.security().tls().ifPresent(tls -> {
             // Version 2 of the protocol cannot decode a bookie's answer to a TLS upgrade that precedes authentication.

@@ -2,13 +2,15 @@ package dev.tuvalu.storage;
 
 import static dev.tuvalu.storage.BlockingCalls.await;
 
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.SetMultimap;
 import com.google.common.net.HostAndPort;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.concurrent.CompletableFuture;
 import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.BookKeeper;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
@@ -22,6 +24,9 @@ import org.apache.zookeeper.ZooKeeper;
 /** A BookKeeper client with its placement policy and health monitor. Its methods block. */
 record BookKeeperConnection(
         BookKeeper client, MachineAwarePlacement placement, BookieHealthMonitor health, boolean supportsBatchReads) {
+    /** Well below the requests that a ZooKeeper server accepts before it stops reading from all of its clients. */
+    static final int MAX_CONCURRENT_READS = 256;
+
     static BookKeeperConnection open(ClientConfiguration configuration, ZooKeeper zooKeeper)
             throws BKException, IOException, InterruptedException {
         BookKeeper client = BookKeeper.forConfig(configuration)
@@ -49,19 +54,34 @@ record BookKeeperConnection(
 
     /** Returns empty when the ledger does not exist. */
     Optional<LedgerMetadata> readMetadata(long ledgerId) throws Exception {
-        try {
-            return Optional.of(await(client.getLedgerMetadata(ledgerId)));
-        } catch (BKException.BKNoSuchLedgerExistsOnMetadataServerException e) {
-            return Optional.empty();
-        }
+        return readExistingMetadata(List.of(ledgerId)).stream().findAny();
     }
 
-    /** Returns the bookies that hold any of a ledger's entries; none when the ledger does not exist. */
-    Set<BookieId> readHolders(long ledgerId) throws Exception {
-        return readMetadata(ledgerId).stream()
-                .flatMap(metadata -> metadata.getAllEnsembles().values().stream())
-                .flatMap(List::stream)
-                .collect(Collectors.toSet());
+    /** Reads concurrently, and omits the ledgers that do not exist. */
+    List<LedgerMetadata> readExistingMetadata(List<Long> ledgerIds) throws Exception {
+        List<LedgerMetadata> existing = new ArrayList<>();
+        for (List<Long> page : Lists.partition(ledgerIds, MAX_CONCURRENT_READS)) {
+            for (CompletableFuture<LedgerMetadata> read :
+                    page.stream().map(client::getLedgerMetadata).toList()) {
+                try {
+                    existing.add(await(read));
+                } catch (BKException.BKNoSuchLedgerExistsOnMetadataServerException _) {
+                    // The ledger was deleted, or this client's ZooKeeper server has not applied its creation.
+                }
+            }
+        }
+        return existing;
+    }
+
+    /** Returns the IDs of the ledgers of which each bookie holds any entry. */
+    SetMultimap<BookieId, Long> readHeldLedgers() throws Exception {
+        SetMultimap<BookieId, Long> heldLedgers = LinkedHashMultimap.create();
+        for (LedgerMetadata metadata : readExistingMetadata(listLedgerIds())) {
+            metadata.getAllEnsembles().values().stream()
+                    .flatMap(List::stream)
+                    .forEach(bookie -> heldLedgers.put(bookie, metadata.getLedgerId()));
+        }
+        return heldLedgers;
     }
 
     /** Fails with an unchecked exception when {@code bookie} is not registered. */

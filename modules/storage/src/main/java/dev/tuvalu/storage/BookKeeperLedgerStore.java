@@ -5,6 +5,7 @@ import static dev.tuvalu.storage.BlockingCalls.await;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.RemovalListener;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
@@ -24,8 +25,6 @@ import org.apache.zookeeper.ZooKeeper;
 
 /** Ledgers in BookKeeper: every entry is sent to three bookies, and is committed once two have fsynced it. */
 final class BookKeeperLedgerStore implements LedgerStore {
-    static final int COPY_COUNT = 3;
-
     private static final int ACK_QUORUM = 2;
     /** Connections are authenticated, and BookKeeper would store a password beside the ledger in clear text. */
     private static final byte[] NO_PASSWORD = {};
@@ -134,21 +133,32 @@ final class BookKeeperLedgerStore implements LedgerStore {
 
     @Override
     public CompletableFuture<List<LabeledLedger>> listLedgers() {
-        return startOperation("list the ledgers", bookKeeper -> {
-            List<LabeledLedger> ledgers = new ArrayList<>();
-            for (long ledgerId : bookKeeper.listLedgerIds()) {
-                bookKeeper
-                        .readMetadata(ledgerId)
-                        .flatMap(metadata -> LedgerLabels.decodeLabel(cluster, metadata.getCustomMetadata()))
-                        .ifPresent(label -> ledgers.add(new LabeledLedger(ledgerId, label)));
-            }
-            return ledgers;
-        });
+        return startOperation("list the ledgers", BookKeeperConnection::listLedgerIds)
+                .thenCompose(ledgerIds -> {
+                    List<LabeledLedger> ledgers = new ArrayList<>();
+                    CompletableFuture<?> lastPage = CompletableFuture.completedFuture(true);
+                    for (List<Long> page : Lists.partition(ledgerIds, BookKeeperConnection.MAX_CONCURRENT_READS)) {
+                        lastPage = lastPage.thenCompose(_ -> readLabels(page)).thenApply(ledgers::addAll);
+                    }
+                    return lastPage.thenApply(_ -> ledgers);
+                });
     }
 
     @Override
     public StorageStatus getStatus() {
         return status.get();
+    }
+
+    /** Each page has a timeout of its own, so that a listing of any length can complete. */
+    private CompletableFuture<List<LabeledLedger>> readLabels(List<Long> ledgerIds) {
+        return startOperation("read the labels from ledger " + ledgerIds.getFirst(), bookKeeper -> {
+            List<LabeledLedger> ledgers = new ArrayList<>();
+            for (LedgerMetadata metadata : bookKeeper.readExistingMetadata(ledgerIds)) {
+                LedgerLabels.decodeLabel(cluster, metadata.getCustomMetadata())
+                        .ifPresent(label -> ledgers.add(new LabeledLedger(metadata.getLedgerId(), label)));
+            }
+            return ledgers;
+        });
     }
 
     /** Every operation is safe to repeat: a repeated creation only leaves a labeled ledger for garbage collection. */

@@ -2,11 +2,17 @@ package dev.tuvalu.storage;
 
 import com.google.common.primitives.Bytes;
 import dev.tuvalu.core.security.SecretFiles;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
+import io.netty.util.ReferenceCountUtil;
+import io.netty.util.internal.ThreadExecutorMap;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.bookkeeper.auth.AuthCallbacks.GenericCallback;
 import org.apache.bookkeeper.auth.AuthToken;
@@ -17,8 +23,13 @@ import org.apache.bookkeeper.conf.AbstractConfiguration;
 import org.apache.bookkeeper.conf.ClientConfiguration;
 import org.apache.bookkeeper.conf.ServerConfiguration;
 import org.apache.bookkeeper.proto.BookieConnectionPeer;
+import org.apache.bookkeeper.proto.BookieProtocol;
 import org.apache.bookkeeper.proto.ClientConnectionPeer;
+import org.apache.bookkeeper.proto.OperationType;
+import org.apache.bookkeeper.proto.Request;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Mutual challenge-response authentication of bookie connections. With TLS it runs inside the encrypted connection.
@@ -31,12 +42,17 @@ import org.jspecify.annotations.Nullable;
  * <p>The key includes BookKeeper's instance ID, so a writer of a deleted cluster cannot append to a new bookie that has
  * the same address and secret.
  *
+ * <p>BookKeeper's client accepts a bookie that responds "authentication disabled", without telling its provider. That
+ * is right only for external bookies.
+ *
  * <p>BookKeeper instantiates the two factories by reflection.
  */
 final class BookieAuthentication {
     static final String SECRET_FILE_PROPERTY = "tuvaluSecretFile";
     static final String INSTANCE_ID_PROPERTY = "tuvaluInstanceId";
+    static final String ALLOWS_OPEN_BOOKIES_PROPERTY = "tuvaluAllowsOpenBookies";
 
+    private static final Logger LOGGER = LoggerFactory.getLogger(BookieAuthentication.class);
     private static final String PLUGIN_NAME = "tuvalu-hmac-v1";
     private static final String CLIENT_PURPOSE = "bookie-client";
     private static final String SERVER_PURPOSE = "bookie-server";
@@ -50,11 +66,13 @@ final class BookieAuthentication {
     abstract static class KeyedFactory {
         ClusterKey key;
         boolean usesTls;
+        boolean allowsOpenBookies;
 
         void loadSettings(AbstractConfiguration<?> configuration) {
             key = new ClusterKey(SecretFiles.readSecret(Path.of(configuration.getString(SECRET_FILE_PROPERTY)))
                     + configuration.getString(INSTANCE_ID_PROPERTY, ""));
             usesTls = configuration.getTLSProviderFactoryClass() != null;
+            allowsOpenBookies = configuration.getBoolean(ALLOWS_OPEN_BOOKIES_PROPERTY, false);
         }
 
         public String getPluginName() {
@@ -63,6 +81,10 @@ final class BookieAuthentication {
     }
 
     public static final class ServerFactory extends KeyedFactory implements BookieAuthProvider.Factory {
+        private final PendingHandshakes<Channel> handshakes = new PendingHandshakes<>(channel -> {
+            var _ = channel.close();
+        });
+
         @Override
         public void init(ServerConfiguration configuration) {
             loadSettings(configuration);
@@ -70,26 +92,56 @@ final class BookieAuthentication {
 
         @Override
         public BookieAuthProvider newProvider(BookieConnectionPeer peer, GenericCallback<Void> completion) {
-            return new BookieAuthProvider() {
-                private byte @Nullable [] nonces;
+            var handshake = new ServerHandshake(peer, completion);
+            // The peer learns its channel later in this event, and the channel is first read in a later one.
+            ThreadExecutorMap.currentExecutor().execute(handshake::limitConnection);
+            return handshake;
+        }
 
-                @Override
-                public void process(AuthToken request, GenericCallback<AuthToken> response) {
-                    // A bookie with TLS still accepts a connection that never upgrades to it.
-                    if (usesTls && !peer.isSecure()) {
-                        response.operationComplete(Code.UnauthorizedAccessException, AuthToken.NULL);
-                    } else if (nonces == null) {
-                        byte[] serverNonce = generateNonce();
-                        nonces = Bytes.concat(request.getData(), serverNonce);
-                        response.operationComplete(Code.OK, AuthToken.wrap(serverNonce));
-                    } else if (isValidProof(request, key, CLIENT_PURPOSE, nonces)) {
-                        completion.operationComplete(Code.OK, null);
-                        response.operationComplete(Code.OK, createProof(key, SERVER_PURPOSE, nonces));
-                    } else {
-                        response.operationComplete(Code.UnauthorizedAccessException, AuthToken.NULL);
-                    }
+        private final class ServerHandshake implements BookieAuthProvider {
+            private final BookieConnectionPeer peer;
+            private final GenericCallback<Void> completion;
+            private Runnable removeLimits = () -> {};
+            private byte @Nullable [] nonces;
+
+            ServerHandshake(BookieConnectionPeer peer, GenericCallback<Void> completion) {
+                this.peer = peer;
+                this.completion = completion;
+            }
+
+            void limitConnection() {
+                Object contextHandler = PrivateFields.readField(peer, "this$1", Object.class);
+                Channel channel = PrivateFields.readField(contextHandler, "channel", Channel.class);
+                if (channel == null || !channel.isActive()) {
+                    return;
                 }
-            };
+                var decoder = new HandshakeFrameDecoder();
+                channel.pipeline().addBefore("lengthbaseddecoder", null, decoder);
+                handshakes.addConnection(channel);
+                var _ = channel.closeFuture().addListener(_ -> handshakes.removeConnection(channel));
+                removeLimits = () -> {
+                    handshakes.removeConnection(channel);
+                    channel.pipeline().remove(decoder);
+                };
+            }
+
+            @Override
+            public void process(AuthToken request, GenericCallback<AuthToken> response) {
+                // A bookie with TLS still accepts a connection that never upgrades to it.
+                if (usesTls && !peer.isSecure()) {
+                    response.operationComplete(Code.UnauthorizedAccessException, AuthToken.NULL);
+                } else if (nonces == null) {
+                    byte[] serverNonce = generateNonce();
+                    nonces = Bytes.concat(request.getData(), serverNonce);
+                    response.operationComplete(Code.OK, AuthToken.wrap(serverNonce));
+                } else if (isValidProof(request, key, CLIENT_PURPOSE, nonces)) {
+                    removeLimits.run();
+                    completion.operationComplete(Code.OK, null);
+                    response.operationComplete(Code.OK, createProof(key, SERVER_PURPOSE, nonces));
+                } else {
+                    response.operationComplete(Code.UnauthorizedAccessException, AuthToken.NULL);
+                }
+            }
         }
     }
 
@@ -101,23 +153,25 @@ final class BookieAuthentication {
 
         @Override
         public ClientAuthProvider newProvider(ClientConnectionPeer peer, GenericCallback<Void> completion) {
-            return new ClientHandshake(key, usesTls, peer, completion);
+            var handshake = new ClientHandshake(this, peer, completion);
+            ChannelHandlerContext context = PrivateFields.readField(completion, "ctx", ChannelHandlerContext.class);
+            context.pipeline().addBefore(context.name(), null, handshake);
+            return handshake;
         }
     }
 
-    private static final class ClientHandshake implements ClientAuthProvider {
-        private final ClusterKey key;
-        private final boolean usesTls;
+    /** Also the handler that sees what BookKeeper's authentication handler writes. */
+    private static final class ClientHandshake extends ChannelOutboundHandlerAdapter implements ClientAuthProvider {
+        private final KeyedFactory settings;
         private final ClientConnectionPeer peer;
         private final GenericCallback<Void> completion;
         private final byte[] clientNonce = generateNonce();
         private Runnable sendNonce = () -> {};
         private byte @Nullable [] nonces;
-        private volatile boolean finished;
+        private boolean finished;
 
-        ClientHandshake(ClusterKey key, boolean usesTls, ClientConnectionPeer peer, GenericCallback<Void> completion) {
-            this.key = key;
-            this.usesTls = usesTls;
+        ClientHandshake(KeyedFactory settings, ClientConnectionPeer peer, GenericCallback<Void> completion) {
+            this.settings = settings;
             this.peer = peer;
             this.completion = completion;
         }
@@ -125,16 +179,20 @@ final class BookieAuthentication {
         @Override
         public void init(GenericCallback<AuthToken> request) {
             sendNonce = () -> request.operationComplete(Code.OK, AuthToken.wrap(clientNonce));
-            if (!usesTls) {
+            if (!settings.usesTls) {
                 sendNonce.run();
             }
-            // Requests wait for the handshake in an unbounded queue, and a paused bookie still accepts connections.
-            CompletableFuture.delayedExecutor(HANDSHAKE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-                    .execute(() -> {
-                        if (!finished) {
-                            peer.disconnect();
-                        }
-                    });
+        }
+
+        /** Requests wait for the handshake in an unbounded queue, and a paused bookie still accepts connections. */
+        @Override
+        public void handlerAdded(ChannelHandlerContext context) {
+            Runnable checkCompletion = () -> {
+                if (!finished && context.channel().isActive()) {
+                    peer.disconnect();
+                }
+            };
+            var _ = context.executor().schedule(checkCompletion, HANDSHAKE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
         }
 
         @Override
@@ -146,16 +204,35 @@ final class BookieAuthentication {
         public void process(AuthToken response, GenericCallback<AuthToken> request) {
             if (nonces == null) {
                 nonces = Bytes.concat(clientNonce, response.getData());
-                request.operationComplete(Code.OK, createProof(key, CLIENT_PURPOSE, nonces));
+                request.operationComplete(Code.OK, createProof(settings.key, CLIENT_PURPOSE, nonces));
             } else {
-                finished = isValidProof(response, key, SERVER_PURPOSE, nonces);
+                finished = isValidProof(response, settings.key, SERVER_PURPOSE, nonces);
                 completion.operationComplete(finished ? Code.OK : Code.UnauthorizedAccessException, null);
             }
         }
 
         @Override
-        public void close() {
-            finished = true;
+        public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+            if (isHandshakeMessage(message)) {
+                var _ = context.write(message, promise);
+            } else if (finished || settings.allowsOpenBookies) {
+                finished = true;
+                var _ = context.write(message, promise);
+                context.pipeline().remove(this);
+            } else {
+                String reason = "The bookie at %s does not prove the cluster secret".formatted(peer.getRemoteAddr());
+                LOGGER.error(reason);
+                ReferenceCountUtil.release(message);
+                promise.tryFailure(new IOException(reason));
+                var _ = context.close();
+            }
+        }
+
+        private static boolean isHandshakeMessage(Object message) {
+            return message instanceof BookieProtocol.AuthRequest
+                    || (message instanceof Request request
+                            && (request.getHeader().getOperation() == OperationType.AUTH
+                                    || request.getHeader().getOperation() == OperationType.START_TLS));
         }
     }
 

@@ -1,11 +1,11 @@
 package dev.tuvalu.storage;
 
 import java.time.Duration;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.bookkeeper.bookie.Bookie;
 import org.apache.bookkeeper.conf.ClientConfiguration;
 import org.apache.bookkeeper.conf.ServerConfiguration;
+import org.apache.bookkeeper.net.BookieId;
 import org.apache.bookkeeper.replication.AutoRecoveryMain;
 import org.apache.zookeeper.ZooKeeper;
 import org.jspecify.annotations.Nullable;
@@ -43,15 +43,9 @@ final class BookieMaintenance {
             repair.repairClosedLedgers();
         }
         if (disk.hasRetiredFiles()) {
-            disk.deleteRetiredFiles(listReferencedBookieIds(connection));
+            disk.deleteRetiredFiles(connection.readHeldLedgers().keySet().stream()
+                    .map(BookieId::getId)
+                    .collect(Collectors.toSet()));
         }
-    }
-
-    private static Set<String> listReferencedBookieIds(BookKeeperConnection bookKeeper) throws Exception {
-        Set<String> bookieIds = new HashSet<>();
-        for (long ledgerId : bookKeeper.listLedgerIds()) {
-            bookKeeper.readHolders(ledgerId).forEach(member -> bookieIds.add(member.getId()));
-        }
-        return bookieIds;
     }
 }

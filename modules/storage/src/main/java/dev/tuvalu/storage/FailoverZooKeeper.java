@@ -3,12 +3,12 @@ package dev.tuvalu.storage;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.apache.bookkeeper.stats.NullStatsLogger;
 import org.apache.bookkeeper.zookeeper.BoundExponentialBackoffRetryPolicy;
 import org.apache.bookkeeper.zookeeper.ExponentialBackOffWithDeadlinePolicy;
@@ -34,7 +34,7 @@ final class FailoverZooKeeper extends ZooKeeperClient {
     private static final Duration RETRY_DEADLINE = Duration.ofSeconds(5);
     private static final Duration PROBE_INTERVAL = Duration.ofMillis(200);
 
-    private final List<String> servers;
+    private final SessionRace race;
     private final MetadataIdentity identity;
     private final ZooKeeperWatcherBase watchers;
     private final ProbeTimeout probeTimeout = new ProbeTimeout();
@@ -61,8 +61,10 @@ final class FailoverZooKeeper extends ZooKeeperClient {
                 /* retryExecThreadCount= */ 1,
                 /* rate= */ 0,
                 /* allowReadOnlyMode= */ false);
-        this.servers = settings.zooKeeperServers();
         this.identity = new MetadataIdentity(settings.metadataRoot());
+        Consumer<ZooKeeper> authenticator = ZooKeeperSecurity.createAuthenticator(settings);
+        authenticator.accept(this);
+        this.race = new SessionRace(settings.zooKeeperServers(), identity, authenticator);
         this.watchers = watchers;
         watchers.addChildWatcher(event -> {
             if (event.getState() == KeeperState.Disconnected) {
@@ -85,8 +87,7 @@ final class FailoverZooKeeper extends ZooKeeperClient {
         session.set(null);
         DisposableSession winner;
         try {
-            winner = SessionRace.connectToAny(servers, identity, closed)
-                    .orElseThrow(() -> new InterruptedIOException("The client is closed"));
+            winner = race.connectToAny(closed).orElseThrow(() -> new InterruptedIOException("The client is closed"));
         } catch (InterruptedException e) {
             throw new InterruptedIOException("The client is closed");
         }
@@ -119,7 +120,7 @@ final class FailoverZooKeeper extends ZooKeeperClient {
         try {
             answered.get(probeTimeout.getNanos(), TimeUnit.NANOSECONDS);
         } catch (TimeoutException e) {
-            var fasterSession = SessionRace.connectToAny(servers, identity, answered);
+            var fasterSession = race.connectToAny(answered);
             if (fasterSession.isPresent()) {
                 expireSession(probedSession);
                 fasterSession.get().close();

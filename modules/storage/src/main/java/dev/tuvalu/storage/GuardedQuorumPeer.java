@@ -8,7 +8,6 @@ import java.nio.ByteBuffer;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import javax.security.sasl.SaslException;
-import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.zookeeper.server.DataNode;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
@@ -151,7 +150,7 @@ final class GuardedQuorumPeer extends QuorumPeer {
         public @Nullable Message pollRecvQueue(long timeout, TimeUnit unit) throws InterruptedException {
             Message message = super.pollRecvQueue(timeout, unit);
             if (message != null) {
-                recordTrailer(getContent(message));
+                recordTrailer(PrivateFields.readField(message, "buffer", ByteBuffer.class));
             }
             return message;
         }
@@ -166,14 +165,6 @@ final class GuardedQuorumPeer extends QuorumPeer {
                     new PeerReport(trailer.getInt(), trailer.get() != 0, trailer.get() != 0, trailer.getLong());
             if (report.senderId() != getMyId()) {
                 guard.recordReport(report);
-            }
-        }
-
-        private static ByteBuffer getContent(Message message) {
-            try {
-                return (ByteBuffer) FieldUtils.readDeclaredField(message, "buffer", true);
-            } catch (IllegalAccessException e) {
-                throw new LinkageError("ZooKeeper's election message has no accessible field buffer", e);
             }
         }
     }

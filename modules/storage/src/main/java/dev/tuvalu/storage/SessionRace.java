@@ -6,7 +6,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Consumer;
 import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.ZooKeeper;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,16 +21,22 @@ final class SessionRace {
     private static final Duration SHORT_RETRY_DELAY = Duration.ofMillis(50);
     private static final Duration LONG_RETRY_DELAY = Duration.ofSeconds(1);
 
-    private SessionRace() {}
+    private final List<String> servers;
+    private final MetadataIdentity identity;
+    private final Consumer<ZooKeeper> authenticator;
+
+    SessionRace(List<String> servers, MetadataIdentity identity, Consumer<ZooKeeper> authenticator) {
+        this.servers = servers;
+        this.identity = identity;
+        this.authenticator = authenticator;
+    }
 
     /** Blocks until a session works, or returns empty once {@code cancellation} completes. */
-    static Optional<DisposableSession> connectToAny(
-            List<String> servers, MetadataIdentity identity, CompletableFuture<?> cancellation)
-            throws InterruptedException {
+    Optional<DisposableSession> connectToAny(CompletableFuture<?> cancellation) throws InterruptedException {
         CompletableFuture<Optional<DisposableSession>> winner = new CompletableFuture<>();
         var _ = winner.applyToEither(
                 cancellation.thenApply(_ -> Optional.<DisposableSession>empty()), winner::complete);
-        servers.forEach(server -> Thread.startVirtualThread(() -> connectUntilDecided(server, identity, winner)));
+        servers.forEach(server -> Thread.startVirtualThread(() -> connectUntilDecided(server, winner)));
         try {
             return winner.get();
         } catch (ExecutionException e) {
@@ -38,10 +46,9 @@ final class SessionRace {
         }
     }
 
-    private static void connectUntilDecided(
-            String server, MetadataIdentity identity, CompletableFuture<Optional<DisposableSession>> winner) {
+    private void connectUntilDecided(String server, CompletableFuture<Optional<DisposableSession>> winner) {
         try {
-            for (int attempt = 0; !winner.isDone() && !offerSession(server, identity, winner); attempt++) {
+            for (int attempt = 0; !winner.isDone() && !offerSession(server, winner); attempt++) {
                 Thread.sleep(attempt < FREQUENT_ATTEMPT_COUNT ? SHORT_RETRY_DELAY : LONG_RETRY_DELAY);
             }
         } catch (IOException | InterruptedException e) {
@@ -50,10 +57,10 @@ final class SessionRace {
     }
 
     /** Returns whether {@code server} created a usable session. */
-    private static boolean offerSession(
-            String server, MetadataIdentity identity, CompletableFuture<Optional<DisposableSession>> winner)
+    private boolean offerSession(String server, CompletableFuture<Optional<DisposableSession>> winner)
             throws IOException, InterruptedException {
         DisposableSession candidate = new DisposableSession(server);
+        authenticator.accept(candidate);
         try {
             if (!identity.verifySession(candidate)) {
                 candidate.close();
@@ -61,6 +68,7 @@ final class SessionRace {
             }
         } catch (KeeperException e) {
             if (e.code() == KeeperException.Code.AUTHFAILED
+                    || e.code() == KeeperException.Code.NOAUTH
                     || e.code() == KeeperException.Code.SESSIONCLOSEDREQUIRESASLAUTH) {
                 LOGGER.error("ZooKeeper at {} refused this node's credentials; check security.secret_file", server);
                 Thread.sleep(LONG_RETRY_DELAY);

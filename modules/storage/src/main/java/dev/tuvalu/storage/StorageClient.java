@@ -32,13 +32,14 @@ public final class StorageClient implements AutoCloseable {
     private final ZooKeeper zooKeeper;
     private final ClientConfiguration configuration;
     private final CompletableFuture<BookKeeperConnection> connection = new CompletableFuture<>();
+    private final ZooKeeperMetadataStore metadata;
     private final StorageMonitor monitor;
     private final Storage storage;
 
     private StorageClient(ZooKeeper zooKeeper, StorageSettings settings, ClientConfiguration configuration) {
         this.zooKeeper = zooKeeper;
         this.configuration = configuration;
-        var metadata = new ZooKeeperMetadataStore(zooKeeper, settings.metadataRoot());
+        metadata = new ZooKeeperMetadataStore(zooKeeper, settings.metadataRoot());
         monitor = new StorageMonitor(connection, zooKeeper, settings.ledgerRoot(), new StorageMembership(metadata));
         storage = new Storage(
                 metadata,
@@ -122,6 +123,9 @@ public final class StorageClient implements AutoCloseable {
                 try {
                     // The first storage node creates this znode last.
                     if (zooKeeper.exists(ledgerRoot + "/" + BookKeeperConstants.LAYOUT_ZNODE, false) != null) {
+                        metadata.restrictAccess();
+                        // External bookies must read and repair the ledgers, so these are as open as their root.
+                        configuration.setZkEnableSecurity(!ZooKeeperSecurity.isOpenToAnyone(zooKeeper, ledgerRoot));
                         configuration.setProperty(
                                 BookieAuthentication.INSTANCE_ID_PROPERTY, readInstanceId(ledgerRoot));
                         BookKeeperConnection opened = BookKeeperConnection.open(configuration, zooKeeper);

@@ -1,8 +1,8 @@
 package dev.tuvalu.storage;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static dev.tuvalu.core.storage.LedgerStore.COPY_COUNT;
 import static dev.tuvalu.storage.BlockingCalls.await;
-import static dev.tuvalu.storage.BookKeeperLedgerStore.COPY_COUNT;
 
 import com.google.common.collect.Sets;
 import com.google.common.net.HostAndPort;
@@ -10,7 +10,6 @@ import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.storage.MetadataStore.VersionedValue;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -94,7 +93,7 @@ final class StorageDrain {
             requests.replaceRequest(request, bookie.getId());
             return "it has not yet become read-only";
         }
-        List<Long> ledgerIds = listHeldLedgers();
+        Set<Long> ledgerIds = bookKeeper.readHeldLedgers().get(bookie);
         String obstacle = ledgerIds.isEmpty() ? "" : "%d ledgers had a copy on it".formatted(ledgerIds.size());
         for (long ledgerId : ledgerIds) {
             int code = copyLedger(ledgerId).get(getRemainingNanos(timeout), TimeUnit.NANOSECONDS);
@@ -131,16 +130,6 @@ final class StorageDrain {
                 COPY_COUNT,
                 machines.size(),
                 machines);
-    }
-
-    private List<Long> listHeldLedgers() throws Exception {
-        var ledgerIds = new ArrayList<Long>();
-        for (long ledgerId : bookKeeper.listLedgerIds()) {
-            if (bookKeeper.readHolders(ledgerId).contains(bookie)) {
-                ledgerIds.add(ledgerId);
-            }
-        }
-        return ledgerIds;
     }
 
     private BookieId findBookie(StorageMembership membership) throws Exception {

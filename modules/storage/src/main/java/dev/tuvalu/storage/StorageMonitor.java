@@ -42,7 +42,7 @@ final class StorageMonitor implements AutoCloseable {
 
     private static final int MAX_OPENED_MARK_DIRECTORIES = 16;
 
-    private record Sample(StorageStatus status, long readAtNanos) {}
+    private record Metadata(List<StorageMember> members, long markCount, long readAtNanos) {}
 
     private final CompletableFuture<BookKeeperConnection> connection;
     private final ZooKeeper zooKeeper;
@@ -50,8 +50,9 @@ final class StorageMonitor implements AutoCloseable {
     private final StorageMembership membership;
     private final Map<BookieId, BookieInfo> disks = new ConcurrentHashMap<>();
     private final Set<BookieId> pendingDiskRequests = ConcurrentHashMap.newKeySet();
-    private final PeriodicTask task;
-    private volatile @Nullable Sample sample;
+    private final List<PeriodicTask> tasks;
+    private volatile @Nullable Metadata metadata;
+    private volatile @Nullable List<StorageStatus.Node> nodes;
     private volatile @Nullable MultiGauge freeSpaceGauges;
 
     StorageMonitor(
@@ -64,14 +65,20 @@ final class StorageMonitor implements AutoCloseable {
         this.markRoot = ZkLedgerUnderreplicationManager.getBasePath(ledgerRoot)
                 + BookKeeperConstants.DEFAULT_ZK_LEDGERS_ROOT_PATH;
         this.membership = membership;
-        this.task = PeriodicTask.start("storage-monitor", POLL_INTERVAL, this::updateSample);
+        // Open ledgers keep filling the disks while ZooKeeper is down, so the two polls are independent.
+        this.tasks = List.of(
+                PeriodicTask.start("storage-metadata-monitor", POLL_INTERVAL, this::readMetadata),
+                PeriodicTask.start("storage-node-monitor", POLL_INTERVAL.dividedBy(2), this::updateNodes));
     }
 
     StorageStatus getStatus() {
-        Sample latest = sample;
-        return latest == null
+        Metadata latest = metadata;
+        List<StorageStatus.Node> latestNodes = nodes;
+        return latest == null || latestNodes == null
                 ? StorageStatus.getDefaultInstance()
-                : latest.status().toBuilder()
+                : StorageStatus.newBuilder()
+                        .addAllNodes(latestNodes)
+                        .setUnderReplicatedLedgerCount(latest.markCount())
                         .setAgeMs(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - latest.readAtNanos()))
                         .build();
     }
@@ -99,31 +106,33 @@ final class StorageMonitor implements AutoCloseable {
 
     @Override
     public void close() {
-        task.close();
+        tasks.forEach(PeriodicTask::close);
     }
 
     private Gauge.Builder<?> createGauge(String name, ToLongFunction<StorageStatus> getValue) {
-        return Gauge.builder(name, () -> sample == null ? Double.NaN : (double) getValue.applyAsLong(getStatus()));
+        return Gauge.builder(name, () -> nodes == null ? Double.NaN : (double) getValue.applyAsLong(getStatus()));
     }
 
     private static long countNodes(StorageStatus status, Predicate<StorageStatus.Node> isCounted) {
         return status.getNodesList().stream().filter(isCounted).count();
     }
 
-    private void updateSample() throws Exception {
-        BookKeeperConnection bookKeeper = connection.get();
+    private void readMetadata() throws Exception {
+        connection.get();
         long readAtNanos = System.nanoTime();
-        long markCount = countMarks(markRoot, MARK_DIRECTORY_DEPTH);
-        List<StorageStatus.Node> nodes = describeNodes(bookKeeper, membership.listMembers());
-        sample = new Sample(
-                StorageStatus.newBuilder()
-                        .addAllNodes(nodes)
-                        .setUnderReplicatedLedgerCount(markCount)
-                        .build(),
-                readAtNanos);
+        metadata = new Metadata(membership.listMembers(), countMarks(markRoot, MARK_DIRECTORY_DEPTH), readAtNanos);
+    }
+
+    private void updateNodes() {
+        Metadata latest = metadata;
+        if (latest == null) {
+            return;
+        }
+        List<StorageStatus.Node> latestNodes = describeNodes(connection.resultNow(), latest.members());
+        nodes = latestNodes;
         if (freeSpaceGauges != null) {
             freeSpaceGauges.register(
-                    nodes.stream()
+                    latestNodes.stream()
                             .filter(StorageStatus.Node::hasFreeBytes)
                             .<MultiGauge.Row<?>>map(node -> MultiGauge.Row.of(
                                     Tags.of("storage_node", node.getName()),
@@ -139,7 +148,7 @@ final class StorageMonitor implements AutoCloseable {
         Set<BookieId> writable = bookKeeper.placement().getWritableBookies();
         Set<BookieId> registered = Sets.union(writable, bookKeeper.placement().getReadOnlyBookies());
         disks.keySet().retainAll(registered);
-        List<StorageStatus.Node> nodes = new ArrayList<>();
+        List<StorageStatus.Node> described = new ArrayList<>();
         for (BookieId bookie : Sets.union(registered, expected.keySet())) {
             var node = StorageStatus.Node.newBuilder()
                     .setName(bookie.getId())
@@ -152,8 +161,9 @@ final class StorageMonitor implements AutoCloseable {
             }
             BookieInfo disk = disks.get(bookie);
             if (disk != null) {
-                node.setFreeBytes(disk.getFreeDiskSpace())
-                        .setMinFreeBytes((long) (EXTERNAL_MIN_FREE_FRACTION * disk.getTotalDiskSpace()));
+                long minFreeBytes = (long) (EXTERNAL_MIN_FREE_FRACTION * disk.getTotalDiskSpace());
+                boolean hasLowerLimit = writable.contains(bookie) && disk.getFreeDiskSpace() < minFreeBytes;
+                node.setFreeBytes(disk.getFreeDiskSpace()).setMinFreeBytes(hasLowerLimit ? 0 : minFreeBytes);
             }
             StorageMember member = expected.get(bookie);
             if (member != null) {
@@ -161,13 +171,13 @@ final class StorageMonitor implements AutoCloseable {
                         .setAddress(member.getAddress())
                         .setMinFreeBytes(member.getMinFreeBytes());
             }
-            nodes.add(node.build());
+            described.add(node.build());
         }
-        nodes.sort(Comparator.comparing(StorageStatus.Node::getName));
-        return nodes;
+        described.sort(Comparator.comparing(StorageStatus.Node::getName));
+        return described;
     }
 
-    /** The response serves the next sample, so that a slow bookie does not delay this one. */
+    /** The response serves the next poll, so that a slow bookie does not delay this one. */
     private void requestDiskSpace(BookKeeperConnection bookKeeper, BookieId bookie) {
         if (pendingDiskRequests.add(bookie)) {
             bookKeeper

@@ -19,6 +19,7 @@ import org.apache.bookkeeper.conf.ServerConfiguration;
 import org.apache.bookkeeper.server.EmbeddedServer;
 import org.apache.bookkeeper.server.conf.BookieConfiguration;
 import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.ZooKeeper;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.NativeLibraryLoader;
 import org.slf4j.Logger;
@@ -112,12 +113,18 @@ public final class StorageServer implements AutoCloseable {
     private void launchBookie() throws Exception {
         loadRocksDbLibrary();
         BookieRegistry registry = BookieRegistry.connect(configuration);
-        var metadata = new ZooKeeperMetadataStore(registry.getZooKeeper(), storageSettings.metadataRoot());
+        // On an existing ensemble, the registry's session lacks the identity that the metadata's ACL requires.
+        ZooKeeper zooKeeper = storageSettings.usesBundledZooKeeper()
+                ? registry.getZooKeeper()
+                : FailoverZooKeeper.open(storageSettings);
+        var metadata = new ZooKeeperMetadataStore(zooKeeper, storageSettings.metadataRoot());
         BookieDisk disk = new BookieDisk(settings, registry, metadata);
         DiskCounter counter = prepareDiskWithRetries(disk, registry, new StorageMembership(metadata));
         Thread.sleep(MIN_RESTART_DURATION.minusNanos(System.nanoTime() - lockedAtNanos));
         EmbeddedServer server = EmbeddedServer.builder(new BookieConfiguration(configuration))
                 .metadataDriver(registry)
+                .ledgerManagerFactory(
+                        CurrentLedgerListing.wrapFactory(registry.getLedgerManagerFactory(), registry.getZooKeeper()))
                 .build();
         LifecycleComponentStack components = server.getLifecycleComponentStack();
         components.setExceptionHandler((_, error) -> handleFailure(error));

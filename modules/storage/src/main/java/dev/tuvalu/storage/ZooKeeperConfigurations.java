@@ -64,6 +64,10 @@ final class ZooKeeperConfigurations {
         if (usesTls) {
             properties.setProperty("sslQuorum", "true");
             properties.setProperty("serverCnxnFactory", NettyServerCnxnFactory.class.getName());
+            properties.setProperty(
+                    "netty.server.outstandingHandshake.limit", Integer.toString(PendingHandshakes.MAX_CONNECTIONS));
+        } else {
+            properties.setProperty("serverCnxnFactory", BoundedConnectionFactory.class.getName());
         }
         QuorumPeerConfig configuration = new QuorumPeerConfig();
         try {

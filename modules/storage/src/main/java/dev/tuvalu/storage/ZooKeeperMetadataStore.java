@@ -11,17 +11,17 @@ import dev.tuvalu.core.storage.MetadataStore;
 import java.net.URLEncoder;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.apache.bookkeeper.util.ZkUtils;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Op;
 import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.data.ACL;
 import org.apache.zookeeper.data.Stat;
 
 /**
  * Stores each path in one child znode of the root, named by the URL-encoded path, so that writing {@code /a/b} does
- * not create {@code /a}. A value's version is its znode's version.
+ * not create {@code /a}. A value's version is its znode's version. The root and its children have a creator-only ACL.
  */
 final class ZooKeeperMetadataStore implements MetadataStore {
     /** ZooKeeper closes a connection that sends a request of 1 MiB. */
@@ -70,13 +70,37 @@ final class ZooKeeperMetadataStore implements MetadataStore {
             }
             String znode = getZnodePath(root, path);
             if (expectedVersion == ABSENT_VERSION) {
-                ZkUtils.createFullPathOptimistic(
-                        zooKeeper, znode, value.toByteArray(), ZooDefs.Ids.OPEN_ACL_UNSAFE, CreateMode.PERSISTENT);
+                createZnode(znode, value.toByteArray(), ZooDefs.Ids.CREATOR_ALL_ACL);
             } else {
                 zooKeeper.setData(znode, value.toByteArray(), Math.toIntExact(expectedVersion));
             }
             return expectedVersion + 1;
         });
+    }
+
+    /** Restricts metadata that was created with an open ACL. The root comes last, so an interruption is harmless. */
+    void restrictAccess() throws InterruptedException, KeeperException {
+        if (zooKeeper.exists(root, false) != null && ZooKeeperSecurity.isOpenToAnyone(zooKeeper, root)) {
+            for (String child : zooKeeper.getChildren(root, false)) {
+                zooKeeper.setACL(root + "/" + child, ZooDefs.Ids.CREATOR_ALL_ACL, -1);
+            }
+            zooKeeper.setACL(root, ZooDefs.Ids.CREATOR_ALL_ACL, -1);
+        }
+    }
+
+    /** The root's ancestors stay open, because other clusters may have their roots below them. */
+    private void createZnode(String znode, byte[] data, List<ACL> acl) throws InterruptedException, KeeperException {
+        try {
+            zooKeeper.create(znode, data, acl, CreateMode.PERSISTENT);
+        } catch (KeeperException.NoNodeException _) {
+            String parent = znode.substring(0, znode.lastIndexOf('/'));
+            try {
+                createZnode(parent, new byte[0], parent.equals(root) ? acl : ZooDefs.Ids.OPEN_ACL_UNSAFE);
+            } catch (KeeperException.NodeExistsException _) {
+                // Another client has created the parent.
+            }
+            zooKeeper.create(znode, data, acl, CreateMode.PERSISTENT);
+        }
     }
 
     private VersionedValue readZnode(String path) throws InterruptedException, KeeperException {

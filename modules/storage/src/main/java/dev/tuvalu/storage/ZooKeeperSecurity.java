@@ -1,13 +1,20 @@
 package dev.tuvalu.storage;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.tuvalu.core.security.TlsSettings;
 import io.netty.handler.ssl.OpenSsl;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import javax.security.auth.login.AppConfigurationEntry;
 import javax.security.auth.login.AppConfigurationEntry.LoginModuleControlFlag;
 import javax.security.auth.login.Configuration;
 import org.apache.zookeeper.ClientCnxnSocketNetty;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.ZooDefs;
+import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.data.Stat;
 import org.apache.zookeeper.server.auth.DigestLoginModule;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +36,24 @@ final class ZooKeeperSecurity {
             configureSasl(new ClusterKey(settings.security().readClusterSecret()));
         }
         settings.security().tls().ifPresent(ZooKeeperSecurity::configureTls);
+    }
+
+    /**
+     * Returns the step that prepares a new session for the creator-only ACL of the cluster's metadata. An existing
+     * ensemble may lack SASL, or give each node another principal, so sessions share a digest identity there.
+     */
+    static Consumer<ZooKeeper> createAuthenticator(StorageSettings settings) {
+        if (settings.usesBundledZooKeeper()) {
+            return _ -> {};
+        }
+        var key = new ClusterKey(settings.security().readClusterSecret());
+        byte[] credentials = (USER + ":" + key.sign("zookeeper-acl", new byte[0])).getBytes(UTF_8);
+        return session -> session.addAuthInfo("digest", credentials);
+    }
+
+    /** Returns whether any client may change the children of {@code path}. */
+    static boolean isOpenToAnyone(ZooKeeper zooKeeper, String path) throws InterruptedException, KeeperException {
+        return zooKeeper.getACL(path, new Stat()).containsAll(ZooDefs.Ids.OPEN_ACL_UNSAFE);
     }
 
     private static void configureSasl(ClusterKey key) {

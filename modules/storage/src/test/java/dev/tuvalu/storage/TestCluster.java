@@ -95,6 +95,29 @@ final class TestCluster implements AutoCloseable {
         return this;
     }
 
+    List<NodeProcess> startCoordinators() throws IOException {
+        for (NodeProcess node : coordinators) {
+            node.start();
+        }
+        coordinators.forEach(NodeProcess::waitUntilReady);
+        return coordinators;
+    }
+
+    /** Returns the coordinator that led when it first joined the quorum. */
+    NodeProcess findLeader() throws IOException {
+        for (NodeProcess node : coordinators) {
+            if (node.readLog().contains("quorum as leading")) {
+                return node;
+            }
+        }
+        throw new AssertionError("No coordinator has joined the quorum as its leader");
+    }
+
+    /** Returns the first of this cluster's ports that no node uses. */
+    int getSparePort() {
+        return coordinators.getFirst().getPort() + 4 * coordinators.size() + storageNodes.size();
+    }
+
     void killAll() throws InterruptedException {
         for (NodeProcess node : getAllNodes()) {
             node.kill();

@@ -12,6 +12,9 @@ import java.util.concurrent.CompletableFuture;
 public interface LedgerStore {
     int MAX_ENTRY_BYTES = 60 << 20;
 
+    /** Each entry is sent to this many storage nodes, on different machines. */
+    int COPY_COUNT = 3;
+
     /** Identifies the metadata path that may list a ledger, and that path's version before the ledger's creation. */
     record LedgerLabel(String path, long pathVersion) {}
 

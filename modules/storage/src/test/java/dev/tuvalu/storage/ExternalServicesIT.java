@@ -1,0 +1,148 @@
+package dev.tuvalu.storage;
+
+import static dev.tuvalu.storage.TestCluster.HOST;
+import static dev.tuvalu.storage.TestCluster.retryUntilSuccess;
+import static dev.tuvalu.storage.TestCluster.waitUntil;
+import static dev.tuvalu.storage.TestLedgers.LABEL;
+import static dev.tuvalu.storage.TestLedgers.appendEntries;
+import static dev.tuvalu.storage.TestLedgers.assertRecoversEntries;
+import static dev.tuvalu.storage.TestLedgers.createEntry;
+import static dev.tuvalu.storage.TestLedgers.createLedger;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tuvalu.core.storage.LedgerStore;
+import dev.tuvalu.core.storage.LedgerStore.LedgerWriter;
+import dev.tuvalu.core.storage.MetadataStore;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import javax.security.auth.login.Configuration;
+import org.apache.bookkeeper.client.BookKeeperAdmin;
+import org.apache.bookkeeper.conf.ServerConfiguration;
+import org.apache.bookkeeper.server.EmbeddedServer;
+import org.apache.bookkeeper.server.conf.BookieConfiguration;
+import org.apache.zookeeper.CreateMode;
+import org.apache.zookeeper.KeeperException.NoAuthException;
+import org.apache.zookeeper.ZooDefs;
+import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.server.ServerCnxnFactory;
+import org.apache.zookeeper.server.ZooKeeperServer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Stock bookies, and a stock ZooKeeper server, in the test's process. Neither authenticates its clients. */
+class ExternalServicesIT {
+    private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path directory;
+
+    @AfterEach
+    void closeResources() throws Exception {
+        for (AutoCloseable resource : resources) {
+            resource.close();
+        }
+        Configuration.setConfiguration(null);
+    }
+
+    @Test
+    void writerOutlivesTheHandshakeTimeoutOnExternalBookies() throws Exception {
+        String zooKeeper = startZooKeeper();
+        TestCluster cluster = createCluster("storage.zookeeper_servers = [\"" + zooKeeper + "\"]");
+        startBookies(cluster, zooKeeper);
+        LedgerStore ledgers = cluster.connect().ledgers();
+        LedgerWriter writer = createLedger(ledgers, 0);
+        int entryCount = 0;
+        for (long endNanos = System.nanoTime() + Duration.ofSeconds(7).toNanos(); System.nanoTime() - endNanos < 0; ) {
+            appendEntries(writer, entryCount, ++entryCount);
+        }
+        assertRecoversEntries(ledgers, writer.getLedgerId(), entryCount);
+    }
+
+    @Test
+    void clientOfBundledStorageSendsNothingToABookieWithoutTheSecret() throws Exception {
+        TestCluster cluster = createCluster();
+        int clientPort = cluster.startCoordinators().getFirst().getPort() + StorageSettings.CLIENT_PORT_OFFSET;
+        // The client's SASL login is global, so it also admits the bookies to the coordinator.
+        LedgerStore ledgers = cluster.connect().ledgers();
+        startBookies(cluster, HOST + ":" + clientPort);
+        LedgerWriter writer = retryUntilSuccess(() -> ledgers.create(LABEL));
+        assertThatThrownBy(() -> writer.append(createEntry(0)).join()).hasMessageContaining("Cannot append");
+    }
+
+    @Test
+    void otherClientsOfASharedZooKeeperCannotAccessNewOrExistingMetadata() throws Exception {
+        String zooKeeper = startZooKeeper();
+        TestCluster cluster = createCluster("storage.zookeeper_servers = [\"" + zooKeeper + "\"]");
+        startBookies(cluster, zooKeeper);
+        var otherClient = new ZooKeeper(zooKeeper, 30_000, _ -> {});
+        resources.push(otherClient);
+
+        MetadataStore created =
+                cluster.connect("storage.metadata_root = /shared/new").metadata();
+        created.compareAndSet("a", MetadataStore.ABSENT_VERSION, createEntry(0)).join();
+        assertRestricted(otherClient, "/shared/new");
+
+        otherClient.create("/shared/old", new byte[0], ZooDefs.Ids.OPEN_ACL_UNSAFE, CreateMode.PERSISTENT);
+        otherClient.create(
+                "/shared/old/a", createEntry(1).toByteArray(), ZooDefs.Ids.OPEN_ACL_UNSAFE, CreateMode.PERSISTENT);
+        cluster.connect("storage.metadata_root = /shared/old");
+        waitUntil(() -> assertThatThrownBy(() -> otherClient.getChildren("/shared/old", false))
+                .isInstanceOf(NoAuthException.class));
+        assertRestricted(otherClient, "/shared/old");
+        MetadataStore existing =
+                cluster.connect("storage.metadata_root = /shared/old").metadata();
+        assertThat(existing.read("a").join().value()).isEqualTo(createEntry(1));
+    }
+
+    private static void assertRestricted(ZooKeeper otherClient, String root) {
+        assertThatThrownBy(() -> otherClient.setData(root + "/a", new byte[0], -1))
+                .isInstanceOf(NoAuthException.class);
+        assertThatThrownBy(() -> otherClient.delete(root + "/a", -1)).isInstanceOf(NoAuthException.class);
+    }
+
+    private TestCluster createCluster(String... settings) throws Exception {
+        var cluster = new TestCluster(directory, 1, 0, settings);
+        resources.push(cluster);
+        return cluster;
+    }
+
+    private String startZooKeeper() throws Exception {
+        var listener = ServerCnxnFactory.createFactory(new InetSocketAddress(InetAddress.ofLiteral(HOST), 0), 0);
+        resources.push(listener::shutdown);
+        listener.startup(new ZooKeeperServer(directory.toFile(), directory.toFile(), 1_000));
+        return HOST + ":" + listener.getLocalPort();
+    }
+
+    private void startBookies(TestCluster cluster, String zooKeeper) throws Exception {
+        for (int index = 0; index < LedgerStore.COPY_COUNT; index++) {
+            String[] directories = {directory.resolve("bookie-" + index).toString()};
+            var configuration = new ServerConfiguration();
+            configuration
+                    .setBookieId("bookie-" + index)
+                    .setBookiePort(cluster.getSparePort() + index)
+                    .setAdvertisedAddress(HOST)
+                    .setListeningInterface("default")
+                    .setAllowLoopback(true)
+                    .setJournalDirsName(directories)
+                    .setLedgerDirNames(directories)
+                    .setDiskUsageThreshold(0.9999f)
+                    .setDiskUsageWarnThreshold(0.9999f)
+                    .setMetadataServiceUri("zk://" + zooKeeper + "/ledgers");
+            if (index == 0) {
+                BookKeeperAdmin.initNewCluster(configuration);
+            }
+            var components = EmbeddedServer.builder(new BookieConfiguration(configuration))
+                    .build()
+                    .getLifecycleComponentStack();
+            resources.push(components);
+            components.start();
+        }
+    }
+}
