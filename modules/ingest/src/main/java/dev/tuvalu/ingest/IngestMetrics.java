@@ -20,6 +20,7 @@ final class IngestMetrics {
     /** The budget that made a node refuse a batch. */
     enum Refusal {
         PENDING("the node's unacknowledged bytes reached ingest.max_pending"),
+        DISK("the storage nodes are short of disk space"),
         BACKLOG("the partition's untrained bytes reached its quota of ingest.max_backlog"),
         FINGERPRINTS("the partition's batches within the retry horizon reached its quota of ingest.max_fingerprints");
 
@@ -56,7 +57,7 @@ final class IngestMetrics {
     }
 
     void registerGauges(List<Partition> partitions) {
-        Gauge.builder("tuvalu.ingest.backlog", () -> sumProgress(partitions, Partition.Progress::backlogBytes))
+        Gauge.builder("tuvalu.ingest.backlog", () -> sumBacklogs(partitions))
                 .description("Size of the acknowledged but untrained events of the partitions that this node leads")
                 .baseUnit("bytes")
                 .register(registry);
@@ -81,6 +82,22 @@ final class IngestMetrics {
         return new TuvaluException(
                 ErrorCode.OVERLOADED,
                 "Batch refused because " + refusal.description + ": partition=" + partition + ", limit=" + limit);
+    }
+
+    TuvaluException recordDiskRefusal(String details) {
+        Objects.requireNonNull(refusals.get(Refusal.DISK)).increment();
+        return new TuvaluException(ErrorCode.OVERLOADED, "Batch refused. " + details);
+    }
+
+    /** Returns NaN if the backlog of an assigned partition is unknown. */
+    private static double sumBacklogs(List<Partition> partitions) {
+        return partitions.stream()
+                .map(Partition::getProgress)
+                .filter(progress -> progress.state() != Partition.State.UNASSIGNED)
+                .mapToDouble(progress -> progress.backlogBytes().isPresent()
+                        ? (double) progress.backlogBytes().getAsLong()
+                        : Double.NaN)
+                .sum();
     }
 
     private static long sumProgress(List<Partition> partitions, ToLongFunction<Partition.Progress> getValue) {

@@ -49,6 +49,7 @@ public final class IngestNode implements IngestService {
     private final IngestSettings settings;
     private final IngestMetrics metrics;
     private final PendingBytes pendingBytes;
+    private final DiskAdmission diskAdmission;
     private final List<Partition> partitions = new ArrayList<>();
     private final List<LeaderRouter> batchRouters = new ArrayList<>();
     private final LeaderRouter barrierRouter;
@@ -66,6 +67,7 @@ public final class IngestNode implements IngestService {
             partitions.add(partition);
             batchRouters.add(new LeaderRouter(partition.getLoop(), cluster, settings.requestTimeout()));
         }
+        this.diskAdmission = new DiskAdmission(context, storage, this::estimateClusterBacklog);
         this.barrierRouter = new LeaderRouter(context.controlLoop(), cluster, settings.requestTimeout());
         this.barriers = new BarrierRounds(context.controlLoop(), cluster, barrierRouter, partitions.size());
         this.probes = new LeaderProbes(context, cluster);
@@ -84,6 +86,7 @@ public final class IngestNode implements IngestService {
         metrics.registerGauges(partitions);
         cluster.addListener(this::applyPlacement);
         controlLoop.execute(this::applyPlacement);
+        controlLoop.execute(diskAdmission::updatePeriodically);
         controlLoop.execute(probes::probeLeaders);
     }
 
@@ -118,15 +121,20 @@ public final class IngestNode implements IngestService {
         for (int index = 0; index < partitions.size(); index++) {
             Progress progress = partitions.get(index).getProgress();
             if (progress.state() != State.UNASSIGNED) {
-                statuses.add(PartitionStatus.newBuilder()
+                var status = PartitionStatus.newBuilder()
                         .setPartition(index)
                         .setState(progress.state().name().toLowerCase(Locale.ROOT))
-                        .setOffset(progress.offset())
-                        .setBacklogBytes(progress.backlogBytes())
-                        .build());
+                        .setOffset(progress.offset());
+                progress.backlogBytes().ifPresent(status::setBacklogBytes);
+                statuses.add(status.build());
             }
         }
         return statuses;
+    }
+
+    /** Returns why batches are refused for lack of disk space, or the empty string. */
+    public String getDiskSpaceError() {
+        return diskAdmission.getError();
     }
 
     /** Nothing here waits for the offsets of {@code previous_token}, so they need not exist in the logs. */
@@ -153,6 +161,15 @@ public final class IngestNode implements IngestService {
                 context.controlLoop(),
                 barriers::requestBarrier,
                 barrier -> createResponse(Token.ofOffsets(Longs.toArray(barrier.getOffsetsList()))));
+    }
+
+    /** Batches spread evenly, so the partitions of other leaders are assumed to resemble this node's. */
+    private long estimateClusterBacklog() {
+        double meanBytes = partitions.stream()
+                .flatMapToLong(partition -> partition.getProgress().backlogBytes().stream())
+                .average()
+                .orElse(0);
+        return (long) (meanBytes * partitions.size());
     }
 
     private void applyPlacement() {
@@ -190,6 +207,10 @@ public final class IngestNode implements IngestService {
     private <R> CompletableFuture<R> admitBatch(
             StoredBatch batch, Function<Partition, CompletableFuture<Long>> append, LongFunction<R> createResponse) {
         int index = selectPartition(batch);
+        String diskSpaceError = diskAdmission.getError();
+        if (!diskSpaceError.isEmpty()) {
+            return CompletableFuture.failedFuture(metrics.recordDiskRefusal(diskSpaceError));
+        }
         if (!pendingBytes.tryReserve(batch)) {
             return CompletableFuture.failedFuture(
                     metrics.recordRefusal(Refusal.PENDING, index, settings.maxPendingBytes()));

@@ -8,6 +8,7 @@ import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.core.runtime.EventLoop;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -35,18 +36,26 @@ final class Partition {
         LEADING
     }
 
-    /** A snapshot for other threads; {@code advancedAtNanos} is the time of the last progress with the storage. */
-    record Progress(State state, long offset, long backlogBytes, long fingerprintCount, long advancedAtNanos) {}
+    /**
+     * A snapshot for other threads.
+     *
+     * @param backlogBytes as of this node's last commit in the current epoch; empty before the first
+     * @param advancedAtNanos the time of the last progress with the storage
+     */
+    record Progress(State state, long offset, OptionalLong backlogBytes, long fingerprintCount, long advancedAtNanos) {}
 
     private final PartitionContext context;
     private final EventLoop loop;
     private final EventServer eventServer;
     private long epoch;
+    /** The latest failure since the last commit, as a suffix for error messages. */
+    private String takeoverError = "";
+
     private @Nullable CompletableFuture<PartitionRecovery.Result> recovery;
     private @Nullable PartitionLeader leader;
     private EventLoop.Timer retryTimer = () -> {};
     private long backoffMillis = MIN_BACKOFF_MILLIS;
-    private volatile Progress progress = new Progress(State.UNASSIGNED, 0, 0, 0, 0);
+    private volatile Progress progress = new Progress(State.UNASSIGNED, 0, OptionalLong.empty(), 0, 0);
 
     Partition(PartitionContext context) {
         this.context = context;
@@ -67,7 +76,7 @@ final class Partition {
             stopAttempt();
             epoch = assignedEpoch;
             backoffMillis = MIN_BACKOFF_MILLIS;
-            publishState(State.RECOVERING, loop.getNanos());
+            resetProgress(State.RECOVERING);
             startRecovery();
         }
     }
@@ -75,7 +84,7 @@ final class Partition {
     void revokeLeadership() {
         if (progress.state() != State.UNASSIGNED) {
             stopAttempt();
-            publishState(State.UNASSIGNED, loop.getNanos());
+            resetProgress(State.UNASSIGNED);
         }
     }
 
@@ -120,7 +129,7 @@ final class Partition {
         boolean reportsProgress = backoffMillis <= 2 * MIN_BACKOFF_MILLIS;
         var attempt = PartitionRecovery.recoverPartition(context, epoch, eventServer, () -> {
             if (reportsProgress) {
-                publishState(State.RECOVERING, loop.getNanos());
+                publishRecovery(loop.getNanos());
             }
         });
         recovery = attempt;
@@ -150,19 +159,21 @@ final class Partition {
     }
 
     private void recordCommit(CommittedState state) {
+        takeoverError = "";
         backoffMillis = MIN_BACKOFF_MILLIS;
         progress = new Progress(
                 State.LEADING,
                 state.getEndOffset(),
-                state.backlog().getSizeBytes(),
+                OptionalLong.of(state.backlog().getSizeBytes()),
                 state.fingerprints().getSize(),
                 loop.getNanos());
     }
 
     private void scheduleRetry(Throwable error) {
         LOGGER.warn("Taking over partition={} again at epoch={}: {}", context.partition(), epoch, error.getMessage());
+        takeoverError = ": " + error.getMessage();
         stopAttempt();
-        publishState(State.RECOVERING, progress.advancedAtNanos());
+        publishRecovery(progress.advancedAtNanos());
         retryTimer = loop.schedule(
                 Duration.ofMillis(loop.getRandom().nextLong(backoffMillis / 2, backoffMillis)), this::startRecovery);
         backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
@@ -181,11 +192,17 @@ final class Partition {
         eventServer.getWindow().reset(0);
     }
 
-    private void publishState(State state, long advancedAtNanos) {
-        progress = new Progress(state, 0, 0, 0, advancedAtNanos);
+    private void resetProgress(State state) {
+        takeoverError = "";
+        progress = new Progress(state, 0, OptionalLong.empty(), 0, loop.getNanos());
+    }
+
+    private void publishRecovery(long advancedAtNanos) {
+        progress = new Progress(State.RECOVERING, progress.offset(), progress.backlogBytes(), 0, advancedAtNanos);
     }
 
     private TuvaluException createNotLeaderError() {
-        return new TuvaluException(ErrorCode.UNAVAILABLE, "The node does not lead partition=" + context.partition());
+        return new TuvaluException(
+                ErrorCode.UNAVAILABLE, "The node does not lead partition=" + context.partition() + takeoverError);
     }
 }

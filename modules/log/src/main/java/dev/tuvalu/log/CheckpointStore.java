@@ -35,6 +35,12 @@ public final class CheckpointStore {
         return futures.mapValue(cell.readLinearizable(), replaced -> new CheckpointWriter(cell, ledgers, replaced));
     }
 
+    /** Returns the size of a recently committed checkpoint, or 0 without one. */
+    public CompletableFuture<Long> readByteCount() {
+        return futures.mapValue(
+                cell.readPossiblyStale(), stored -> stored.value().getByteCount());
+    }
+
     /** Returns, linearizably, the committed checkpoint. No chunk is read until the reader is used. */
     public CompletableFuture<Optional<CheckpointReader>> readLatest() {
         return futures.mapValue(

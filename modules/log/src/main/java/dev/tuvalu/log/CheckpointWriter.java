@@ -56,7 +56,7 @@ public final class CheckpointWriter {
     /** Completes once the chunk, which may have any size, is stored. */
     public CompletableFuture<Void> append(ByteString chunk) {
         checkState(!finished, "append after commit or abort: path=%s", cell.path());
-        checkpoint.setChunkCount(checkpoint.getChunkCount() + 1);
+        checkpoint.setChunkCount(checkpoint.getChunkCount() + 1).setByteCount(checkpoint.getByteCount() + chunk.size());
         for (ByteString fragment : ChunkFragments.splitChunk(chunk)) {
             enqueueOperation(() -> isLedgerComplete() ? closeLedger() : CompletableFuture.completedFuture(true));
             enqueueOperation(() -> appendFragment(fragment));

@@ -50,9 +50,11 @@ public final class StorageHealth {
     }
 
     /** Adds the state of the storage nodes to a role's status. */
-    public StatusResponse.Builder completeStatus(StatusResponse.Builder response) {
+    public StatusResponse.Builder completeStatus(StatusResponse.Builder response, String diskSpaceError) {
         StorageStatus status = monitor.getStatus();
-        return status.equals(StorageStatus.getDefaultInstance()) ? response : response.mergeStorage(status);
+        return status.equals(StorageStatus.getDefaultInstance())
+                ? response
+                : response.setStorage(status.toBuilder().setDiskSpaceError(diskSpaceError));
     }
 
     private static long suppressShortTime(long millis) {

@@ -77,8 +77,8 @@ public final class RoleAssembler {
         var health = new StorageHealth(storage, context.controlLoop());
         var ingest = new IngestNode(context, cluster, health.getMonitoredStorage());
         MembershipClient membership = joinAsWriter(health, ingest::start, ingest::createReport);
-        Supplier<StatusResponse.Builder> status =
-                () -> health.completeStatus(StatusResponse.newBuilder().addAllPartitions(ingest.listPartitions()));
+        Supplier<StatusResponse.Builder> status = () -> health.completeStatus(
+                StatusResponse.newBuilder().addAllPartitions(ingest.listPartitions()), ingest.getDiskSpaceError());
         var admin = createAdmin(membership, () -> health.isProbed() && ingest.isReady(), status, null);
         return new NodeServices(admin, ingest, null, null);
     }
@@ -93,7 +93,7 @@ public final class RoleAssembler {
         var admin = createAdmin(
                 membership,
                 readiness,
-                () -> capacity.addCapacity(health.completeStatus(trainer.buildStatus())),
+                () -> capacity.addCapacity(health.completeStatus(trainer.buildStatus(), /* diskSpaceError= */ "")),
                 trainer.getStore());
         return new NodeServices(admin, null, null, trainer.getRowService());
     }

@@ -1,8 +1,10 @@
 package dev.tuvalu.trainer;
 
 import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.core.storage.LedgerStore;
 import dev.tuvalu.log.CheckpointStore;
 import dev.tuvalu.log.CheckpointWriter;
+import dev.tuvalu.log.DiskBudget;
 import dev.tuvalu.log.LogWriter;
 import dev.tuvalu.shard.ShardCopy;
 import dev.tuvalu.shard.proto.SegmentChunk;
@@ -19,6 +21,7 @@ import org.slf4j.LoggerFactory;
 final class Checkpointer {
     private static final Logger LOGGER = LoggerFactory.getLogger(Checkpointer.class);
     private static final long MIN_TRIGGER_BYTES = 256L << 20;
+    private static final long MIN_EARLY_TRIGGER_BYTES = 1L << 20;
     private static final long MIN_BYTES_PER_SECOND = 4L << 20;
     private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
 
@@ -29,6 +32,9 @@ final class Checkpointer {
     private final long intervalNanos;
     private final Counter committedCheckpoints;
     private final Counter failedCheckpoints;
+    private final LedgerStore ledgers;
+    private final int shardCount;
+    private long previousSizeBytes;
     private long startNanos;
     private long dueNanos;
     private long logBytes;
@@ -40,6 +46,8 @@ final class Checkpointer {
         this.copy = copy;
         this.loop = copy.getLoop();
         this.logWriter = logWriter;
+        this.ledgers = context.storage().ledgers();
+        this.shardCount = context.getSchema().shardCount();
         this.store = createStore(context, copy);
         this.committedCheckpoints = createCounter(context, "committed");
         this.failedCheckpoints = createCounter(context, "failed");
@@ -56,7 +64,7 @@ final class Checkpointer {
     /** Counts a committed step, and starts a checkpoint if one is due. */
     void recordStep(int sizeBytes) {
         logBytes += sizeBytes;
-        if (!running && (loop.getNanos() - dueNanos >= 0 || logBytes >= triggerBytes)) {
+        if (!running && (loop.getNanos() - dueNanos >= 0 || logBytes >= triggerBytes || isDiskShort())) {
             running = true;
             logBytes = 0;
             startNanos = loop.getNanos();
@@ -67,6 +75,14 @@ final class Checkpointer {
 
     void stop() {
         stopped = true;
+    }
+
+    /** Returns whether the delta logs have outgrown the free space, which ingest's refusals would not return. */
+    private boolean isDiskShort() {
+        return logBytes >= Math.max(MIN_EARLY_TRIGGER_BYTES, previousSizeBytes / 2)
+                && DiskBudget.fromStatus(ledgers.getStatus())
+                        .filter(budget -> budget.getAvailableBytes() < (logBytes + previousSizeBytes) * shardCount)
+                        .isPresent();
     }
 
     private static Counter createCounter(TrainerContext context, String result) {
@@ -117,6 +133,7 @@ final class Checkpointer {
                 committed -> {
                     // The step of oldestVersion stays, because a restore takes the watermarks from it.
                     logWriter.truncate(oldestVersion - 1);
+                    previousSizeBytes = sizeBytes;
                     triggerBytes = Math.max(MIN_TRIGGER_BYTES, 2 * sizeBytes);
                     running = false;
                     committedCheckpoints.increment();
