@@ -29,7 +29,7 @@ record RowFormat(int weightCount, int featureOffset, int replicaRowBytes, int ro
     private static final int DEFAULT_WEIGHT_COUNT = 17;
     private static final int EVENT_COUNT_OFFSET = Integer.BYTES;
     private static final int UPDATE_TIME_OFFSET = EVENT_COUNT_OFFSET + Long.BYTES;
-    private static final int OPTIMIZER_BYTES = UPDATE_TIME_OFFSET + Long.BYTES;
+    static final int OPTIMIZER_BYTES = UPDATE_TIME_OFFSET + Long.BYTES;
 
     /** The address of a free row of any layout, which stands for every absent row. It is never written. */
     static final long ABSENT_ROW = Arena.global()
@@ -41,13 +41,11 @@ record RowFormat(int weightCount, int featureOffset, int replicaRowBytes, int ro
     }
 
     static RowFormat createFormat(int dimension, boolean hasOptimizerState) {
-        int featureOffset = WEIGHTS_OFFSET + (dimension + 1) * Short.BYTES;
-        int replicaRowBytes = Math.ceilDiv(featureOffset + 1, Integer.BYTES) * Integer.BYTES;
         return new RowFormat(
                 dimension + 1,
-                featureOffset,
-                replicaRowBytes,
-                replicaRowBytes + (hasOptimizerState ? OPTIMIZER_BYTES : 0));
+                WEIGHTS_OFFSET + (dimension + 1) * Short.BYTES,
+                TableLayout.computeRowBytes(dimension, false),
+                TableLayout.computeRowBytes(dimension, hasOptimizerState));
     }
 
     boolean hasOptimizerState() {

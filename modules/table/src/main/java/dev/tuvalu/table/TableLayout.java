@@ -63,7 +63,14 @@ public record TableLayout(int dimension, int featureCount, int segmentCount, boo
 
     /** Returns the size of one row in memory, without its index entry. */
     public int getRowBytes() {
-        return RowFormat.fromLayout(this).rowBytes();
+        return computeRowBytes(dimension, hasOptimizerState);
+    }
+
+    /** Is not in {@link RowFormat}, because that needs the vector module, which a coordinator's JVM lacks. */
+    static int computeRowBytes(int dimension, boolean hasOptimizerState) {
+        int fieldBytes = RowFormat.WEIGHTS_OFFSET + (dimension + 1) * Short.BYTES + Byte.BYTES;
+        return Math.ceilDiv(fieldBytes, Integer.BYTES) * Integer.BYTES
+                + (hasOptimizerState ? RowFormat.OPTIMIZER_BYTES : 0);
     }
 
     private long computeSegmentBytes(int rowCount) {
