@@ -8,19 +8,10 @@ import com.google.common.net.HostAndPort;
 import com.typesafe.config.Config;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.Role;
-import java.time.Duration;
 import java.util.List;
 
 /** The {@code node} section of the configuration, and {@code cluster.coordinators}. */
-record NodeSettings(
-        Role role,
-        String name,
-        String host,
-        int port,
-        String machine,
-        List<String> coordinators,
-        Duration maxWarmUp,
-        boolean warmUpRequests) {
+record NodeSettings(Role role, String name, String host, int port, String machine, List<String> coordinators) {
     private static final ImmutableList<Role> ROLES =
             ImmutableList.of(Role.COORDINATOR, Role.STORAGE, Role.INGEST, Role.TRAINER, Role.REPLICA);
 
@@ -31,7 +22,6 @@ record NodeSettings(
                 name);
         checkArgument(
                 !coordinators.isEmpty(), "cluster.coordinators is empty; expected the host:port of each coordinator");
-        checkArgument(!maxWarmUp.isNegative(), "node.max_warm_up is %s; expected 0s or more", maxWarmUp);
     }
 
     static NodeSettings fromConfig(Config config) {
@@ -49,9 +39,7 @@ record NodeSettings(
                 host,
                 config.getInt("node.port"),
                 machine.isEmpty() ? host : machine,
-                config.getStringList("cluster.coordinators"),
-                config.getDuration("node.max_warm_up"),
-                config.getBoolean("node.warm_up_requests"));
+                config.getStringList("cluster.coordinators"));
     }
 
     int getPublicPort() {

@@ -11,6 +11,7 @@ import dev.tuvalu.core.storage.Storage;
 import dev.tuvalu.frontend.FrontendSettings;
 import dev.tuvalu.frontend.NodeServices;
 import dev.tuvalu.frontend.PublicServer;
+import dev.tuvalu.node.warmup.WarmUp;
 import dev.tuvalu.storage.CoordinatorServer;
 import dev.tuvalu.storage.StorageClient;
 import dev.tuvalu.storage.StorageServer;
@@ -27,6 +28,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 
 /** Runs one node in this process, on real threads, sockets and disks. */
@@ -68,8 +70,8 @@ public final class Nodes implements AutoCloseable {
         if (settings.role() == Role.COORDINATOR) {
             resources.addResource(CoordinatorServer.start(config));
         }
-        var warmUp = new WarmUp(settings, config);
-        CompletableFuture<Void> kernels = warmUp.compileKernels();
+        var warmUp = new WarmUp(config);
+        CompletableFuture<Void> kernels = warmUp.compileKernels(settings.role());
         var security = SecuritySettings.fromConfig(config);
         int coreCount =
                 settings.role() == Role.COORDINATOR ? 1 : Runtime.getRuntime().availableProcessors();
@@ -99,19 +101,18 @@ public final class Nodes implements AutoCloseable {
         NodeServices services = switch (settings.role()) {
             case INGEST -> assembler.startIngest(connectStorage(metrics));
             case TRAINER -> assembler.startTrainer(connectStorage(metrics), new TableMemory());
-            default -> startReplica(assembler, warmUp, coreCount);
+            default -> startReplica(assembler, warmUp, metrics);
         };
         var frontend = FrontendSettings.fromConfig(config, settings.host(), settings.getPublicPort());
         resources.addResource(PublicServer.start(frontend, context.schema(), metrics, services));
         return assembler.getStarted();
     }
 
-    private static NodeServices startReplica(RoleAssembler assembler, WarmUp warmUp, int coreCount) {
-        CompletableFuture<Void> compiled = warmUp.compileRequestPath();
-        if (coreCount == 1) {
-            compiled = compiled.thenRun(CompilerPriority::lowerPriority);
-        }
-        return assembler.startReplica(new TableMemory(), compiled::isDone);
+    private static NodeServices startReplica(RoleAssembler assembler, WarmUp warmUp, MeterRegistry metrics) {
+        var isWarm = new AtomicBoolean();
+        NodeServices services = assembler.startReplica(new TableMemory(), isWarm::get);
+        var _ = warmUp.compileRequestPath(services.admin(), metrics).whenComplete((_, _) -> isWarm.set(true));
+        return services;
     }
 
     private PrometheusMeterRegistry createMetrics(NettyTransport transport) {

@@ -98,18 +98,19 @@ public final class RoleAssembler {
         return new NodeServices(admin, null, null, trainer.getRowService());
     }
 
-    /** Until {@code isWarm}, the replica loads its shards but reports none, so no client, peer or follower uses it. */
+    /** While its gate is closed, the replica loads its shards but reports none, so no client, peer or follower uses it. */
     public NodeServices startReplica(TableMemory memory, BooleanSupplier isWarm) {
         var replica = new ReplicaNode(context, cluster, memory);
+        var gate = new ColdReplicaGate(context.name(), cluster, isWarm);
         MembershipClient membership = joinCluster(
                 replica::start,
                 () -> replica.getStore()
                         .addMemoryReport(
-                                isWarm.getAsBoolean() ? replica.createReport() : NodeReport.getDefaultInstance()));
+                                gate.isOpen() ? replica.createReport() : NodeReport.getDefaultInstance()));
         var capacity = new CapacityReporter(context, cluster, replica.getStore(), Role.REPLICA);
         var admin = createAdmin(
                 membership,
-                () -> isWarm.getAsBoolean() && replica.isReady(),
+                () -> gate.isOpen() && replica.isReady(),
                 () -> capacity.addCapacity(replica.buildStatus()),
                 replica.getStore());
         return new NodeServices(admin, null, replica.getService(), replica.getService());

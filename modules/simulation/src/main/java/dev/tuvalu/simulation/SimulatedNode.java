@@ -34,6 +34,7 @@ public final class SimulatedNode {
     private final List<String> coordinators;
     private final SimulatedProcess process;
     private @Nullable NodeServices services;
+    private boolean isWarm = true;
     private Supplier<ClusterView> view = () -> ClusterView.EMPTY;
 
     SimulatedNode(Simulator simulator, Config config, String name, Role role, List<String> coordinators) {
@@ -53,6 +54,11 @@ public final class SimulatedNode {
 
     public Role getRole() {
         return member.getRole();
+    }
+
+    /** Sets whether a replica's warm-up has ended, which lasts across restarts. */
+    public void setWarm(boolean warm) {
+        isWarm = warm;
     }
 
     public SimulatedProcess getProcess() {
@@ -115,7 +121,7 @@ public final class SimulatedNode {
             case COORDINATOR -> assembler.startCoordinator(started.getStorage());
             case INGEST -> services = assembler.startIngest(started.getStorage());
             case TRAINER -> services = assembler.startTrainer(started.getStorage(), new TableMemory());
-            default -> services = assembler.startReplica(new TableMemory(), () -> true);
+            default -> services = assembler.startReplica(new TableMemory(), () -> isWarm);
         }
     }
 }

@@ -1,5 +1,6 @@
-package dev.tuvalu.node;
+package dev.tuvalu.node.warmup;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.base.Stopwatch;
@@ -7,13 +8,16 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.typesafe.config.Config;
 import com.typesafe.config.ConfigFactory;
 import dev.tuvalu.core.data.Schema;
+import dev.tuvalu.core.proto.Role;
+import dev.tuvalu.core.service.AdminService;
 import dev.tuvalu.model.learning.Evaluator;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import javax.management.JMException;
 import javax.management.ObjectName;
 import org.slf4j.Logger;
@@ -21,10 +25,10 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs a role's work on synthetic rows until the JIT has compiled it. The vector code comes first, because it is several
- * hundred times slower before. While a replica loads its shards, it then serves a {@link LoopbackCluster}; otherwise the
+ * hundred times slower before. While a replica loads its shards, it then calls a {@link LoopbackServer}; otherwise the
  * compilers would compete with its first minutes of requests. See journal/warm-up.md.
  */
-final class WarmUp {
+public final class WarmUp {
     private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);
     private static final Config SMALL_TABLE =
             ConfigFactory.parseString("table { segments = 4, max_rows = 0, max_memory = 0 }");
@@ -34,38 +38,50 @@ final class WarmUp {
     /** The kernels loop, so few calls reach the optimizing compiler's threshold. */
     private static final int IDLE_KERNEL_ROUNDS = 64;
 
-    /** A method without loops reaches that threshold after 5,000 calls, and a round has 16 requests. */
+    /** A method without loops reaches that threshold after 5,000 calls, and a round has 16 requests per protocol. */
     private static final int IDLE_REQUEST_ROUNDS = 320;
 
     /** Leaves a shared core to the compilers, but is below the 50 ms after which they drop an unused method's task. */
     private static final Duration COMPILATION_PAUSE = Duration.ofMillis(15);
 
-    private final NodeSettings settings;
+    /** Real requests compile the same code and need the CPU, so each one suspends the synthetic ones this long. */
+    private static final Duration TRAFFIC_PAUSE = Duration.ofSeconds(1);
+
+    private final Duration maxDuration;
     private final Config config;
     private final Stopwatch stopwatch = Stopwatch.createStarted();
     private final SplittableRandom random = new SplittableRandom(1);
     private long timestampMillis;
+    private long seenRequestCount;
 
     /** Starts the time limit {@code node.max_warm_up}, which covers both phases. */
-    WarmUp(NodeSettings settings, Config nodeConfig) {
-        this.settings = settings;
+    public WarmUp(Config nodeConfig) {
+        this.maxDuration = nodeConfig.getDuration("node.max_warm_up");
+        checkArgument(!maxDuration.isNegative(), "node.max_warm_up is %s; expected 0s or more", maxDuration);
         this.config = SMALL_TABLE.withFallback(nodeConfig);
     }
 
     /** Compiles the role's vector code, if it has any. */
-    CompletableFuture<Void> compileKernels() {
-        return switch (settings.role()) {
+    public CompletableFuture<Void> compileKernels(Role role) {
+        return switch (role) {
             case REPLICA -> startPhase("vector code", this::compileReplicaKernels);
             case TRAINER -> startPhase("vector code", this::compileTrainerKernels);
             default -> completedFuture(null);
         };
     }
 
-    /** Compiles the rest of a replica's request path, after {@link #compileKernels} has completed. */
-    CompletableFuture<Void> compileRequestPath() {
-        return settings.warmUpRequests()
-                ? startPhase("request path", this::serveLoopbackCluster)
+    /**
+     * Compiles the rest of a replica's request path, after {@link #compileKernels} has completed.
+     *
+     * @param metrics the node's registry, which shows whether real requests arrive
+     */
+    public CompletableFuture<Void> compileRequestPath(AdminService admin, MeterRegistry metrics) {
+        CompletableFuture<Void> compiled = config.getBoolean("node.warm_up_requests")
+                ? startPhase("request path", () -> callLoopbackServer(admin, metrics))
                 : completedFuture(null);
+        return Runtime.getRuntime().availableProcessors() == 1
+                ? compiled.thenRun(CompilerPriority::lowerPriority)
+                : compiled;
     }
 
     private CompletableFuture<Void> startPhase(String name, Runnable phase) {
@@ -83,49 +99,60 @@ final class WarmUp {
 
     private void compileReplicaKernels() {
         try (var workload = new ReplicaWorkload(config)) {
-            repeatKernelRound(workload::runRound);
+            repeatUntilCompiled(workload::runRound, IDLE_KERNEL_ROUNDS);
         }
     }
 
     private void compileTrainerKernels() {
         var ids = new long[Schema.fromConfig(config).getFeatureCount()];
         try (var evaluator = new Evaluator(config)) {
-            repeatKernelRound(() -> trainStep(evaluator, ids));
+            repeatUntilCompiled(() -> trainStep(evaluator, ids), IDLE_KERNEL_ROUNDS);
         }
     }
 
     /** The node has already joined, and a failure here only costs latency. */
-    private void serveLoopbackCluster() {
-        try (var cluster = new LoopbackCluster(config)) {
-            repeatUntilCompiled(cluster::runRound, IDLE_REQUEST_ROUNDS);
+    private void callLoopbackServer(AdminService admin, MeterRegistry metrics) {
+        try (var server = new LoopbackServer(config, admin)) {
+            repeatUntilCompiled(
+                    () -> {
+                        while (admin.isReady() && hasNewRequests(metrics) && hasTimeLeft()) {
+                            Uninterruptibles.sleepUninterruptibly(TRAFFIC_PAUSE);
+                        }
+                        server.runRound();
+                    },
+                    IDLE_REQUEST_ROUNDS);
         } catch (RuntimeException error) {
-            LOGGER.warn("The warm-up cannot serve its synthetic requests", error);
+            LOGGER.warn("A synthetic request of the warm-up failed", error);
         }
     }
 
-    private void repeatKernelRound(Runnable round) {
-        repeatUntilCompiled(
-                () -> {
-                    round.run();
-                    return true;
-                },
-                IDLE_KERNEL_ROUNDS);
+    private boolean hasNewRequests(MeterRegistry metrics) {
+        long previousCount = seenRequestCount;
+        seenRequestCount = countScoringRequests(metrics);
+        return seenRequestCount > previousCount;
     }
 
-    /** Compilation is asynchronous, so only the rounds that succeed and leave the compilers idle are counted. */
-    private void repeatUntilCompiled(BooleanSupplier round, int requiredRoundCount) {
+    static long countScoringRequests(MeterRegistry metrics) {
+        return metrics.find("tuvalu.api.request.duration").tag("operation", "score").timers().stream()
+                .mapToLong(Timer::count)
+                .sum();
+    }
+
+    /** Compilation is asynchronous, so only the rounds that leave the compilers idle are counted. */
+    private void repeatUntilCompiled(Runnable round, int requiredRoundCount) {
         int idleRoundCount = 0;
         while (idleRoundCount < requiredRoundCount && hasTimeLeft()) {
-            if (round.getAsBoolean() && !isCompiling()) {
-                idleRoundCount++;
-            } else {
+            round.run();
+            if (isCompiling()) {
                 Uninterruptibles.sleepUninterruptibly(COMPILATION_PAUSE);
+            } else {
+                idleRoundCount++;
             }
         }
     }
 
     private boolean hasTimeLeft() {
-        return stopwatch.elapsed().compareTo(settings.maxWarmUp()) < 0;
+        return stopwatch.elapsed().compareTo(maxDuration) < 0;
     }
 
     /** {@code Compiler.queue} lists each running and queued task as {@code class::method}. */

@@ -1,4 +1,4 @@
-package dev.tuvalu.node;
+package dev.tuvalu.node.warmup;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 

@@ -1,10 +1,17 @@
-package dev.tuvalu.node;
+package dev.tuvalu.node.warmup;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
 import com.typesafe.config.Config;
+import dev.tuvalu.api.v1.Column;
+import dev.tuvalu.api.v1.ScoreRequest;
+import dev.tuvalu.api.v1.ScoreResponse;
+import dev.tuvalu.api.v1.VersionVector;
 import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowBatch;
 import dev.tuvalu.core.data.Schema;
+import dev.tuvalu.core.service.ScoringService;
 import dev.tuvalu.model.DenseNetwork;
 import dev.tuvalu.model.ModelSettings;
 import dev.tuvalu.model.Scorer;
@@ -19,15 +26,17 @@ import dev.tuvalu.table.TableSettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** A replica's work on a private table, for {@link WarmUp}: applying steps, reading rows and scoring. */
-final class ReplicaWorkload implements AutoCloseable {
+/** A replica's work on private tables: applying steps, reading rows and scoring. Not thread-safe. */
+final class ReplicaWorkload implements ScoringService, AutoCloseable {
+    static final int MAX_CANDIDATES = 400;
+
     private static final int ROW_COUNT = 300;
     private static final int STEP_COUNT = 4;
     private static final int REQUEST_COUNT = 16;
-    private static final int MAX_CANDIDATES = 200;
 
     private final TableMemory memory = new TableMemory();
     private final SplittableRandom random = new SplittableRandom(1);
@@ -41,6 +50,7 @@ final class ReplicaWorkload implements AutoCloseable {
     private final DenseNetwork network;
     private final RowBatch rows;
     private final int[] rowIndexes;
+    private final ShardTable servedTable;
 
     ReplicaWorkload(Config config) {
         Schema schema = Schema.fromConfig(config);
@@ -56,21 +66,47 @@ final class ReplicaWorkload implements AutoCloseable {
         encodeSteps(
                 new StepEncoder(schema, tableSettings),
                 ShardTable.createEmpty(tableSettings.createLayout(schema, true), memory));
+        servedTable = replaySteps();
     }
 
     /** Replays the steps on a new table, because a step is valid for one version only, and then scores from it. */
     void runRound() {
-        try (ShardTable table = ShardTable.createEmpty(layout, memory)) {
-            steps.forEach(step -> table.applyStep(table.getMinVersion() + 1, 0, step, ByteString.EMPTY));
+        try (ShardTable table = replaySteps()) {
             for (int request = 0; request < REQUEST_COUNT; request++) {
-                scoreRequest(new ShardTable[] {table, null, table});
+                computeScores(table, random.nextInt(MAX_CANDIDATES / 2) + 1);
             }
         }
+    }
+
+    /** Scores random rows, as many as the request has candidates. */
+    @Override
+    public CompletableFuture<ScoreResponse> scoreCandidates(ScoreRequest request) {
+        int candidateCount = request.getColumnsList().stream()
+                .mapToInt(Column::getIdsCount)
+                .max()
+                .orElseThrow();
+        computeScores(servedTable, candidateCount);
+        var response = ScoreResponse.newBuilder()
+                .setVersions(VersionVector.newBuilder().addShards(0).addVersions(STEP_COUNT))
+                .setDenseVersion(STEP_COUNT)
+                .setAgeMs(random.nextInt(500))
+                .setTokenReflected(true)
+                .setReplica("warm-up");
+        for (int index = 0; index < candidateCount; index++) {
+            response.addScores(scores[index]);
+        }
+        return completedFuture(response.build());
     }
 
     @Override
     public void close() {
         memory.close();
+    }
+
+    private ShardTable replaySteps() {
+        ShardTable table = ShardTable.createEmpty(layout, memory);
+        steps.forEach(step -> table.applyStep(table.getMinVersion() + 1, 0, step, ByteString.EMPTY));
+        return table;
     }
 
     private void encodeSteps(StepEncoder encoder, ShardTable owner) {
@@ -86,8 +122,8 @@ final class ReplicaWorkload implements AutoCloseable {
     }
 
     /** A branch that the warm-up never took would discard the compiled code, so some rows and shards are absent. */
-    private void scoreRequest(@Nullable ShardTable[] tables) {
-        int candidateCount = random.nextInt(MAX_CANDIDATES) + 1;
+    private void computeScores(ShardTable table, int candidateCount) {
+        @Nullable ShardTable[] tables = {table, null, table};
         keys.clear();
         for (int key = 0; key < featureCount * candidateCount; key++) {
             keys.add(0, random.nextInt(2 * ROW_COUNT));

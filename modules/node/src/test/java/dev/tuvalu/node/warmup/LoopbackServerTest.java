@@ -1,0 +1,41 @@
+package dev.tuvalu.node.warmup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.typesafe.config.Config;
+import com.typesafe.config.ConfigFactory;
+import dev.tuvalu.core.security.SecretFiles;
+import dev.tuvalu.core.service.AdminService;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LoopbackServerTest {
+    private static final int ROUND_COUNT = 10;
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "model.features=[item]", "features.clip.side=request, model.dimension=3"})
+    void everyGrpcAndHttpRequestSucceeds(String schemaOverrides, @TempDir Path directory) {
+        Path secret = directory.resolve("secret");
+        SecretFiles.writePrivateFile(secret, "s".repeat(43));
+        Config config = ConfigFactory.parseString(schemaOverrides)
+                .withFallback(ConfigFactory.parseMap(
+                        Map.of("security.api_token_file", secret.toString(), "table.segments", 4)))
+                .withFallback(ConfigFactory.load());
+        // Scoring needs only the readiness of the node.
+        var admin = (AdminService) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {AdminService.class}, (_, _, _) -> true);
+
+        try (var server = new LoopbackServer(config, admin)) {
+            for (int round = 0; round < ROUND_COUNT; round++) {
+                server.runRound();
+            }
+
+            assertThat(WarmUp.countScoringRequests(server.getMetrics()))
+                    .isEqualTo(ROUND_COUNT * 2 * SyntheticClient.REQUESTS_PER_PROTOCOL);
+        }
+    }
+}
