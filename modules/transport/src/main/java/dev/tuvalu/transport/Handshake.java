@@ -39,7 +39,10 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // The void promise reports a failed write to the pipeline.
 final class Handshake extends ByteToMessageDecoder {
     static final int MAGIC = 0x54555641;
-    static final int PROTOCOL_VERSION = 1;
+
+    /** Raised in each release that changes any message between nodes. Release 0.1.0 has version 1. */
+    static final int PROTOCOL_VERSION = 2;
+
     static final int NONCE_BYTES = 32;
     static final int GREETING_BYTES = Integer.BYTES + Integer.BYTES + Byte.BYTES + NONCE_BYTES;
     static final int PROOF_BYTES = 32;
@@ -125,7 +128,9 @@ final class Handshake extends ByteToMessageDecoder {
         }
         if (version != PROTOCOL_VERSION) {
             throw new ProtocolException(
-                    "the peer's protocol version is %d; expected %d".formatted(version, PROTOCOL_VERSION));
+                    ("the peer's protocol version is %d; expected %d. It runs another release of Tuvalu, and all nodes of a"
+                                    + " cluster must be upgraded together")
+                            .formatted(version, PROTOCOL_VERSION));
         }
         peerGreeting = greetingBytes;
         if (client) {

@@ -63,7 +63,8 @@ class AuthenticationTest extends TransportFixture {
                                 .putInt(99)
                                 .array());
 
-                assertFailure(call, ErrorCode.UNAVAILABLE, "protocol version is 99; expected 1");
+                assertFailure(
+                        call, ErrorCode.UNAVAILABLE, "protocol version is 99; expected 2. It runs another release");
             }
         }
     }
