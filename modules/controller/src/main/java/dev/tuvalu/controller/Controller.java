@@ -1,5 +1,7 @@
 package dev.tuvalu.controller;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.controller.PlacementPlanner.Observation;
@@ -93,13 +95,17 @@ public final class Controller {
         cluster.addListener(responder::sendHeldResponses);
     }
 
-    public void start() {
+    public void start(String clusterId) {
+        membership.start(clusterId);
         context.transport().register(HeartbeatResponder.HEARTBEAT, request -> {
+            if (!request.getClusterId().equals(clusterId)) {
+                return completedFuture(
+                        HeartbeatResponse.newBuilder().setClusterId(clusterId).build());
+            }
             var response = new CompletableFuture<HeartbeatResponse>();
             loop.execute(() -> handleHeartbeat(request, response));
             return response;
         });
-        membership.start();
         loop.execute(this::readPlan);
     }
 

@@ -50,6 +50,7 @@ final class HeartbeatResponder {
     private void sendResponse(HeldResponse held) {
         long version = membership.getPlan().getVersion();
         HeartbeatResponse.Builder response = HeartbeatResponse.newBuilder()
+                .setClusterId(membership.getClusterId())
                 .setActing(isActing.getAsBoolean())
                 .setPlacementVersion(version);
         if (version > held.nodeVersion()) {

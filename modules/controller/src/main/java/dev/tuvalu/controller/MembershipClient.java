@@ -34,6 +34,7 @@ public final class MembershipClient {
     private final List<String> controllerAddresses;
     private final Supplier<NodeReport> reportSupplier;
     private final ControllerSettings settings;
+    private final ForeignCoordinators foreignCoordinators;
     private final HeartbeatRequest.Builder heartbeat = HeartbeatRequest.newBuilder();
     private Plan plan = Plan.EMPTY;
     private ByteString storedPlan = ByteString.EMPTY;
@@ -54,10 +55,13 @@ public final class MembershipClient {
         this.self = self;
         this.controllerAddresses = List.copyOf(controllerAddresses);
         this.reportSupplier = reportSupplier;
+        this.foreignCoordinators = new ForeignCoordinators(controllerAddresses.size());
         this.settings = ControllerSettings.fromConfig(context.config());
     }
 
-    public void start() {
+    /** Heartbeats carry {@code clusterId} themselves, so the context's transport must reach the nodes of any cluster. */
+    public void start(String clusterId) {
+        heartbeat.setClusterId(clusterId);
         loop.execute(() -> {
             heartbeat.setIncarnation(loop.getRandom().nextLong());
             controllerHeardAtNanos = loop.getNanos();
@@ -94,6 +98,10 @@ public final class MembershipClient {
     /** Returns the latest committed plan that this node knows. */
     Plan getPlan() {
         return plan;
+    }
+
+    String getClusterId() {
+        return heartbeat.getClusterId();
     }
 
     ByteString getStoredPlan() {
@@ -133,13 +141,21 @@ public final class MembershipClient {
             loop.onComplete(
                     context.transport()
                             .call(address, HeartbeatResponder.HEARTBEAT, request, settings.getTimeout(self.getRole())),
-                    this::handleResponse,
-                    error -> LOGGER.debug("A heartbeat to {} failed: {}", address, error.getMessage()));
+                    response -> handleResponse(address, response),
+                    error -> {
+                        foreignCoordinators.removeCoordinator(address);
+                        LOGGER.debug("A heartbeat to {} failed: {}", address, error.getMessage());
+                    });
         }
         loop.schedule(settings.getHeartbeatInterval(self.getRole()), this::sendHeartbeats);
     }
 
-    private void handleResponse(HeartbeatResponse response) {
+    private void handleResponse(String address, HeartbeatResponse response) {
+        if (!response.getClusterId().equals(heartbeat.getClusterId())) {
+            foreignCoordinators.addCoordinator(address, response.getClusterId(), heartbeat.getClusterId());
+            return;
+        }
+        foreignCoordinators.removeCoordinator(address);
         if (response.getActing() && response.getPlacementVersion() >= plan.getVersion()) {
             controllerHeardAtNanos = loop.getNanos();
         }

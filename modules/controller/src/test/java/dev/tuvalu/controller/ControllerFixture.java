@@ -23,6 +23,7 @@ import java.util.function.BooleanSupplier;
 final class ControllerFixture {
     static final List<String> COORDINATORS = List.of("coordinator-0", "coordinator-1", "coordinator-2");
 
+    private static final String CLUSTER_ID = "cluster";
     private static final Duration LOAD_TIME = Duration.ofMillis(700);
 
     /** The state of one start of a process. */
@@ -46,10 +47,10 @@ final class ControllerFixture {
             if (self.getRole() == Role.COORDINATOR) {
                 controller =
                         new Controller(context, cluster, process.getStorage().metadata(), self, COORDINATORS);
-                controller.start();
+                controller.start(CLUSTER_ID);
             } else {
                 membership = new MembershipClient(context, cluster, self, COORDINATORS, this::createReport);
-                membership.start();
+                membership.start(CLUSTER_ID);
             }
         }
 

@@ -87,7 +87,7 @@ public final class FixedSettingsGuard {
                 context, attempt -> fetchSettings(context, coordinators.get(attempt % coordinators.size())));
     }
 
-    static CompletableFuture<FixedSettings> fetchSettings(NodeContext context, String coordinator) {
+    private static CompletableFuture<FixedSettings> fetchSettings(NodeContext context, String coordinator) {
         return context.transport()
                 .call(coordinator, GET_FIXED_SETTINGS, Empty.getDefaultInstance(), Duration.ofMillis(500));
     }

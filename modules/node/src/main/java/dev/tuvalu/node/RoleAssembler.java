@@ -27,12 +27,13 @@ import dev.tuvalu.trainer.TrainerNode;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Connects the protocols of each role. It does no I/O, so real processes and the simulator share it. */
 public final class RoleAssembler {
-    /** Reaches the nodes of any cluster, and so serves only to learn and watch the cluster's ID. */
+    /** Reaches the nodes of any cluster, and so serves only to learn the cluster's ID and for heartbeats. */
     private final NodeContext unboundContext;
 
     private final ClusterTransport transport;
@@ -61,12 +62,12 @@ public final class RoleAssembler {
     }
 
     public void startCoordinator(Storage storage) {
-        var controller = new Controller(context, cluster, storage.metadata(), self, coordinators);
+        var controller = new Controller(unboundContext, cluster, storage.metadata(), self, coordinators);
         var sealer = new LogSealer(context, cluster, storage);
         var collector = new LedgerCollector(storage, context.controlLoop(), LogSettings.fromConfig(context.config()));
-        startAfter(FixedSettingsGuard.checkCoordinator(unboundContext, storage.metadata()), () -> {
+        startAfter(FixedSettingsGuard.checkCoordinator(unboundContext, storage.metadata()), clusterId -> {
             sealer.start();
-            controller.start();
+            controller.start(clusterId);
             collector.start(controller::isActing);
             NodeSampler.registerHandler(
                     context, () -> StatusResponse.newBuilder().setReady(true).build());
@@ -134,22 +135,21 @@ public final class RoleAssembler {
     }
 
     private MembershipClient joinCluster(Runnable startRole, Supplier<NodeReport> createReport) {
-        var membership = new MembershipClient(context, cluster, self, coordinators, createReport);
-        startAfter(FixedSettingsGuard.checkMember(unboundContext, coordinators), () -> {
+        var membership = new MembershipClient(unboundContext, cluster, self, coordinators, createReport);
+        startAfter(FixedSettingsGuard.checkMember(unboundContext, coordinators), clusterId -> {
             startRole.run();
-            membership.start();
+            membership.start(clusterId);
         });
         return membership;
     }
 
-    private void startAfter(CompletableFuture<FixedSettings> settingsCheck, Runnable startRole) {
+    private void startAfter(CompletableFuture<FixedSettings> settingsCheck, Consumer<String> startRole) {
         context.controlLoop()
                 .onComplete(
                         settingsCheck,
                         settings -> {
                             transport.bindCluster(settings.getClusterId());
-                            new ClusterIdWatcher(unboundContext, coordinators, settings.getClusterId()).start();
-                            startRole.run();
+                            startRole.accept(settings.getClusterId());
                             started.complete(null);
                         },
                         started::completeExceptionally);

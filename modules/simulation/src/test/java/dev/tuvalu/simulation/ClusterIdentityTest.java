@@ -4,7 +4,6 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.protobuf.Empty;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.core.storage.MetadataStore.VersionedValue;
@@ -34,7 +33,14 @@ class ClusterIdentityTest {
     @Test
     void replicaThatHasNotNoticedTheReplacementNeitherJoinsNorFollows() {
         SimulatedNode oldReplica = scenario.cluster.getNode("replica-0");
-        scenario.network.dropRequests(oldReplica.getProcess(), request -> request instanceof Empty);
+        // It reaches only the acting controller, which is not a majority of the coordinators.
+        String controller = scenario.cluster.getView().getPlacement().getController();
+        for (SimulatedNode coordinator : scenario.cluster.listNodes(Role.COORDINATOR)) {
+            scenario.network.setPartitioned(
+                    oldReplica.getProcess(),
+                    coordinator.getProcess(),
+                    !coordinator.getName().equals(controller));
+        }
 
         replaceClusterExcept(oldReplica);
         scenario.simulator.runFor(ofSeconds(15));
