@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -61,8 +62,9 @@ public final class Controller {
     private final String name;
     private final int controllerCount;
     private final ControllerSettings settings;
-    private final PlacementPlanner planner;
+    private final Supplier<PlacementPlanner> planner;
     private final RowCapacityPlanner capacityPlanner;
+    private final ClusterRecorder recorder;
     private final MembershipClient membership;
     private final HeartbeatResponder responder;
     private final WriterQuarantine quarantine;
@@ -77,7 +79,12 @@ public final class Controller {
     private volatile boolean acting;
 
     public Controller(
-            NodeContext context, Cluster cluster, MetadataStore store, Member self, List<String> controllerAddresses) {
+            NodeContext context,
+            Cluster cluster,
+            MetadataStore store,
+            Member self,
+            List<String> controllerAddresses,
+            Supplier<NodeReport> reportSupplier) {
         this.context = context;
         this.loop = context.controlLoop();
         this.store = store;
@@ -85,12 +92,17 @@ public final class Controller {
         this.controllerCount = controllerAddresses.size();
         this.settings = ControllerSettings.fromConfig(context.config());
         this.quarantine = new WriterQuarantine(settings.failureTimeout());
-        this.planner = new PlacementPlanner(
-                settings, context.schema().shardCount(), context.schema().partitionCount());
+        this.planner = context.liveConfig()
+                .followConfig(config -> new PlacementPlanner(
+                        ControllerSettings.fromConfig(config),
+                        context.schema().shardCount(),
+                        context.schema().partitionCount()));
         this.capacityPlanner = new RowCapacityPlanner(
-                context.schema(), TableSettings.fromConfig(context.config()), settings.servingCopies());
-        NodeReport report = NodeReport.newBuilder().setReady(true).build();
-        this.membership = new MembershipClient(context, cluster, self, controllerAddresses, () -> report);
+                context.schema(),
+                TableSettings.fromConfig(context.config()),
+                () -> planner.get().settings().servingCopies());
+        this.recorder = new ClusterRecorder(context.config(), settings.failureTimeout(), loop.getNanos());
+        this.membership = new MembershipClient(context, cluster, self, controllerAddresses, reportSupplier);
         this.responder = new HeartbeatResponder(membership, () -> acting && isNamed());
         cluster.addListener(responder::sendHeldResponses);
     }
@@ -170,8 +182,9 @@ public final class Controller {
                 .filter(liveness::isExpectedBack)
                 .collect(Collectors.toSet());
         Set<String> quarantined = quarantine.updateQuarantines(plan.placement(), nodes, nowNanos);
-        Plan next = planner.computePlan(plan, new Observation(name, nodes, quarantined, reserved));
+        Plan next = planner.get().computePlan(plan, new Observation(name, nodes, quarantined, reserved));
         next = capacityPlanner.addRowCapacity(plan, next, nodes, nowNanos);
+        next = recorder.addRecord(plan.placement(), next, nodes, nowNanos);
         plannedAtNanos = nowNanos;
         long intervalNanos = Math.max(MIN_WRITE_INTERVAL.toNanos(), WRITE_INTERVAL_PER_MEMBER.toNanos() * nodes.size());
         if (isUrgent(plan.placement(), next.placement())) {
@@ -202,6 +215,8 @@ public final class Controller {
                 store.compareAndSet(PLACEMENT_PATH, previous.getVersion() - 1, bytes),
                 version -> {
                     logChanges(previous.placement(), next.placement());
+                    recorder.recordWrite(
+                            previous.placement().getRecord(), next.placement().getRecord(), loop.getNanos());
                     applyStoredValue(new VersionedValue(bytes, version));
                 },
                 _ -> readPlan());

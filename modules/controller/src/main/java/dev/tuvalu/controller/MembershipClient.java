@@ -1,6 +1,7 @@
 package dev.tuvalu.controller;
 
 import com.google.protobuf.ByteString;
+import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.controller.proto.HeartbeatRequest;
 import dev.tuvalu.controller.proto.HeartbeatResponse;
@@ -10,9 +11,14 @@ import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.NodeReport;
 import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.core.runtime.LiveConfig;
 import dev.tuvalu.core.runtime.NodeContext;
 import io.micrometer.core.instrument.Gauge;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,6 +42,8 @@ public final class MembershipClient {
     private final ControllerSettings settings;
     private final ForeignCoordinators foreignCoordinators;
     private final HeartbeatRequest.Builder heartbeat = HeartbeatRequest.newBuilder();
+    private final Map<String, String> ownSettings;
+    private final Set<String> removedMembers = new ConcurrentSkipListSet<>();
     private Plan plan = Plan.EMPTY;
     private ByteString storedPlan = ByteString.EMPTY;
     private long refusedVersion;
@@ -55,6 +63,8 @@ public final class MembershipClient {
         this.self = self;
         this.controllerAddresses = List.copyOf(controllerAddresses);
         this.reportSupplier = reportSupplier;
+        this.ownSettings = SharedSettings.selectValues(
+                SharedSettings.listValues(context.liveConfig().getOwnConfig()), self.getRole());
         this.foreignCoordinators = new ForeignCoordinators(controllerAddresses.size());
         this.settings = ControllerSettings.fromConfig(context.config());
     }
@@ -65,7 +75,9 @@ public final class MembershipClient {
         loop.execute(() -> {
             heartbeat.setIncarnation(loop.getRandom().nextLong());
             controllerHeardAtNanos = loop.getNanos();
-            Gauge.builder("tuvalu.controller.silence", () -> (loop.getNanos() - controllerHeardAtNanos) / 1e9)
+            Gauge.builder(
+                            "tuvalu.controller.silence",
+                            () -> getControllerResponseAge().toNanos() / 1e9)
                     .description("Time since an acting controller last answered this node")
                     .baseUnit("seconds")
                     .register(context.metrics());
@@ -81,18 +93,30 @@ public final class MembershipClient {
     /** Returns whether no other node depends on this one. The last node of a role never reaches this state. */
     public boolean isDrained() {
         ClusterView view = cluster.getView();
-        String name = self.getName();
-        Member member = view.findMember(name);
-        return drainRequested
-                && member != null
-                && member.getDraining()
-                && view.getPlacement().getPartitionsList().stream()
-                        .noneMatch(partition -> partition.getLeader().equals(name)
-                                || partition.getWorker().equals(name))
-                && view.getPlacement().getShardsList().stream()
-                        .noneMatch(shard -> shard.getOwner().equals(name)
-                                || shard.getStandbysList().contains(name)
-                                || shard.getLoadedList().contains(name));
+        Member member = view.findMember(self.getName());
+        return drainRequested && member != null && member.getDraining() && !view.hasWork(self.getName());
+    }
+
+    /**
+     * Makes the controller forget a missing member, and returns whether it has. The request lasts until then.
+     *
+     * @throws TuvaluException if the named node is alive, or this node has no placement
+     */
+    public boolean removeMember(String name) {
+        ClusterView view = cluster.requireView();
+        if (view.findMember(name) != null) {
+            throw new TuvaluException(
+                    ErrorCode.INVALID_ARGUMENT, "Node %s is alive; drain it instead of removing it".formatted(name));
+        }
+        if (view.isMissing(name)) {
+            removedMembers.add(name);
+        }
+        return !view.isMissing(name);
+    }
+
+    /** Returns the time since an acting controller last responded, or since the start. */
+    public Duration getControllerResponseAge() {
+        return Duration.ofNanos(loop.getNanos() - controllerHeardAtNanos);
     }
 
     /** Returns the latest committed plan that this node knows. */
@@ -114,10 +138,21 @@ public final class MembershipClient {
         if (decoded.getVersion() <= plan.getVersion()) {
             return;
         }
+        Map<String, String> previousSettings = plan.placement().getRecord().getSettingsMap();
         plan = decoded;
         storedPlan = bytes;
         controllerHeardAtNanos = loop.getNanos();
+        if (!decoded.placement().hasRecord()) {
+            // No work starts before the shared settings are known. The controller's next version has them.
+            return;
+        }
+        Map<String, String> clusterSettings = decoded.placement().getRecord().getSettingsMap();
+        if (!clusterSettings.equals(previousSettings)) {
+            LiveConfig config = context.liveConfig();
+            config.updateConfig(SharedSettings.applyValues(config.getOwnConfig(), self.getRole(), clusterSettings));
+        }
         var view = new ClusterView(decoded.placement());
+        removedMembers.removeIf(name -> !view.isMissing(name));
         // A replica that was paused is listed again within moments, and must not discard its shards meanwhile.
         boolean awaitsRejoin = self.getRole() == Role.REPLICA
                 && view.findMember(self.getName()) == null
@@ -131,7 +166,9 @@ public final class MembershipClient {
         long silenceNanos = loop.getNanos() - controllerHeardAtNanos;
         HeartbeatRequest request = heartbeat
                 .setMember(self.toBuilder().setDraining(drainRequested).build())
-                .setReport(reportSupplier.get())
+                .setReport(reportSupplier.get().toBuilder()
+                        .putAllSettings(ownSettings)
+                        .addAllRemovedMembers(removedMembers))
                 .setSequence(heartbeat.getSequence() + 1)
                 .setPlacementVersion(getKnownVersion())
                 .setControllerSilent(silenceNanos

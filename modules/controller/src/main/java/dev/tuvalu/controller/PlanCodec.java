@@ -20,7 +20,10 @@ import java.util.zip.GZIPOutputStream;
 
 /** Converts a plan to the bytes that are stored and sent. The format is specified in {@code controller.proto}. */
 final class PlanCodec {
-    static final int FORMAT_VERSION = 1;
+    static final int FORMAT_VERSION = 2;
+
+    /** Lacks only the cluster record. */
+    private static final int MIN_FORMAT_VERSION = 1;
 
     private PlanCodec() {}
 
@@ -56,11 +59,11 @@ final class PlanCodec {
                     ErrorCode.INTERNAL, "Corrupt placement: sizeBytes=%d".formatted(bytes.size()), error);
         }
         Placement.Builder placement = stored.getPlacement().toBuilder();
-        if (placement.getFormatVersion() != FORMAT_VERSION) {
+        if (placement.getFormatVersion() < MIN_FORMAT_VERSION || placement.getFormatVersion() > FORMAT_VERSION) {
             throw new TuvaluException(
                     ErrorCode.INTERNAL,
-                    "Unsupported placement: formatVersion=%d, expected %d"
-                            .formatted(placement.getFormatVersion(), FORMAT_VERSION));
+                    "Unsupported placement: formatVersion=%d, expected %d to %d"
+                            .formatted(placement.getFormatVersion(), MIN_FORMAT_VERSION, FORMAT_VERSION));
         }
         List<String> names = Lists.transform(placement.getMembersList(), Member::getName);
         for (int shard = 0; shard < placement.getShardsCount(); shard++) {

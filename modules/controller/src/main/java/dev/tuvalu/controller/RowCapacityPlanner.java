@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -31,13 +32,13 @@ final class RowCapacityPlanner {
 
     private final MemoryRegistry registry = new MemoryRegistry();
     private final int shardCount;
-    private final int servingCopies;
+    private final IntSupplier servingCopiesSupplier;
     private final TableLayout trainerLayout;
     private final TableLayout replicaLayout;
 
-    RowCapacityPlanner(Schema schema, TableSettings tableSettings, int servingCopies) {
+    RowCapacityPlanner(Schema schema, TableSettings tableSettings, IntSupplier servingCopiesSupplier) {
         this.shardCount = schema.shardCount();
-        this.servingCopies = servingCopies;
+        this.servingCopiesSupplier = servingCopiesSupplier;
         this.trainerLayout = tableSettings.createLayout(schema, true);
         this.replicaLayout = tableSettings.createLayout(schema, false);
     }
@@ -87,6 +88,7 @@ final class RowCapacityPlanner {
     }
 
     private Optional<Capacity> computeReplicaCapacity(List<NodeMemory> replicas) {
+        int servingCopies = servingCopiesSupplier.getAsInt();
         if (servingCopies == 0) {
             return findSmallestCapacity(replicas, replica -> computeNodeCapacity(replica, shardCount, replicaLayout));
         }

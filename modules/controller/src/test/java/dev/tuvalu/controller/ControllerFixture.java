@@ -45,8 +45,8 @@ final class ControllerFixture {
             cluster = new Cluster(context.transport());
             cluster.addListener(this::applyView);
             if (self.getRole() == Role.COORDINATOR) {
-                controller =
-                        new Controller(context, cluster, process.getStorage().metadata(), self, COORDINATORS);
+                controller = new Controller(
+                        context, cluster, process.getStorage().metadata(), self, COORDINATORS, this::createReport);
                 controller.start(CLUSTER_ID);
             } else {
                 membership = new MembershipClient(context, cluster, self, COORDINATORS, this::createReport);

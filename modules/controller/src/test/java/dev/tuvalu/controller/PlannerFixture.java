@@ -56,8 +56,8 @@ final class PlannerFixture {
         var config = ConfigFactory.parseMap(Map.of("serving.copies", servingCopies, "cluster.shards", shardCount))
                 .withFallback(ConfigFactory.load());
         planner = new PlacementPlanner(ControllerSettings.fromConfig(config), shardCount, partitionCount);
-        capacityPlanner =
-                new RowCapacityPlanner(Schema.fromConfig(config), TableSettings.fromConfig(config), servingCopies);
+        capacityPlanner = new RowCapacityPlanner(
+                Schema.fromConfig(config), TableSettings.fromConfig(config), () -> servingCopies);
     }
 
     Node addNode(String name) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.tuvalu.api.Limits;
 import dev.tuvalu.core.data.Schema;
+import dev.tuvalu.core.service.IngestService;
 import io.grpc.Server;
 import io.grpc.netty.InternalNettyServerCredentials;
 import io.grpc.netty.NettyServerBuilder;
@@ -42,7 +43,9 @@ public final class PublicServer implements AutoCloseable {
         var access = new AccessControl(
                 settings.security().readApiToken(),
                 !address.isUnresolved() && address.getAddress().isLoopbackAddress());
-        var validator = new RequestValidator(schema);
+        IngestService ingest = services.ingest();
+        var validator =
+                new RequestValidator(schema, ingest == null ? schema.actionLabels()::keySet : ingest::getActionNames);
         var operations = new Operations(services, validator, settings.maxInFlightBytes(), metrics);
         bulkExecutor = new BulkExecutor(Math.ceilDiv(settings.ioThreadCount(), 2));
         var routes = new HttpRoutes(operations, new JsonRequests(schema, validator), services.admin(), metrics);

@@ -17,14 +17,18 @@ import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.core.data.RequestLimits;
 import dev.tuvalu.core.data.Schema;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
 
 /** Checks decoded requests of both protocols against the schema and the limits. Thread-safe. */
 final class RequestValidator {
     private final Schema schema;
     private final RequestLimits limits;
     private final List<String> featureNames;
+    private final Supplier<Set<String>> actionNames;
 
-    RequestValidator(Schema schema) {
+    RequestValidator(Schema schema, Supplier<Set<String>> actionNames) {
+        this.actionNames = actionNames;
         this.schema = schema;
         limits = RequestLimits.fromSchema(schema);
         featureNames = schema.features().stream().map(Schema.Feature::name).toList();
@@ -75,11 +79,8 @@ final class RequestValidator {
     }
 
     void validateAction(String action, String fieldName) {
-        if (!schema.actionLabels().containsKey(action)) {
-            throw createInvalidArgument(
-                    fieldName,
-                    quoteValue(action) + " is not one of "
-                            + schema.actionLabels().keySet());
+        if (!actionNames.get().contains(action)) {
+            throw createInvalidArgument(fieldName, quoteValue(action) + " is not one of " + actionNames.get());
         }
     }
 

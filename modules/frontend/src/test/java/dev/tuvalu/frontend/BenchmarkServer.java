@@ -21,6 +21,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -29,6 +30,9 @@ import java.util.concurrent.atomic.LongAdder;
  * Scoring spins for 150 ns per candidate in place of the lookups and the model. Argument: PORT.
  */
 final class BenchmarkServer implements ScoringService, IngestService {
+    private static final Set<String> ACTION_NAMES =
+            Schema.fromConfig(ConfigFactory.load()).actionLabels().keySet();
+
     private static final long SCORING_NANOS_PER_CANDIDATE = 150;
     private static final int SHARD_COUNT = 16;
     private static final int REPORT_INTERVAL_MILLIS = 5_000;
@@ -77,6 +81,11 @@ final class BenchmarkServer implements ScoringService, IngestService {
         Token token = Token.of(RoutingHash.compute(request).selectPartition(SHARD_COUNT), 1);
         return completedFuture(
                 TokenResponse.newBuilder().setToken(token.encode()).build());
+    }
+
+    @Override
+    public Set<String> getActionNames() {
+        return ACTION_NAMES;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.tuvalu.frontend;
 
+import com.typesafe.config.ConfigFactory;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.api.v1.DigestRequest;
 import dev.tuvalu.api.v1.DigestResponse;
@@ -16,12 +17,14 @@ import dev.tuvalu.api.v1.StatusResponse;
 import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.api.v1.VersionVector;
+import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.proto.Overview;
 import dev.tuvalu.core.service.AdminService;
 import dev.tuvalu.core.service.IngestService;
 import dev.tuvalu.core.service.RowService;
 import dev.tuvalu.core.service.ScoringService;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 
@@ -40,6 +43,11 @@ final class FakeNode implements AdminService, IngestService, ScoringService, Row
     @Override
     public CompletableFuture<TokenResponse> sendEvents(SendEventsRequest request) {
         return recordRequest(request, TokenResponse.newBuilder().setToken(TOKEN).build());
+    }
+
+    @Override
+    public Set<String> getActionNames() {
+        return Schema.fromConfig(ConfigFactory.load()).actionLabels().keySet();
     }
 
     @Override
@@ -109,6 +117,11 @@ final class FakeNode implements AdminService, IngestService, ScoringService, Row
     @Override
     public CompletableFuture<ExportShardResponse> exportShard(ExportShardRequest request) {
         return recordRequest(request, ExportShardResponse.getDefaultInstance());
+    }
+
+    @Override
+    public boolean removeNode(String name) {
+        return name.equals("removed");
     }
 
     @Override

@@ -2,15 +2,16 @@ package dev.tuvalu.ingest;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.Fingerprint;
 import dev.tuvalu.api.RoutingHash;
+import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.Column;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.proto.StoredBatch;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.Objects;
 
 /** Converts a validated request to the form in which the event log stores it. */
 final class BatchEncoder {
@@ -50,7 +51,12 @@ final class BatchEncoder {
         var labelsByAction = new byte[request.getActionNamesCount()];
         for (int action = 0; action < labelsByAction.length; action++) {
             String name = request.getActionNames(action);
-            boolean positive = Objects.requireNonNull(schema.actionLabels().get(name), name);
+            Boolean positive = schema.actionLabels().get(name);
+            if (positive == null) {
+                throw new TuvaluException(
+                        ErrorCode.INVALID_ARGUMENT,
+                        "action_names[%d]: the action has just been removed".formatted(action));
+            }
             labelsByAction[action] = (byte) (positive ? 1 : 0);
         }
         byte[] labels = request.getActions().toByteArray();

@@ -16,7 +16,7 @@ record CommittedState(FingerprintIndex fingerprints, Backlog backlog, EntryWindo
         var backlog = new Backlog(context.settings().maxPartitionBacklogBytes(), header);
         window.reset(backlog.getEnd().getOffset());
         return new CommittedState(
-                new FingerprintIndex(context.loop(), context.settings().retryHorizon(), header), backlog, window);
+                new FingerprintIndex(context.loop(), context.retryHorizon(), header), backlog, window);
     }
 
     long getEndOffset() {

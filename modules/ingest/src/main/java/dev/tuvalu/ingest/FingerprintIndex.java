@@ -7,6 +7,7 @@ import dev.tuvalu.ingest.proto.PartitionHeader.SecondCount;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * The committed batches of one partition that are within the retry horizon.
@@ -24,15 +25,15 @@ final class FingerprintIndex {
     private final FingerprintSet set = new FingerprintSet();
     private final ArrayDeque<SecondCount.Builder> counts = new ArrayDeque<>();
     private final EventLoop loop;
-    private final long horizonSeconds;
+    private final Supplier<Duration> retryHorizon;
     private final long clockOriginNanos;
     private long size;
     private int lastRoutingHashSecond;
 
     /** Restores the clock and the counts; the caller loads the segments of {@link #getSet}. */
-    FingerprintIndex(EventLoop loop, Duration retryHorizon, PartitionHeader header) {
+    FingerprintIndex(EventLoop loop, Supplier<Duration> retryHorizon, PartitionHeader header) {
         this.loop = loop;
-        this.horizonSeconds = Math.ceilDiv(retryHorizon.toMillis(), MILLIS_PER_SECOND);
+        this.retryHorizon = retryHorizon;
         this.clockOriginNanos = loop.getNanos() - header.getClockMillis() * NANOS_PER_MILLI;
         this.lastRoutingHashSecond = header.getLastRoutingHashSecond();
         for (SecondCount count : header.getCountsList()) {
@@ -63,6 +64,7 @@ final class FingerprintIndex {
     /** Adds the batches of one committed entry. Heartbeats have none, but keep expiry running. */
     void addBatches(List<StoredBatch> batches) {
         int second = convertToSecond(getClockMillis());
+        long horizonSeconds = Math.ceilDiv(retryHorizon.get().toMillis(), MILLIS_PER_SECOND);
         expireBefore((int) Math.max(0, second - horizonSeconds));
         if (batches.isEmpty()) {
             return;

@@ -31,6 +31,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -142,6 +143,8 @@ public final class IngestNode implements IngestService {
     public CompletableFuture<TokenResponse> sendEvents(SendEventsRequest request) {
         Token previousToken;
         try {
+            // The labels in effect arrive with the placement.
+            cluster.requireView();
             previousToken = Token.parse(request.getPreviousToken(), "previous_token");
             previousToken.validatePartitions(partitions.size(), "previous_token");
         } catch (TuvaluException error) {
@@ -170,6 +173,12 @@ public final class IngestNode implements IngestService {
                 .average()
                 .orElse(0);
         return (long) (meanBytes * partitions.size());
+    }
+
+    @Override
+    public Set<String> getActionNames() {
+        cluster.requireView();
+        return context.schema().actionLabels().keySet();
     }
 
     private void applyPlacement() {

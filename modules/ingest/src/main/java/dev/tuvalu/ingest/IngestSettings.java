@@ -13,7 +13,6 @@ import java.time.Duration;
  * @param maxEntryEvents the most events of an entry that has more than one batch
  */
 record IngestSettings(
-        Duration retryHorizon,
         long maxPartitionFingerprints,
         Duration checkpointInterval,
         long maxPartitionBacklogBytes,
@@ -25,13 +24,17 @@ record IngestSettings(
     static IngestSettings fromConfig(Config config, Schema schema) {
         int partitionCount = schema.partitionCount();
         return new IngestSettings(
-                readDuration(config, "ingest.retry_horizon"),
                 Math.ceilDiv(readSize(config, "ingest.max_fingerprints"), partitionCount),
                 readDuration(config, "ingest.checkpoint_interval"),
                 Math.ceilDiv(readSize(config, "ingest.max_backlog"), partitionCount),
                 readSize(config, "ingest.max_pending"),
                 readDuration(config, "ingest.request_timeout"),
                 Math.min(MAX_ENTRY_EVENTS, RequestLimits.fromSchema(schema).maxEvents()));
+    }
+
+    /** Separate from the record, because the value in effect can change while the node runs. */
+    static Duration readRetryHorizon(Config config) {
+        return readDuration(config, "ingest.retry_horizon");
     }
 
     private static Duration readDuration(Config config, String key) {

@@ -6,6 +6,8 @@ import dev.tuvalu.core.storage.Storage;
 import dev.tuvalu.log.CheckpointStore;
 import dev.tuvalu.log.Log;
 import dev.tuvalu.log.LogSettings;
+import java.time.Duration;
+import java.util.function.Supplier;
 
 /** The loop, storage and settings of one partition, which outlive its leaderships. */
 record PartitionContext(
@@ -14,7 +16,9 @@ record PartitionContext(
         Log eventLog,
         CheckpointStore checkpoints,
         IngestSettings settings,
+        Supplier<Duration> retryHorizon,
         IngestMetrics metrics) {
+
     static PartitionContext create(
             int partition, NodeContext node, Storage storage, IngestSettings settings, IngestMetrics metrics) {
         EventLoop loop = node.dataLoops().get(partition % node.dataLoops().size());
@@ -24,6 +28,7 @@ record PartitionContext(
                 new Log("events-" + partition, storage, loop, LogSettings.fromConfig(node.config())),
                 new CheckpointStore("fingerprints-" + partition, storage, loop),
                 settings,
+                node.liveConfig().followConfig(IngestSettings::readRetryHorizon),
                 metrics);
     }
 }

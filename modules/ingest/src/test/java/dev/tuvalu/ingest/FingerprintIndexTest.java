@@ -20,7 +20,7 @@ final class FingerprintIndexTest {
             .getContext();
     private final StoredBatch batch = BatchEncoder.encodeBatch(context.schema(), TestBatches.createBatch(0));
     private final FingerprintIndex index =
-            new FingerprintIndex(context.controlLoop(), HORIZON, PartitionHeader.getDefaultInstance());
+            new FingerprintIndex(context.controlLoop(), () -> HORIZON, PartitionHeader.getDefaultInstance());
 
     @Test
     void recognizesBatchOfFormatVersion1AcrossCheckpointsUntilTheHorizon() {
@@ -56,7 +56,7 @@ final class FingerprintIndexTest {
         }
         var restored = new FingerprintIndex(
                 context.controlLoop(),
-                HORIZON,
+                () -> HORIZON,
                 FingerprintCheckpointCodec.decodeHeader(header.build().toByteString()));
         for (int segment = 0; segment < FingerprintSet.SEGMENT_COUNT; segment++) {
             restored.getSet().loadSegment(segment, source.getSet().encodeSegment(segment));

@@ -2,9 +2,9 @@ package dev.tuvalu.microbenchmarks;
 
 import com.typesafe.config.Config;
 import dev.tuvalu.core.cluster.Cluster;
-import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.core.runtime.LiveConfig;
 import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.core.security.SecuritySettings;
 import dev.tuvalu.shard.SegmentDonor;
@@ -24,7 +24,7 @@ record LoopbackNode(NodeContext context, Cluster cluster, Member member, ShardCo
         var transport = NettyTransport.start("127.0.0.1", 0, SecuritySettings.fromConfig(config), 2);
         EventLoop loop = new ThreadEventLoop(name);
         var context = new NodeContext(
-                name, config, Schema.fromConfig(config), loop, List.of(loop), transport, new SimpleMeterRegistry());
+                name, new LiveConfig(config), loop, List.of(loop), transport, new SimpleMeterRegistry());
         var store = new ShardStore(context, new TableMemory(), hasOptimizerState);
         StepServer.registerHandler(context, store);
         SegmentDonor.registerHandler(context, store);

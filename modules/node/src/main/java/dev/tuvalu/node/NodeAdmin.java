@@ -110,6 +110,11 @@ record NodeAdmin(
                 .build();
     }
 
+    @Override
+    public boolean removeNode(String name) {
+        return membership.removeMember(name);
+    }
+
     /** A replica keeps a moved shard briefly, for the peers that have not received the new placement. */
     private boolean hasMovedCopy() {
         ClusterView view = cluster.getView();

@@ -2,9 +2,9 @@ package dev.tuvalu.node;
 
 import com.google.common.base.Throwables;
 import com.typesafe.config.Config;
-import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.core.runtime.LiveConfig;
 import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.core.security.SecuritySettings;
 import dev.tuvalu.core.storage.Storage;
@@ -83,8 +83,7 @@ public final class Nodes implements AutoCloseable {
                 .toList();
         var context = new NodeContext(
                 settings.name(),
-                config,
-                Schema.fromConfig(config),
+                new LiveConfig(config),
                 resources.addResource(new ThreadEventLoop("control")),
                 dataLoops,
                 transport,

@@ -62,7 +62,13 @@ public final class RoleAssembler {
     }
 
     public void startCoordinator(Storage storage) {
-        var controller = new Controller(unboundContext, cluster, storage.metadata(), self, coordinators);
+        var controller = new Controller(
+                unboundContext,
+                cluster,
+                storage.metadata(),
+                self,
+                coordinators,
+                () -> NodeReport.newBuilder().setReady(true).build());
         var sealer = new LogSealer(context, cluster, storage);
         var collector = new LedgerCollector(storage, context.controlLoop(), LogSettings.fromConfig(context.config()));
         startAfter(FixedSettingsGuard.checkCoordinator(unboundContext, storage.metadata()), clusterId -> {
@@ -106,8 +112,7 @@ public final class RoleAssembler {
         MembershipClient membership = joinCluster(
                 replica::start,
                 () -> replica.getStore()
-                        .addMemoryReport(
-                                gate.isOpen() ? replica.createReport() : NodeReport.getDefaultInstance()));
+                        .addMemoryReport(gate.isOpen() ? replica.createReport() : NodeReport.getDefaultInstance()));
         var capacity = new CapacityReporter(context, cluster, replica.getStore(), Role.REPLICA);
         var admin = createAdmin(
                 membership,

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -40,9 +41,8 @@ final class FreshnessMonitor {
     private final ShardStore store;
     private final VersionFloors floors;
     private final IntConsumer onSlowSource;
-    private final long requestIntervalNanos;
+    private final Supplier<Duration> maxLag;
     private final List<ShardProofs> proofs;
-    private final long maxRoundsPerHead;
     private long nextRequestNanos;
     private long round;
 
@@ -51,7 +51,7 @@ final class FreshnessMonitor {
             Cluster cluster,
             ShardStore store,
             VersionFloors floors,
-            Duration maxLag,
+            Supplier<Duration> maxLag,
             IntConsumer onSlowSource) {
         this.name = context.name();
         this.loop = context.controlLoop();
@@ -59,8 +59,8 @@ final class FreshnessMonitor {
         this.store = store;
         this.floors = floors;
         this.onSlowSource = onSlowSource;
-        this.requestIntervalNanos = Math.min(MAX_REQUEST_INTERVAL.toNanos(), maxLag.toNanos() / REQUESTS_PER_MAX_LAG);
-        this.maxRoundsPerHead = maxLag.toNanos() / REQUESTS_PER_MAX_LAG / requestIntervalNanos;
+        this.maxLag = maxLag;
+
         this.proofs = Stream.generate(() -> new ShardProofs(loop.getNanos()))
                 .limit(context.schema().getDenseShard() + 1)
                 .toList();
@@ -81,7 +81,7 @@ final class FreshnessMonitor {
             checkShard(shard);
         }
         if (loop.getNanos() - nextRequestNanos >= 0) {
-            nextRequestNanos = loop.getNanos() + requestIntervalNanos;
+            nextRequestNanos = loop.getNanos() + getRequestIntervalNanos();
             round++;
             requestBarrier();
             requestHeads();
@@ -143,6 +143,7 @@ final class FreshnessMonitor {
 
     private boolean isHeadDue(int shard) {
         int holderCount = cluster.getView().getShard(shard).getReplicasCount();
+        long maxRoundsPerHead = maxLag.get().toNanos() / REQUESTS_PER_MAX_LAG / getRequestIntervalNanos();
         long roundsPerHead = Math.clamp(Math.ceilDiv(holderCount, MAX_HEAD_READS_PER_ROUND), 1, maxRoundsPerHead);
         return floors.getFloor(shard) == VersionFloors.UNKNOWN
                 || (store.findCopy(shard) != null && round % roundsPerHead == 0);
@@ -150,4 +151,8 @@ final class FreshnessMonitor {
 
     /** A failed request proves nothing, so lag or age grows until a later one succeeds. */
     private static void ignoreFailure(Throwable unused) {}
+
+    private long getRequestIntervalNanos() {
+        return Math.min(MAX_REQUEST_INTERVAL.toNanos(), maxLag.get().toNanos() / REQUESTS_PER_MAX_LAG);
+    }
 }

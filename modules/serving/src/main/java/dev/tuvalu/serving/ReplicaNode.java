@@ -42,7 +42,7 @@ public final class ReplicaNode {
 
     private final NodeContext context;
     private final Cluster cluster;
-    private final ServingSettings settings;
+    private final Supplier<ServingSettings> settings;
     private final ShardStore store;
     private final VersionFloors floors;
     private final FreshnessMonitor monitor;
@@ -56,14 +56,15 @@ public final class ReplicaNode {
     public ReplicaNode(NodeContext context, Cluster cluster, TableMemory memory) {
         this.context = context;
         this.cluster = cluster;
-        this.settings = ServingSettings.fromConfig(context.config());
+        this.settings = context.liveConfig().followConfig(ServingSettings::fromConfig);
         this.shardCount = context.schema().getDenseShard() + 1;
         this.startNanos = context.getNanos();
         this.peersByShard = Collections.nCopies(shardCount, List.of());
         this.store = new ShardStore(context, memory, false);
         this.floors = new VersionFloors(shardCount);
-        this.monitor = new FreshnessMonitor(context, cluster, store, floors, settings.maxLag(), this::reportSlowSource);
-        this.localReader = new LocalRowReader(context, store, monitor::getProof, settings.maxLag());
+        Supplier<Duration> maxLag = () -> settings.get().maxLag();
+        this.monitor = new FreshnessMonitor(context, cluster, store, floors, maxLag, this::reportSlowSource);
+        this.localReader = new LocalRowReader(context, store, monitor::getProof, maxLag);
         this.service = new ReplicaService(
                 context,
                 new ReplicaReader(context, cluster, settings, localReader, floors, shard -> peersByShard.get(shard)));
@@ -117,7 +118,7 @@ public final class ReplicaNode {
             return false;
         }
         if (snapshot == null || proof.version() == 0) {
-            return settings.isPartitioned() && !peersByShard.get(shard).isEmpty();
+            return settings.get().isPartitioned() && !peersByShard.get(shard).isEmpty();
         }
         boolean awaitsBarrier = proof.ageProvedNanos() - startNanos < 0 && nowNanos - startNanos < BARRIER_GRACE_NANOS;
         return !localReader.hasLaggingCopy(shard) && !awaitsBarrier;
@@ -126,7 +127,7 @@ public final class ReplicaNode {
     private void applyPlacement() {
         ClusterView view = cluster.getView();
 
-        var routes = new Routes(view, context.name(), settings.relayFanout());
+        var routes = new Routes(view, context.name(), settings.get().relayFanout());
         peersByShard =
                 IntStream.range(0, shardCount).mapToObj(routes::listPeers).toList();
         for (int shard = 0; shard < shardCount; shard++) {

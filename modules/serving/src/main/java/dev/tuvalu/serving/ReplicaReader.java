@@ -40,7 +40,7 @@ final class ReplicaReader {
     private final NodeContext context;
     private final LocalRowReader localReader;
     private final VersionFloors floors;
-    private final Duration maxLag;
+    private final Supplier<Duration> maxLag;
     private final List<PeerLoop> peerLoops;
     private final Counter peerReads;
     private final Semaphore peerReadPermits;
@@ -49,17 +49,19 @@ final class ReplicaReader {
     ReplicaReader(
             NodeContext context,
             Cluster cluster,
-            ServingSettings settings,
+            Supplier<ServingSettings> settings,
             LocalRowReader localReader,
             VersionFloors floors,
             IntFunction<List<String>> peersByShard) {
         this.context = context;
         this.localReader = localReader;
         this.floors = floors;
-        this.maxLag = settings.maxLag();
+        this.maxLag = () -> settings.get().maxLag();
         this.peerLoops = context.getModelLoops().stream()
                 .map(loop -> new PeerLoop(
-                        loop, new PeerRowReader(loop, cluster, peersByShard, settings.hedgeDelay(), PEER_TIMEOUT)))
+                        loop,
+                        new PeerRowReader(
+                                loop, cluster, peersByShard, settings.get().hedgeDelay(), PEER_TIMEOUT)))
                 .toList();
         this.peerReadPermits = new Semaphore(MAX_PEER_READS_PER_LOOP * peerLoops.size());
         this.peerReads = Counter.builder("tuvalu.serving.peer.reads")
@@ -100,7 +102,7 @@ final class ReplicaReader {
     }
 
     boolean isStale(RowRead read) {
-        return read.getAgeNanos() > maxLag.toNanos();
+        return read.getAgeNanos() > maxLag.get().toNanos();
     }
 
     private void admitPeerRead(PeerLoop peers, RowRead read, Runnable respond, CompletableFuture<?> result) {
@@ -140,7 +142,7 @@ final class ReplicaReader {
             return new TuvaluException(
                     ErrorCode.STALE,
                     "No reachable copy of shard %d is proved to be within serving.max_lag (%d ms); set allow_stale to read a lagging one"
-                            .formatted(shard, maxLag.toMillis()));
+                            .formatted(shard, maxLag.get().toMillis()));
         }
         return new TuvaluException(
                 ErrorCode.UNAVAILABLE,

@@ -8,6 +8,7 @@ import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.table.TableSettings;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
+import java.util.function.Supplier;
 
 /** Reports the model's row capacity and its use, in a trainer's or replica's metrics and status. Thread-safe. */
 public final class CapacityReporter {
@@ -17,14 +18,14 @@ public final class CapacityReporter {
     private final NodeContext context;
     private final Cluster cluster;
     private final Role role;
-    private final TableSettings settings;
+    private final Supplier<TableSettings> settings;
     private final int shardCount;
 
     public CapacityReporter(NodeContext context, Cluster cluster, ShardStore store, Role role) {
         this.context = context;
         this.cluster = cluster;
         this.role = role;
-        this.settings = TableSettings.fromConfig(context.config());
+        this.settings = context.liveConfig().followConfig(TableSettings::fromConfig);
         this.shardCount = context.schema().shardCount();
         Gauge.builder("tuvalu.model.row.capacity", this::getModelCapacity)
                 .description("The model's row count at which new rows displace the longest-idle ones; 0 is unlimited")
@@ -48,8 +49,8 @@ public final class CapacityReporter {
                 context.metrics().find(STEP_ROWS_METER).tag("change", "evicted").counter();
         return status.setRowCapacity(getModelCapacity())
                 .setRowCapacityReason(
-                        settings.getMaxShardRows(shardCount) < getMemoryCapacity(placement)
-                                ? "table.max_rows = " + settings.maxRows()
+                        settings.get().getMaxShardRows(shardCount) < getMemoryCapacity(placement)
+                                ? "table.max_rows = " + settings.get().maxRows()
                                 : placement.getRowCapacityReason())
                 .setEvictedRowCount(evictedRows == null ? 0 : (long) evictedRows.count())
                 .setCapacityError(role == Role.TRAINER ? placement.getStandbyError() : placement.getCapacityError());
@@ -57,7 +58,7 @@ public final class CapacityReporter {
 
     private long getShardCapacity() {
         return Math.min(
-                settings.getMaxShardRows(shardCount),
+                settings.get().getMaxShardRows(shardCount),
                 getMemoryCapacity(cluster.getView().getPlacement()));
     }
 

@@ -12,6 +12,7 @@ import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the pending shards of a {@link RowRead} from this node's copies, where they qualify. Thread-safe. */
@@ -42,17 +43,18 @@ public final class LocalRowReader {
     private final NodeContext context;
     private final ShardStore store;
     private final IntFunction<FreshnessProof> proofs;
-    private final long maxLagNanos;
+    private final Supplier<Duration> maxLag;
     private final AtomicInteger waitingReadCount = new AtomicInteger();
 
     @SuppressWarnings("ThreadLocalUsage") // The buffers depend on this node's schema.
     private final ThreadLocal<Scratch> scratches;
 
-    public LocalRowReader(NodeContext context, ShardStore store, IntFunction<FreshnessProof> proofs, Duration maxLag) {
+    public LocalRowReader(
+            NodeContext context, ShardStore store, IntFunction<FreshnessProof> proofs, Supplier<Duration> maxLag) {
         this.context = context;
         this.store = store;
         this.proofs = proofs;
-        this.maxLagNanos = maxLag.toNanos();
+        this.maxLag = maxLag;
         this.scratches =
                 ThreadLocal.withInitial(() -> new Scratch(context.schema().shardCount()));
     }
@@ -171,6 +173,6 @@ public final class LocalRowReader {
     }
 
     private boolean isLagging(FreshnessProof proof, long nowNanos) {
-        return nowNanos - proof.lagProvedNanos() > maxLagNanos;
+        return nowNanos - proof.lagProvedNanos() > maxLag.get().toNanos();
     }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.typesafe.config.Config;
+import com.typesafe.config.ConfigFactory;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.StatusResponse;
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedNode {
     private static final int DATA_LOOP_COUNT = 2;
 
+    private final Config config;
     private final Member member;
     private final List<String> coordinators;
     private final SimulatedProcess process;
@@ -44,6 +46,7 @@ public final class SimulatedNode {
                 .setAddress(name)
                 .setMachine(name)
                 .build();
+        this.config = config;
         this.coordinators = coordinators;
         this.process = simulator.startProcess(name, config, DATA_LOOP_COUNT, this::startRole);
     }
@@ -54,6 +57,11 @@ public final class SimulatedNode {
 
     public Role getRole() {
         return member.getRole();
+    }
+
+    /** Restarts the process with the cluster's configuration and {@code overrides}, such as {@code KEY=VALUE}. */
+    public void restartWithOverrides(String overrides) {
+        process.restart(ConfigFactory.parseString(overrides).withFallback(config));
     }
 
     /** Sets whether a replica's warm-up has ended, which lasts across restarts. */

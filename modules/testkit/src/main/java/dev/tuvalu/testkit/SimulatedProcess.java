@@ -1,8 +1,8 @@
 package dev.tuvalu.testkit;
 
 import com.typesafe.config.Config;
-import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.core.runtime.LiveConfig;
 import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.core.storage.Storage;
 import io.micrometer.core.instrument.Meter;
@@ -29,8 +29,7 @@ public final class SimulatedProcess {
 
     private final Simulator simulator;
     private final String name;
-    private final Config config;
-    private final Schema schema;
+    private Config config;
     private final int dataLoopCount;
     private final Consumer<SimulatedProcess> main;
     private @Nullable Incarnation incarnation;
@@ -41,7 +40,7 @@ public final class SimulatedProcess {
         this.simulator = simulator;
         this.name = name;
         this.config = config;
-        this.schema = Schema.fromConfig(config);
+
         this.dataLoopCount = dataLoopCount;
         this.main = main;
     }
@@ -87,13 +86,20 @@ public final class SimulatedProcess {
         SimulatedEventLoop ioLoop = loops.getFirst();
         var transport = new SimulatedTransport(simulator.getNetwork(), name, ioLoop);
         List<EventLoop> dataLoops = List.copyOf(loops.subList(2, loops.size()));
-        var context = new NodeContext(name, config, schema, loops.get(1), dataLoops, transport, createMetrics());
+        var context =
+                new NodeContext(name, new LiveConfig(config), loops.get(1), dataLoops, transport, createMetrics());
         var client = new StoreConditions.Client(name, ioLoop);
         var storage = new Storage(
                 simulator.getMetadataStore().connectClient(client),
                 simulator.getLedgerStore().connectClient(client));
         incarnation = new Incarnation(context, storage, transport, loops);
         main.accept(this);
+    }
+
+    /** Restarts the process with another configuration, which later restarts keep. */
+    public void restart(Config newConfig) {
+        config = newConfig;
+        restart();
     }
 
     /** Suspends every loop of a live process. Its clock keeps advancing, and its messages and timers accumulate. */

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,7 +54,7 @@ final class ShardOwner {
     private final EventLoop loop;
     private final LogWriter writer;
     private final Consumer<Throwable> onFailure;
-    private final StepBuilder builder;
+    private final Supplier<StepBuilder> currentBuilder;
     private final ShardClock clock;
     private final Checkpointer checkpointer;
     private final FanOutThrottle throttle;
@@ -61,6 +62,7 @@ final class ShardOwner {
     private final Timer stepStage;
     private final Timer commitStage;
     private final long[] acceptedWatermarks;
+    private StepBuilder builder;
     private long[] committedWatermarks;
     private final List<Long> eventPushNanos = new ArrayList<>();
     private List<HeadRead> waitingHeadReads = new ArrayList<>();
@@ -82,7 +84,8 @@ final class ShardOwner {
         this.loop = copy.getLoop();
         this.writer = writer;
         this.onFailure = onFailure;
-        this.builder = StepBuilder.createBuilder(context, copy);
+        this.currentBuilder = context.node().liveConfig().followConfig(_ -> StepBuilder.createBuilder(context, copy));
+        this.builder = currentBuilder.get();
         Step lastStep = copy.getLastStep();
         this.committedWatermarks = Arrays.copyOf(
                 Longs.toArray(lastStep.getWatermarksList()), context.getSchema().partitionCount());
@@ -176,6 +179,8 @@ final class ShardOwner {
                 .setClockMillis(clock.advanceClock(watermarks, lastStepNanos))
                 .addAllWatermarks(Longs.asList(watermarks));
         builder.buildStep(next);
+        // New settings apply from the next step, because a builder is empty only now.
+        builder = currentBuilder.get();
         Step step = next.build();
         List<HeadRead> headReads = waitingHeadReads;
         waitingHeadReads = new ArrayList<>();

@@ -13,12 +13,22 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 
 /** What the workers and shards of one trainer share. */
 record TrainerContext(
-        NodeContext node, Cluster cluster, Storage storage, TrainerSettings settings, ModelSettings modelSettings) {
+        NodeContext node,
+        Cluster cluster,
+        Storage storage,
+        TrainerSettings settings,
+        Supplier<ModelSettings> modelSettingsSupplier) {
     /** Every batch needs rows of every shard, so without a hedge one slow owner would delay all workers. */
     private static final Duration PULL_HEDGE_DELAY = Duration.ofMillis(25);
+
+    /** Returns the settings in effect now. */
+    ModelSettings modelSettings() {
+        return modelSettingsSupplier.get();
+    }
 
     Schema getSchema() {
         return node.schema();

@@ -55,7 +55,7 @@ public final class TrainerNode {
                 cluster,
                 storage,
                 TrainerSettings.fromConfig(node.config()),
-                ModelSettings.fromConfig(node.config()));
+                node.liveConfig().followConfig(ModelSettings::fromConfig));
         this.store = new ShardStore(node, memory, true);
         this.logServer = new DeltaLogServer(node.transport());
         this.reachability = new Reachability(node.controlLoop(), cluster);
@@ -65,7 +65,7 @@ public final class TrainerNode {
     public void start() {
         // The freshness gate belongs to replicas; a trainer answers from any complete copy.
         IntFunction<FreshnessProof> proofs = shard -> new FreshnessProof(0, node.getNanos(), node.getNanos());
-        var reader = new LocalRowReader(node, store, proofs, Duration.ofDays(1));
+        var reader = new LocalRowReader(node, store, proofs, () -> Duration.ofDays(1));
         RowServer.registerHandler(node, reader, node.getModelLoops().getLast());
         StepServer.registerHandler(node, store);
         SegmentDonor.registerHandler(node, store);

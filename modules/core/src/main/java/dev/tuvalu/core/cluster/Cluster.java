@@ -34,6 +34,15 @@ public final class Cluster {
         return view;
     }
 
+    /** Returns the view, or fails with {@code UNAVAILABLE} before the first placement, which has the shared settings. */
+    public ClusterView requireView() {
+        ClusterView current = view;
+        if (current.equals(ClusterView.EMPTY)) {
+            throw new TuvaluException(ErrorCode.UNAVAILABLE, "The node has not joined the cluster yet");
+        }
+        return current;
+    }
+
     /** Replaces the view and runs the listeners. Called on the control loop, with increasing placement versions. */
     public void updateView(ClusterView newView) {
         view = newView;

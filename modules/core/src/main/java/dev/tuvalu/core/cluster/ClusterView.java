@@ -36,6 +36,28 @@ public final class ClusterView {
                 .toList();
     }
 
+    /** Returns whether the node has a partition, a shard to write or follow, or a copy that others may read. */
+    public boolean hasWork(String name) {
+        return isWriterOrWorker(name)
+                || placement.getShardsList().stream()
+                        .anyMatch(shard -> shard.getStandbysList().contains(name)
+                                || shard.getLoadedList().contains(name));
+    }
+
+    /** Returns whether the node leads or trains a partition, or owns a shard. */
+    public boolean isWriterOrWorker(String name) {
+        return placement.getPartitionsList().stream()
+                        .anyMatch(partition -> partition.getLeader().equals(name)
+                                || partition.getWorker().equals(name))
+                || placement.getShardsList().stream()
+                        .anyMatch(shard -> shard.getOwner().equals(name));
+    }
+
+    public boolean isMissing(String name) {
+        return placement.getRecord().getMissingMembersList().stream()
+                .anyMatch(member -> member.getName().equals(name));
+    }
+
     public PartitionAssignment getPartition(int partition) {
         return partition < placement.getPartitionsCount()
                 ? placement.getPartitions(partition)

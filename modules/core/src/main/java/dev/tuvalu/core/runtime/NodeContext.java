@@ -13,14 +13,23 @@ import java.util.List;
  */
 public record NodeContext(
         String name,
-        Config config,
-        Schema schema,
+        LiveConfig liveConfig,
         EventLoop controlLoop,
         List<EventLoop> dataLoops,
         Transport transport,
         MeterRegistry metrics) {
+    /** Returns the configuration in effect now; see {@link LiveConfig}. */
+    public Config config() {
+        return liveConfig.getConfig();
+    }
+
+    /** Returns the schema in effect now, whose TTLs and actions can change. */
+    public Schema schema() {
+        return liveConfig.getSchema();
+    }
+
     public NodeContext withTransport(Transport newTransport) {
-        return new NodeContext(name, config, schema, controlLoop, dataLoops, newTransport, metrics);
+        return new NodeContext(name, liveConfig, controlLoop, dataLoops, newTransport, metrics);
     }
 
     public long getNanos() {

@@ -26,4 +26,7 @@ public interface AdminService {
     CompletableFuture<ExportShardResponse> exportShard(ExportShardRequest request);
 
     DrainResponse drainNode();
+
+    /** Makes the cluster forget a missing node, and returns whether it has. The caller repeats the call until then. */
+    boolean removeNode(String name);
 }

@@ -2,6 +2,7 @@ package dev.tuvalu.core.service;
 
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.TokenResponse;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Saves events. Requests have been validated against the schema. */
@@ -9,4 +10,7 @@ public interface IngestService {
     CompletableFuture<TokenResponse> sendEvents(SendEventsRequest request);
 
     CompletableFuture<TokenResponse> createBarrier();
+
+    /** Returns the actions in effect, which can change. Throws {@code UNAVAILABLE} until the node knows them. */
+    Set<String> getActionNames();
 }
