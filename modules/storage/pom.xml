@@ -43,7 +43,6 @@
     <dependency>
       <groupId>org.xerial.snappy</groupId>
       <artifactId>snappy-java</artifactId>
-      <version>1.1.10.7</version>
       <scope>runtime</scope>
     </dependency>
     <dependency>

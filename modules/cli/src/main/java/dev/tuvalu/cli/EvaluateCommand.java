@@ -8,10 +8,14 @@ import com.typesafe.config.Config;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.dataset.EventHistory;
 import dev.tuvalu.dataset.EventSchema;
+import dev.tuvalu.dataset.InputFiles;
 import dev.tuvalu.model.learning.Evaluator;
 import dev.tuvalu.model.learning.Quality;
 import dev.tuvalu.node.MemoryLimit;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.PrimitiveIterator;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +44,9 @@ final class EvaluateCommand extends Subcommand {
                     "Events per second. Default: from the timestamps, or " + DEFAULT_EVENT_RATE + " without them.")
     private @Nullable Double eventRate;
 
+    @Option(names = "--predictions", paramLabel = "FILE", description = "Writes each prediction, as CSV.")
+    private @Nullable Path predictionsFile;
+
     @Option(names = "--json", description = "Prints the result as JSON.")
     private boolean json;
 
@@ -50,14 +57,36 @@ final class EvaluateCommand extends Subcommand {
         Schema schema = Schema.fromConfig(config);
         var eventSchema = new EventSchema(
                 schema.features().stream().map(Schema.Feature::name).toList(), schema.actionLabels());
+        List<Path> files = input.listFiles();
+        checkPredictionsFile(files);
+        Quality quality;
+        long skippedCount;
         try (var evaluator = new Evaluator(config);
-                EventHistory history = input.loadEvents(input.listFiles(), eventSchema)) {
-            printResult(evaluateEvents(evaluator, history), history.getSummary().skippedCount());
+                EventHistory history = input.loadEvents(files, eventSchema);
+                PredictionWriter predictions = predictionsFile == null ? null : new PredictionWriter(predictionsFile)) {
+            quality = evaluateEvents(evaluator, history, predictions);
+            skippedCount = history.getSummary().skippedCount();
         }
+        printResult(quality, skippedCount);
         return ExitCode.OK;
     }
 
-    private Quality evaluateEvents(Evaluator evaluator, EventHistory history) throws IOException {
+    private void checkPredictionsFile(List<Path> inputFiles) throws IOException {
+        if (predictionsFile != null && Files.isRegularFile(predictionsFile)) {
+            for (Path file : inputFiles) {
+                checkArgument(
+                        !InputFiles.isRegularFile(file) || !Files.isSameFile(file, predictionsFile),
+                        "--predictions is %s, which would overwrite an input file",
+                        predictionsFile);
+            }
+        }
+    }
+
+    private Quality evaluateEvents(Evaluator evaluator, EventHistory history, @Nullable PredictionWriter predictions)
+            throws IOException {
+        if (predictions != null) {
+            evaluator.setRecorder(predictions);
+        }
         boolean hasTimestamps = history.getSummary().timestampUnit() != null;
         if (eventRate == null && !hasTimestamps && history.getSummary().eventCount() > 0) {
             input.printNotice("without timestamps or --event-rate, the events arrive at %d per second"
@@ -69,6 +98,9 @@ final class EvaluateCommand extends Subcommand {
             long timestampMillis = eventRate == null && hasTimestamps
                     ? history.getTimestampMillis(event)
                     : (long) (1000 * indexes.nextLong() / fixedRate);
+            if (predictions != null) {
+                predictions.addRowNumber(event.getRowNumber());
+            }
             evaluator.addEvent(event.getIds(), history.getSchema().isPositive(event), timestampMillis);
         });
         return evaluator.finish();

@@ -25,7 +25,7 @@ final class EventFileOptions {
     @Parameters(
             paramLabel = "FILE",
             arity = "1..*",
-            description = "CSV, TSV or JSON, optionally gzipped, or a directory of such files.")
+            description = "CSV, TSV or JSON, optionally compressed, Parquet, or a directory of such files.")
     private List<Path> paths = new ArrayList<>();
 
     @Option(

@@ -1,14 +1,21 @@
 package dev.tuvalu.cli;
 
+import static dev.tuvalu.cli.EvaluateRun.runEvaluate;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.base.Splitter;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -43,6 +50,58 @@ class DataCommandsTest {
         assertThat(runCommand("evaluate", writeFile(HEADER + "1,1.23E+18,1,1,like\n")))
                 .isEqualTo(1);
         assertThat(errorOutput.toString()).hasLineCount(1).contains("line 2, column 2 (clip)");
+    }
+
+    @Test
+    void evaluateReadsStandardInputWithDeclaredHeaderAndCountsSkippedRows() {
+        InputStream standardInput = System.in;
+        System.setIn(new ByteArrayInputStream("1,2,3,4,1\n1,2,,4,1\n5,6,7,8,0\n".getBytes(UTF_8)));
+        try {
+            EvaluateRun run = runEvaluate(
+                    "-", "--header=user,clip,author,category,label", "--column=action=label", "--skip-invalid");
+
+            assertThat(run.output()).startsWith("{\"events\":2,").endsWith(",\"skipped\":1}");
+            assertThat(run.errorOutput()).contains("standard input: line 2, column 3 (author)");
+        } finally {
+            System.setIn(standardInput);
+        }
+    }
+
+    @Test
+    void evaluateWritesEachPredictionWithItsInputRow() throws IOException {
+        var text = new StringBuilder("timestamp_ms," + HEADER + "invalid\n");
+        for (int row = 2; row <= 2_501; row++) {
+            text.append("%d,1,1,1,%d,%s\n".formatted(-row / 4, row % 2, row % 2 == 1 ? "like" : "skip"));
+        }
+        Path predictions = directory.resolve("predictions.csv");
+
+        EvaluateRun run = runEvaluate(writeFile(text.toString()), "--skip-invalid", "--predictions", predictions);
+
+        List<String> lines = Files.readAllLines(predictions);
+        assertThat(lines).hasSize(2_501).startsWith("row,label,prediction", "2500,0,0.5", "2501,1,0.5", "2496,0,0.5");
+        double lossSum = 0;
+        for (String line : lines.subList(1, lines.size())) {
+            List<String> values = Splitter.on(',').splitToList(line);
+            int label = Integer.parseInt(values.get(1));
+            assertThat(label).isEqualTo(Integer.parseInt(values.get(0)) % 2);
+            lossSum -= Math.log(Math.abs(1 - label - Double.parseDouble(values.get(2))));
+        }
+        assertThat(new ObjectMapper().readTree(run.output()).get("log_loss").asDouble())
+                .isCloseTo(lossSum / 2_500, within(1e-6));
+    }
+
+    @Test
+    void evaluateRefusesToOverwriteInputWithPredictions() throws IOException {
+        String file = writeFile(HEADER);
+
+        assertThat(runEvaluate(directory, "--predictions", file).errorOutput()).contains("would overwrite");
+        assertThat(Path.of(file)).hasContent(HEADER);
+    }
+
+    @Test
+    void replayRefusesStandardInputBeforeConnecting() {
+        assertThat(runCommand("replay", "-", "--dir", directory.toString())).isEqualTo(1);
+        assertThat(errorOutput.toString()).contains("expected a regular file");
     }
 
     @Test

@@ -33,6 +33,10 @@ record DelimitedHeader(int lineNumber, List<String> names, String delimiter, boo
                 candidates.add(header);
             }
         }
+        if (lines.stream().anyMatch(line -> line.indexOf('\0') >= 0)) {
+            throw new IOException(fileName + " is binary, or UTF-16 without a byte order mark; expected delimited text"
+                    + " or JSON in UTF-8, or Parquet");
+        }
         DelimitedHeader closest = candidates.stream()
                 .min(Comparator.comparingInt((DelimitedHeader header) ->
                                 columns.findMissingNames(header.names).size())

@@ -9,7 +9,10 @@ import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.nio.file.Path;
 import java.util.regex.Pattern;
-import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.archivers.tar.TarArchiveInputStream;
+import org.apache.commons.compress.archivers.zip.ZipArchiveInputStream;
+import org.apache.commons.compress.compressors.CompressorException;
+import org.apache.commons.compress.compressors.CompressorStreamFactory;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.Charsets;
 import org.apache.commons.io.IOUtils;
@@ -22,20 +25,33 @@ record RecordReaderFactory(EventParser eventParser, ReadOptions options, Notices
     /** Bounds the title lines and the header, from which the format is determined. */
     private static final int PREVIEW_LENGTH = 1 << 16;
 
+    /** The length of a tar header, which has the last of the signatures. */
+    private static final int SIGNATURE_BYTES = 512;
+
+    private static final String PARQUET_SIGNATURE = "PAR1";
     private static final Pattern JSON_START = Pattern.compile("\\s*(\\{|\\[\\s*[{\\]])");
 
     /** Returns null for a file without text, as Spark writes for an empty partition. The caller closes the stream. */
     @Nullable
     RecordReader openReader(Path path, InputStream bytes) throws IOException {
         String fileName = InputFiles.getDisplayName(path);
+        InputStream rawContent = new BufferedInputStream(progress.countBytes(bytes), BUFFER_BYTES);
+        if (InputFiles.isRegularFile(path) && isParquet(peekSignature(rawContent))) {
+            checkNoHeaderOption(fileName, "Parquet");
+            return ParquetRecordReader.openFile(path, eventParser.getColumns());
+        }
+        byte[] signature;
         BufferedReader text;
         String preview;
         try {
-            text = decodeText(decompressBytes(progress.countBytes(bytes)));
+            InputStream content = decompressBytes(rawContent);
+            signature = peekSignature(content);
+            text = decodeText(content);
             preview = readPreview(text);
         } catch (IOException error) {
             throw new IOException(fileName + ": the content is unreadable: " + error, error);
         }
+        checkNoContainer(fileName, signature);
         if (preview.isBlank() && preview.length() < PREVIEW_LENGTH) {
             return null;
         }
@@ -56,12 +72,39 @@ record RecordReaderFactory(EventParser eventParser, ReadOptions options, Notices
         }
     }
 
+    private static void checkNoContainer(String fileName, byte[] signature) throws IOException {
+        if (ZipArchiveInputStream.matches(signature, signature.length)
+                || TarArchiveInputStream.matches(signature, signature.length)) {
+            throw new IOException(fileName
+                    + " is a zip or tar archive; extract the event files from it, or save a spreadsheet as CSV");
+        }
+        if (isParquet(signature)) {
+            throw new IOException(
+                    fileName + " is Parquet, which is read from its end; pass it as an uncompressed regular file");
+        }
+    }
+
+    private static boolean isParquet(byte[] signature) {
+        return new String(signature, UTF_8).startsWith(PARQUET_SIGNATURE);
+    }
+
+    private static byte[] peekSignature(InputStream bytes) throws IOException {
+        bytes.mark(SIGNATURE_BYTES);
+        byte[] signature = bytes.readNBytes(SIGNATURE_BYTES);
+        bytes.reset();
+        return signature;
+    }
+
     private static InputStream decompressBytes(InputStream bytes) throws IOException {
-        var buffered = new BufferedInputStream(bytes, BUFFER_BYTES);
-        buffered.mark(Short.BYTES);
-        int magic = buffered.read() | (buffered.read() << Byte.SIZE);
-        buffered.reset();
-        return magic == GZIPInputStream.GZIP_MAGIC ? new GZIPInputStream(buffered, BUFFER_BYTES) : buffered;
+        String format;
+        try {
+            format = CompressorStreamFactory.detect(bytes);
+        } catch (CompressorException unknownSignature) {
+            return bytes;
+        }
+        // Without the argument, only the first of several concatenated streams is read.
+        var factory = new CompressorStreamFactory(/* decompressUntilEOF= */ true);
+        return new BufferedInputStream(factory.createCompressorInputStream(format, bytes), BUFFER_BYTES);
     }
 
     private static BufferedReader decodeText(InputStream bytes) throws IOException {

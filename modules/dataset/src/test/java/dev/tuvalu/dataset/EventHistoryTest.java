@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.primitives.Bytes;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,7 +17,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import java.util.zip.GZIPOutputStream;
+import org.apache.commons.compress.archivers.ArchiveEntry;
+import org.apache.commons.compress.archivers.ArchiveOutputStream;
+import org.apache.commons.compress.archivers.ArchiveStreamFactory;
+import org.apache.commons.compress.compressors.CompressorStreamFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,9 +58,37 @@ class EventHistoryTest {
     }
 
     @Test
-    void readsGzipAndUtf16() throws IOException {
-        assertThat(readEvents(compressText(PLAIN_CSV))).isEqualTo(EXPECTED_EVENTS);
+    void readsUtf16OnlyWithByteOrderMark() throws IOException {
         assertThat(readEvents(("\uFEFF" + PLAIN_CSV).getBytes(UTF_16LE))).isEqualTo(EXPECTED_EVENTS);
+        assertThatIOException()
+                .isThrownBy(() -> readEvents(PLAIN_CSV.getBytes(UTF_16LE)))
+                .withMessageContaining("UTF-16 without a byte order mark");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"gz", "zstd", "bzip2", "xz", "lz4-framed"})
+    void readsEveryConcatenatedCompressedStream(String format) throws IOException {
+        byte[] content = Bytes.concat(
+                compressText(format, PLAIN_CSV.substring(0, 25)), compressText(format, PLAIN_CSV.substring(25)));
+
+        assertThat(readEvents(content)).isEqualTo(EXPECTED_EVENTS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"zip", "tar"})
+    void refusesArchiveWithRemedy(String format) throws IOException {
+        Path file = writeFile("events.csv", PLAIN_CSV);
+        var bytes = new ByteArrayOutputStream();
+        try (ArchiveOutputStream<ArchiveEntry> archive =
+                new ArchiveStreamFactory().createArchiveOutputStream(format, bytes)) {
+            archive.putArchiveEntry(archive.createArchiveEntry(file, "events.csv"));
+            archive.write(file);
+            archive.closeArchiveEntry();
+        }
+
+        assertThatIOException()
+                .isThrownBy(() -> readEvents(bytes.toByteArray()))
+                .withMessageContaining("archive; extract");
     }
 
     @ParameterizedTest
@@ -103,11 +135,19 @@ class EventHistoryTest {
                 Arguments.of("{\"user\":1,", "line 1"));
     }
 
-    @Test
-    void refusesTruncatedGzip() throws IOException {
-        byte[] compressed = compressText(PLAIN_CSV + "7,8,like\n".repeat(100_000));
+    @ParameterizedTest
+    @ValueSource(strings = {"gz", "zstd", "bzip2", "xz"})
+    void refusesTruncatedOrExtendedCompressedFileEvenWhenSkipping(String format) throws IOException {
+        byte[] compressed = compressText(format, PLAIN_CSV + "7,8,like\n".repeat(30_000));
 
-        assertThatIOException().isThrownBy(() -> readEvents(Arrays.copyOf(compressed, compressed.length - 20)));
+        for (byte[] content : List.of(
+                Arrays.copyOf(compressed, compressed.length - 3),
+                Bytes.concat(compressed, PLAIN_CSV.getBytes(UTF_8)))) {
+            Path file = Files.write(directory.resolve("events"), content);
+            assertThatIOException()
+                    .isThrownBy(() -> readEvents(SKIP_INVALID, file))
+                    .withMessageContainingAll("events", "unreadable");
+        }
     }
 
     @ParameterizedTest
@@ -271,9 +311,9 @@ class EventHistoryTest {
         return events;
     }
 
-    private static byte[] compressText(String text) throws IOException {
+    private static byte[] compressText(String format, String text) throws IOException {
         var bytes = new ByteArrayOutputStream();
-        try (var output = new GZIPOutputStream(bytes)) {
+        try (var output = new CompressorStreamFactory().createCompressorOutputStream(format, bytes)) {
             output.write(text.getBytes(UTF_8));
         }
         return bytes.toByteArray();

@@ -39,11 +39,11 @@ final class DelayedTrainer implements AutoCloseable {
     }
 
     /** Predicts a worker's batch and adds its gradients to the open step. */
-    void trainBatch(EventBatch events, QualityMonitor monitor) {
+    void trainBatch(EventBatch events, PredictionRecorder recorder) {
         batch.prepareEvents(events);
         model.readRows(batch.getKeys(), batch.getRows());
         batch.computeGradients(model.getNetwork());
-        batch.recordPredictions(monitor);
+        batch.recordPredictions(recorder);
         for (int shard = 0; shard < shardCount; shard++) {
             ByteString gradients = batch.encodeGradients(shard);
             if (!gradients.isEmpty()) {

@@ -20,6 +20,7 @@ public final class Evaluator implements AutoCloseable {
     private final DelayedTrainer trainer;
     private final EventBatch events;
     private QualityMonitor monitor = new QualityMonitor();
+    private PredictionRecorder recorder = (_, _, _) -> {};
     private long step = Math.floorDiv(Long.MIN_VALUE, STEP_MILLIS);
     private int stepEventCount;
 
@@ -27,6 +28,11 @@ public final class Evaluator implements AutoCloseable {
     public Evaluator(Config config) {
         trainer = new DelayedTrainer(config, DELAY_STEPS);
         events = new EventBatch(Schema.fromConfig(config).getFeatureCount());
+    }
+
+    /** Passes each later prediction to {@code recorder}, in event order and at the latest during {@link #finish}. */
+    public void setRecorder(PredictionRecorder recorder) {
+        this.recorder = recorder;
     }
 
     /**
@@ -71,7 +77,10 @@ public final class Evaluator implements AutoCloseable {
 
     private void flushEvents() {
         if (events.getSize() > 0) {
-            trainer.trainBatch(events, monitor);
+            trainer.trainBatch(events, (probabilities, labels, count) -> {
+                monitor.recordPredictions(probabilities, labels, count);
+                recorder.recordPredictions(probabilities, labels, count);
+            });
             events.clear();
         }
     }

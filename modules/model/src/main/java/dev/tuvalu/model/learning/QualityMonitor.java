@@ -8,7 +8,7 @@ import java.util.Arrays;
  * <p>Predictions are counted in a histogram per label. A bin spans at most 1/512 of the distance from its predictions
  * to 0 or 1, whichever is nearer, and the AUC counts the pairs within one bin as ties.
  */
-public final class QualityMonitor {
+public final class QualityMonitor implements PredictionRecorder {
     private static final float MIN_PROBABILITY = 0x1p-20f;
     private static final int DROPPED_MANTISSA_BITS = 14;
     private static final int HALF_BIN_COUNT = findHalfBin(0.5f);
@@ -35,6 +35,7 @@ public final class QualityMonitor {
         this.windowEvents = windowEvents;
     }
 
+    @Override
     public synchronized void recordPredictions(float[] probabilities, byte[] labels, int count) {
         if (eventsSinceDecay >= windowEvents) {
             Arrays.setAll(counts, index -> counts[index] / 2);

@@ -133,8 +133,8 @@ public final class TrainingBatch {
         return denseGradient.encode();
     }
 
-    public void recordPredictions(QualityMonitor monitor) {
-        monitor.recordPredictions(probabilities, labels, eventCount);
+    public void recordPredictions(PredictionRecorder recorder) {
+        recorder.recordPredictions(probabilities, labels, eventCount);
     }
 
     private void reserveEvents(int count) {

@@ -1,0 +1,43 @@
+package dev.tuvalu.cli;
+
+import dev.tuvalu.model.learning.PredictionRecorder;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/** Writes predictions as CSV, each with the number of its row in the input. */
+final class PredictionWriter implements PredictionRecorder, Closeable {
+    private final Writer output;
+    private final Queue<Long> pendingRowNumbers = new ArrayDeque<>();
+
+    PredictionWriter(Path file) throws IOException {
+        output = Files.newBufferedWriter(file);
+        output.write("row,label,prediction\n");
+    }
+
+    /** Announces the next event, before the evaluator receives it. */
+    void addRowNumber(long rowNumber) {
+        pendingRowNumbers.add(rowNumber);
+    }
+
+    @Override
+    public void recordPredictions(float[] probabilities, byte[] labels, int count) {
+        try {
+            for (int event = 0; event < count; event++) {
+                output.write(pendingRowNumbers.remove() + "," + labels[event] + "," + probabilities[event] + "\n");
+            }
+        } catch (IOException error) {
+            throw new UncheckedIOException("cannot write --predictions: " + error.getMessage(), error);
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        output.close();
+    }
+}

@@ -1,0 +1,151 @@
+package dev.tuvalu.dataset;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Throwables;
+import dev.hardwood.InputFile;
+import dev.hardwood.metadata.LogicalType;
+import dev.hardwood.metadata.PhysicalType;
+import dev.hardwood.reader.ParquetFileReader;
+import dev.hardwood.reader.RowReader;
+import dev.hardwood.schema.ColumnProjection;
+import dev.hardwood.schema.SchemaNode;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the selected columns of a Parquet file, and formats each value as the text that a CSV file would have. */
+final class ParquetRecordReader implements RecordReader {
+    /** Up to this magnitude, a float holds every integer. */
+    private static final float MAX_EXACT_FLOAT = (1 << 24) - 1;
+
+    private final Path path;
+    private final ParquetFileReader file;
+    private final List<String> columnNames;
+    /** Null for an absent optional column. */
+    private final @Nullable SchemaNode[] nodes;
+
+    private final RowReader rows;
+    private final @Nullable String[] values;
+    private long rowNumber;
+
+    private ParquetRecordReader(Path path, ParquetFileReader file, Columns columns) throws IOException {
+        this.path = path;
+        this.file = file;
+        List<SchemaNode> fileNodes = file.getFileSchema().getRootNode().children();
+        columnNames = fileNodes.stream().map(SchemaNode::name).toList();
+        int[] positions = columns.findPositions(columnNames, path + ": the schema");
+        nodes = new SchemaNode[positions.length];
+        values = new String[positions.length];
+        for (int column = 0; column < positions.length; column++) {
+            nodes[column] = positions[column] < 0 ? null : fileNodes.get(positions[column]);
+        }
+        rows = file.buildRowReader()
+                .projection(ColumnProjection.columns(Arrays.stream(positions)
+                        .filter(position -> position >= 0)
+                        .mapToObj(columnNames::get)
+                        .toArray(String[]::new)))
+                .build();
+    }
+
+    static ParquetRecordReader openFile(Path path, Columns columns) throws IOException {
+        ParquetFileReader file;
+        try {
+            file = ParquetFileReader.open(InputFile.of(path));
+        } catch (IOException | RuntimeException error) {
+            throw createReadError(path, error);
+        }
+        try {
+            return new ParquetRecordReader(path, file, columns);
+        } catch (IOException | RuntimeException error) {
+            file.close();
+            Throwables.throwIfInstanceOf(error, IOException.class);
+            throw createReadError(path, error);
+        }
+    }
+
+    @Override
+    public boolean readRecord() throws IOException {
+        try {
+            if (!rows.hasNext()) {
+                return false;
+            }
+            rows.next();
+            rowNumber++;
+            for (int column = 0; column < nodes.length; column++) {
+                SchemaNode node = nodes[column];
+                values[column] = node == null ? null : formatValue(node);
+            }
+            return true;
+        } catch (RuntimeException error) {
+            throw createReadError(path, error);
+        }
+    }
+
+    @Override
+    public @Nullable String getValue(int column) {
+        return values[column];
+    }
+
+    @Override
+    public String describeLocation(int column) {
+        return path + ": row " + rowNumber;
+    }
+
+    @Override
+    public List<String> getColumnNames() {
+        return columnNames;
+    }
+
+    @Override
+    public void close() throws IOException {
+        try (file) {
+            rows.close();
+        }
+    }
+
+    private String formatValue(SchemaNode node) {
+        if (rows.isNull(node.name())) {
+            return "";
+        }
+        if (!(node instanceof SchemaNode.PrimitiveNode primitive)) {
+            return "<list, map or struct>";
+        }
+        if (primitive.type() == PhysicalType.INT96) {
+            return rows.getTimestamp(node.name()).toString();
+        }
+        boolean unsigned = primitive.logicalType() instanceof LogicalType.IntType type && !type.isSigned();
+        return switch (rows.getValue(node.name())) {
+            case Integer value when unsigned -> Integer.toUnsignedString(value);
+            case Long value when unsigned -> Long.toUnsignedString(value);
+            case Float value
+            when Float.isFinite(value) && Math.abs(value) > MAX_EXACT_FLOAT ->
+                // An exponent that replaces digits marks the number as rounded.
+                new BigDecimal(value).round(MathContext.DECIMAL32).toString();
+            case Float value -> formatDouble(value);
+            case Double value -> formatDouble(value);
+            case BigDecimal value -> value.stripTrailingZeros().toPlainString();
+            case byte[] value -> new String(value, UTF_8);
+            case Object value -> value.toString();
+        };
+    }
+
+    /** The decimal point marks the number as floating point. NaN is a missing value in pandas. */
+    private static String formatDouble(double value) {
+        if (!Double.isFinite(value)) {
+            return Double.isNaN(value) ? "" : Double.toString(value);
+        }
+        BigDecimal decimal = BigDecimal.valueOf(value);
+        return decimal.setScale(Math.max(1, decimal.scale())).toPlainString();
+    }
+
+    private static IOException createReadError(Path path, Exception error) {
+        return new IOException(
+                "%s: the Parquet file is damaged or unsupported: %s".formatted(path, Throwables.getRootCause(error)),
+                error);
+    }
+}

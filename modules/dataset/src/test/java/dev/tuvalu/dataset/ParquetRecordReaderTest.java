@@ -1,0 +1,101 @@
+package dev.tuvalu.dataset;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.primitives.Bytes;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The fixtures come from another implementation of the format, through {@code parquet/generate.py}. */
+class ParquetRecordReaderTest {
+    private static final List<String> FEATURES = List.of("user", "clip");
+    private static final List<String> EXPECTED_EVENTS =
+            List.of("1706702400250 [4000000000, -1] false", "1706702401250 [7, 8] true");
+
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest
+    @ValueSource(strings = {"snappy-row-groups", "zstd-unsigned", "gzip-floating-point", "int96-decimal"})
+    void readsEqualEventsFromEveryTypeAndCodec(String fixture) throws IOException {
+        assertThat(readEvents(FEATURES, locateFixture("no-rows"), locateFixture(fixture)))
+                .isEqualTo(EXPECTED_EVENTS);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "null-id, row 2 (user), the value is missing",
+        "list-id, row 1 (user), is not an integer",
+        "rounded-float, row 2 (user), may have lost digits",
+        "rounded-double, row 2 (user), may have lost digits"
+    })
+    void refusesInvalidValueWithLocation(String fixture, String expectedLocation, String expectedProblem) {
+        assertThatIOException()
+                .isThrownBy(() -> readEvents(FEATURES, locateFixture(fixture)))
+                .withMessageContainingAll(expectedLocation, expectedProblem);
+    }
+
+    @Test
+    void listsColumnsWhenOneIsMissing() {
+        assertThatIOException()
+                .isThrownBy(() -> readEvents(List.of("author"), locateFixture("no-rows")))
+                .withMessageContainingAll("lacks the columns [author]", "\"title\", \"action\", \"Clip\"");
+    }
+
+    @Test
+    void refusesTruncatedOrCorruptFile() throws IOException {
+        byte[] content = Files.readAllBytes(locateFixture("snappy-row-groups"));
+        Path truncated = Files.write(directory.resolve("truncated"), Arrays.copyOf(content, content.length - 9));
+        content[Bytes.indexOf(content, new byte[] {7, 0, 0, 0, 0, 0, 0, 0})]++;
+        Path corrupt = Files.write(directory.resolve("corrupt"), content);
+
+        for (Path file : List.of(truncated, corrupt)) {
+            assertThatIOException()
+                    .isThrownBy(() -> readEvents(FEATURES, file))
+                    .withMessageContaining(file + ": the Parquet file is damaged");
+        }
+    }
+
+    @Test
+    void refusesCompressedFileWithRemedy() throws IOException {
+        Path file = directory.resolve("events.parquet.gz");
+        try (var output = new GZIPOutputStream(Files.newOutputStream(file))) {
+            Files.copy(locateFixture("no-rows"), output);
+        }
+
+        assertThatIOException()
+                .isThrownBy(() -> readEvents(FEATURES, file))
+                .withMessageContaining("pass it as an uncompressed regular file");
+    }
+
+    private static Path locateFixture(String name) {
+        return Path.of("src/test/resources/parquet", name + ".parquet");
+    }
+
+    private static List<String> readEvents(List<String> features, Path... files) throws IOException {
+        var schema = new EventSchema(features, ImmutableSortedMap.of("like", true, "skip", false));
+        List<String> events = new ArrayList<>();
+        try (EventHistory history = EventHistory.loadFiles(List.of(files), schema, ReadOptions.DEFAULTS)) {
+            history.forEachEvent(
+                    "test",
+                    event -> events.add("%d %s %s"
+                            .formatted(
+                                    history.getTimestampMillis(event),
+                                    Arrays.toString(event.getIds()),
+                                    schema.isPositive(event))));
+        }
+        return events;
+    }
+}

@@ -1,0 +1,63 @@
+"""Writes the fixtures of ParquetRecordReaderTest beside this file. Requires pyarrow."""
+
+from datetime import UTC, datetime
+from decimal import Decimal
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+# Newest first. The test's expected events are the sorted ones.
+TIMES = [datetime(2024, 1, 31, 12, 0, second, 250_000, UTC) for second in (1, 0)]
+COLUMNS = {
+    "title": pa.array(["ignored", None]),
+    "action": pa.array(["like", "skip"]),
+    "Clip": pa.array([8, -1], pa.int64()),
+    "user": pa.array([7, 4_000_000_000], pa.int64()),
+    "timestamp_ms": pa.array([int(time.timestamp() * 1000) for time in TIMES]),
+}
+
+
+def write_fixture(name, columns, **options):
+    path = Path(__file__).with_name(f"{name}.parquet")
+    pq.write_table(pa.table(COLUMNS | columns), path, store_schema=False, write_statistics=False, **options)
+
+
+write_fixture("snappy-row-groups", {}, compression="snappy", row_group_size=1, write_page_checksum=True)
+write_fixture(
+    "zstd-unsigned",
+    {
+        "user": COLUMNS["user"].cast(pa.uint32()),
+        "Clip": pa.array([8, 2**64 - 1], pa.uint64()),
+        "timestamp_ms": pa.array(TIMES, pa.timestamp("ns", "UTC")),
+        "title": pa.array([["ignored"], []]),
+    },
+    compression="zstd",
+    data_page_version="2.0",
+)
+write_fixture(
+    "gzip-floating-point",
+    {
+        "user": COLUMNS["user"].cast(pa.float64()),
+        "Clip": COLUMNS["Clip"].cast(pa.float32()),
+        "action": pa.array([True, False]),
+        "timestamp_ms": pa.array(TIMES, pa.timestamp("us")),
+    },
+    compression="gzip",
+)
+write_fixture(
+    "int96-decimal",
+    {
+        "user": COLUMNS["user"].cast(pa.string()),
+        "Clip": pa.array([Decimal(8), Decimal(2**64 - 1)], pa.decimal128(22, 2)),
+        "action": COLUMNS["action"].cast(pa.binary()),
+        "timestamp_ms": pa.array(TIMES, pa.timestamp("ns")),
+    },
+    compression="none",
+    use_deprecated_int96_timestamps=True,
+)
+write_fixture("no-rows", {name: values[:0] for name, values in COLUMNS.items()})
+write_fixture("null-id", {"user": pa.array([7, None])})
+write_fixture("list-id", {"user": pa.array([[7], [8]])})
+write_fixture("rounded-float", {"user": pa.array([2.0**24 - 1, 2.0**24], pa.float32())})
+write_fixture("rounded-double", {"user": pa.array([2.0**53 - 1, 2.0**60], pa.float64())})
