@@ -8,6 +8,7 @@ final class DecimalNumbers {
     /** The bounds on the lengths keep the arithmetic cheap. */
     private static final Pattern DECIMAL = Pattern.compile("[+-]?\\d{1,30}(\\.\\d{0,30})?([eE][+-]?\\d{1,3})?");
 
+    private static final Pattern THOUSANDS_GROUP = Pattern.compile("[+-]?[1-9]\\d{0,2}\\.\\d{3}");
     private static final int MAX_SAFE_DIGIT_COUNT = 18;
     private static final BigDecimal MAX_EXACT_DOUBLE = BigDecimal.valueOf((1L << 53) - 1);
     private static final String NOT_AN_ID = "is not an integer from -2^63 to 2^64-1";
@@ -29,6 +30,9 @@ final class DecimalNumbers {
                 BigDecimal number = parseDecimal(text);
                 if (number.abs().compareTo(MAX_EXACT_DOUBLE) > 0) {
                     throw new IllegalArgumentException(LOST_DIGITS);
+                }
+                if (number.scale() == 3 && THOUSANDS_GROUP.matcher(text).matches()) {
+                    throw new IllegalArgumentException("may have a thousands separator, so export the column as text");
                 }
                 return number.longValueExact();
             }

@@ -3,6 +3,7 @@ package dev.tuvalu.dataset;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
+import dev.tuvalu.api.ErrorMessages;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -42,6 +43,10 @@ record DelimitedHeader(int lineNumber, List<String> names, String delimiter, boo
                                 columns.findMissingNames(header.names).size())
                         .thenComparingInt(header -> -header.names.size()))
                 .orElseThrow();
+        if (lines.get(closest.lineNumber - 1).startsWith("{")) {
+            throw new IOException("%s: line %d is JSON, but the file begins with %s; remove the text before the JSON"
+                    .formatted(fileName, closest.lineNumber, ErrorMessages.quoteValue(lines.getFirst())));
+        }
         throw new IOException("%s: line %d %s, or name the columns of a file without a header with --header"
                 .formatted(fileName, closest.lineNumber, columns.describeMissingColumns(closest.names)));
     }

@@ -4,6 +4,8 @@ import static dev.tuvalu.api.ErrorMessages.quoteValue;
 
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvRecord;
+import de.siegmar.fastcsv.reader.CsvRecordHandler;
+import de.siegmar.fastcsv.reader.FieldModifier;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -29,6 +31,7 @@ final class DelimitedRecordReader implements RecordReader {
     private final Iterator<CsvRecord> records;
     private List<String> values = List.of();
     private long lineNumber;
+    private boolean hasLineBreak;
 
     /** @param text starts at the first line of the file */
     DelimitedRecordReader(
@@ -50,7 +53,8 @@ final class DelimitedRecordReader implements RecordReader {
             text.readLine();
         }
         lineNumber = header.lineNumber();
-        records = header.configureParser().ofCsvRecord(text).iterator();
+        var handler = CsvRecordHandler.of(builder -> builder.fieldModifier(new LineBreakDetector()));
+        records = header.configureParser().build(handler, text).iterator();
     }
 
     @Override
@@ -113,7 +117,7 @@ final class DelimitedRecordReader implements RecordReader {
 
     /** A stray quote joins all lines up to the next quote into one well-formed record. */
     private void checkLineBreaks() throws IOException {
-        if (!hasLineBreak()) {
+        if (!hasLineBreak) {
             return;
         }
         String[] lines = String.join(header.delimiter(), values).split("\r\n|\r|\n", -1);
@@ -134,15 +138,6 @@ final class DelimitedRecordReader implements RecordReader {
         if (values.size() < countValues(header.names())) {
             notices.recordOccurrence("records with fewer values than the header has columns", this::describeLine);
         }
-    }
-
-    private boolean hasLineBreak() {
-        for (String value : values) {
-            if (value.indexOf('\n') >= 0 || value.indexOf('\r') >= 0) {
-                return true;
-            }
-        }
-        return false;
     }
 
     private boolean isEvent(String line) {
@@ -166,5 +161,15 @@ final class DelimitedRecordReader implements RecordReader {
             count--;
         }
         return count;
+    }
+
+    /** Sees each value of the next record. Only a quoted value can have a line break. */
+    private final class LineBreakDetector implements FieldModifier {
+        @Override
+        public String modify(long startingLineNumber, int position, boolean quoted, String value) {
+            hasLineBreak = (position > 0 && hasLineBreak)
+                    || (quoted && (value.indexOf('\n') >= 0 || value.indexOf('\r') >= 0));
+            return value;
+        }
     }
 }

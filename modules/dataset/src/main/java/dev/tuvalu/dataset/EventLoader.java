@@ -56,6 +56,7 @@ final class EventLoader {
         if (!hasContent) {
             throw new IOException(InputFiles.getDisplayName(files.getFirst()) + " is empty");
         }
+        sorter.finishInput();
         return summarizeInput();
     }
 

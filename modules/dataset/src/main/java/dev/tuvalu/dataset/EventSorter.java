@@ -1,6 +1,8 @@
 package dev.tuvalu.dataset;
 
 import com.google.common.collect.Iterators;
+import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -8,11 +10,16 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.apache.commons.io.IOUtils;
 
 /**
  * An external merge sort by timestamp and then by row number. Input that fits the buffer uses no file, and sorted input
- * forms a single run.
+ * forms a single run. A second thread sorts and writes one full buffer while the caller fills the next; it owns
+ * {@code runs} until {@link #waitForSpill} returns.
  */
 final class EventSorter implements Closeable {
     private static final Comparator<Event> TIME_ORDER = (left, right) -> left.getTimestamp() == right.getTimestamp()
@@ -24,11 +31,13 @@ final class EventSorter implements Closeable {
     private final Path directory;
     private final int bufferLimitBytes;
     private final int mergeFanIn;
-    private final List<Event> buffer = new ArrayList<>();
+    private final ExecutorService spillExecutor = Executors.newSingleThreadExecutor();
     /** In order of non-increasing merge level, with fewer than {@code mergeFanIn} runs per level. */
     private final List<SortedRun> runs = new ArrayList<>();
 
+    private List<Event> buffer = new ArrayList<>();
     private long bufferBytes;
+    private Future<?> pendingSpill = Futures.immediateVoidFuture();
 
     /** Uses the directory in {@code TMPDIR}, which the JVM itself ignores. */
     EventSorter() {
@@ -49,20 +58,25 @@ final class EventSorter implements Closeable {
         buffer.add(event);
         bufferBytes += event.estimateHeapBytes();
         if (bufferBytes >= bufferLimitBytes) {
-            try {
-                spillBuffer();
-            } catch (IOException error) {
-                throw new IOException(
-                        "cannot write sorted events to %s (%s); set TMPDIR to a writable directory with free space"
-                                .formatted(directory, error.getMessage()),
-                        error);
-            }
+            waitForSpill();
+            List<Event> events = buffer;
+            pendingSpill = spillExecutor.submit(() -> {
+                spillEvents(events);
+                return null;
+            });
+            buffer = new ArrayList<>(events.size());
+            bufferBytes = 0;
         }
     }
 
-    /** Returns all events in order, and invalidates the previous iterator. */
-    Iterator<Event> readEvents() throws IOException {
+    /** Sorts the last events and completes the files. No event may be added afterwards. */
+    void finishInput() throws IOException {
         buffer.sort(TIME_ORDER);
+        waitForSpill();
+    }
+
+    /** Returns all events in order, after {@link #finishInput}, and invalidates the previous iterator. */
+    Iterator<Event> readEvents() throws IOException {
         List<Iterator<Event>> sources = openRuns(runs);
         sources.add(buffer.iterator());
         return Iterators.mergeSorted(sources, TIME_ORDER);
@@ -70,17 +84,27 @@ final class EventSorter implements Closeable {
 
     @Override
     public void close() throws IOException {
+        spillExecutor.close();
         closeRuns(runs);
     }
 
-    private void spillBuffer() throws IOException {
-        buffer.sort(TIME_ORDER);
-        if (runs.isEmpty() || buffer.getFirst().getTimestamp() < runs.getLast().getLastTimestamp()) {
+    private void waitForSpill() throws IOException {
+        try {
+            Uninterruptibles.getUninterruptibly(pendingSpill);
+        } catch (ExecutionException error) {
+            throw new IOException(
+                    "cannot write sorted events to %s (%s); set TMPDIR to a writable directory with free space"
+                            .formatted(directory, error.getCause()),
+                    error);
+        }
+    }
+
+    private void spillEvents(List<Event> events) throws IOException {
+        events.sort(TIME_ORDER);
+        if (runs.isEmpty() || events.getFirst().getTimestamp() < runs.getLast().getLastTimestamp()) {
             runs.add(new SortedRun(directory, 0));
         }
-        runs.getLast().appendEvents(buffer.iterator());
-        buffer.clear();
-        bufferBytes = 0;
+        runs.getLast().appendEvents(events.iterator());
         while (runs.size() >= mergeFanIn
                 && runs.get(runs.size() - mergeFanIn).getMergeLevel()
                         == runs.getLast().getMergeLevel()) {

@@ -44,11 +44,14 @@ final class ParquetRecordReader implements RecordReader {
         for (int column = 0; column < positions.length; column++) {
             nodes[column] = positions[column] < 0 ? null : fileNodes.get(positions[column]);
         }
+        String[] usedNames = Arrays.stream(positions)
+                .filter(position -> position >= 0)
+                .mapToObj(columnNames::get)
+                .toArray(String[]::new);
+        // A projection takes a name with a dot for the path of a nested column.
+        boolean hasDottedName = Arrays.stream(usedNames).anyMatch(name -> name.contains("."));
         rows = file.buildRowReader()
-                .projection(ColumnProjection.columns(Arrays.stream(positions)
-                        .filter(position -> position >= 0)
-                        .mapToObj(columnNames::get)
-                        .toArray(String[]::new)))
+                .projection(hasDottedName ? ColumnProjection.all() : ColumnProjection.columns(usedNames))
                 .build();
     }
 
@@ -144,8 +147,10 @@ final class ParquetRecordReader implements RecordReader {
     }
 
     private static IOException createReadError(Path path, Exception error) {
-        return new IOException(
-                "%s: the Parquet file is damaged or unsupported: %s".formatted(path, Throwables.getRootCause(error)),
-                error);
+        Throwable cause = Throwables.getRootCause(error);
+        String problem = cause instanceof UnsupportedOperationException
+                ? "uses an unsupported feature; rewrite it with the codec snappy, zstd or gzip"
+                : "is damaged";
+        return new IOException("%s: the Parquet file %s (%s)".formatted(path, problem, cause.getMessage()), error);
     }
 }

@@ -1,22 +1,19 @@
 package dev.tuvalu.dataset;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static dev.tuvalu.api.ErrorMessages.quoteValue;
-import static java.time.temporal.ChronoField.OFFSET_SECONDS;
 
+import com.google.common.math.IntMath;
 import java.io.IOException;
 import java.time.DateTimeException;
-import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
-import java.time.format.DateTimeFormatterBuilder;
-import java.time.format.ResolverStyle;
-import java.time.temporal.TemporalAccessor;
 import java.util.EnumMap;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -25,14 +22,13 @@ import org.jspecify.annotations.Nullable;
  * not depend on the order of the rows.
  */
 final class TimestampParser {
-    private static final DateTimeFormatter DATE_TIME = new DateTimeFormatterBuilder()
-            .parseCaseInsensitive()
-            .append(DateTimeFormatter.ISO_LOCAL_DATE)
-            .appendPattern("['T'][' ']")
-            .append(DateTimeFormatter.ISO_LOCAL_TIME)
-            .appendPattern("[' '][XXX][X]")
-            .toFormatter(Locale.ROOT)
-            .withResolverStyle(ResolverStyle.STRICT);
+    /** A DateTimeFormatter with these optional parts is several times slower; see journal/event-files.md. */
+    private static final Pattern DATE_TIME = Pattern.compile("(\\d{4})[-/](\\d\\d)[-/](\\d\\d)[T ](\\d\\d):(\\d\\d)"
+            + "(?::(\\d\\d)(?:\\.(\\d{1,9}))?)? ?(Z|UTC|[+-][\\d:]{2,5})?");
+
+    private static final String NOT_A_TIMESTAMP =
+            "is neither a number nor an ISO 8601 date and time, such as 2024-01-31T12:00:00Z; "
+                    + EventParser.IGNORE_TIMESTAMPS_REMEDY;
 
     private final @Nullable TimestampUnit declaredUnit;
     private final Notices notices;
@@ -52,12 +48,18 @@ final class TimestampParser {
     double parseTimestamp(String text, Supplier<String> location) {
         double timestamp = DecimalNumbers.parseShortInteger(text);
         if (timestamp < 0) {
-            if (!DecimalNumbers.isNumber(text)) {
+            if (text.indexOf(':') >= 0 || !DecimalNumbers.isNumber(text)) {
                 double millis = parseDateMillis(text, location);
                 recordUnit(TimestampUnit.MS, text, location);
                 return declaredUnit == null ? millis : declaredUnit.convertFromMillis(millis);
             }
             timestamp = DecimalNumbers.parseDecimal(text).doubleValue();
+            // A spreadsheet's date is a fractional number of days.
+            checkArgument(
+                    declaredUnit != null
+                            || timestamp == Math.rint(timestamp)
+                            || TimestampUnit.findUnit(timestamp) != null,
+                    "is a fraction of an unknown unit; state it with --timestamp-unit, or write dates in ISO 8601");
         }
         recordUnit(TimestampUnit.findUnit(timestamp), text, location);
         return timestamp;
@@ -101,22 +103,31 @@ final class TimestampParser {
     }
 
     private double parseDateMillis(String text, Supplier<String> location) {
+        Matcher fields = DATE_TIME.matcher(text);
+        checkArgument(fields.matches(), NOT_A_TIMESTAMP);
+        String offset = fields.group(8);
+        long epochSeconds;
         try {
-            TemporalAccessor fields = DATE_TIME.parse(text.replace(" UTC", "Z"));
-            ZoneOffset offset = ZoneOffset.UTC;
-            if (fields.isSupported(OFFSET_SECONDS)) {
-                offset = ZoneOffset.from(fields);
-            } else {
-                notices.recordOccurrence("timestamps without an offset, which are read as UTC", location);
-            }
-            Instant instant = LocalDateTime.from(fields).toInstant(offset);
-            return 1e3 * instant.getEpochSecond() + instant.getNano() / 1e6;
+            epochSeconds = LocalDateTime.of(
+                            parseField(fields, 1),
+                            parseField(fields, 2),
+                            parseField(fields, 3),
+                            parseField(fields, 4),
+                            parseField(fields, 5),
+                            parseField(fields, 6))
+                    .toEpochSecond(offset == null || offset.equals("UTC") ? ZoneOffset.UTC : ZoneOffset.of(offset));
         } catch (DateTimeException error) {
-            throw new IllegalArgumentException(
-                    "is neither a number nor an ISO 8601 date and time, such as 2024-01-31T12:00:00Z; "
-                            + EventParser.IGNORE_TIMESTAMPS_REMEDY,
-                    error);
+            throw new IllegalArgumentException(NOT_A_TIMESTAMP, error);
         }
+        if (offset == null) {
+            notices.recordOccurrence("timestamps without an offset, which are read as UTC", location);
+        }
+        return 1e3 * epochSeconds + 1e3 * parseField(fields, 7) / IntMath.pow(10, fields.end(7) - fields.start(7));
+    }
+
+    private static int parseField(Matcher fields, int group) {
+        String digits = fields.group(group);
+        return digits == null ? 0 : Integer.parseInt(digits);
     }
 
     private static String describeValue(String text, Supplier<String> location) {

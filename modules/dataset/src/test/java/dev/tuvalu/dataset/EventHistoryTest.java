@@ -104,6 +104,10 @@ class EventHistoryTest {
                 Arguments.of(PLAIN_CSV + "\n1,1.23E+18,skip", "line 5, column 2 (clip): \"1.23E+18\""),
                 Arguments.of(PLAIN_CSV + "1,1.23457E+11,skip", "may have lost digits"),
                 Arguments.of(PLAIN_CSV + "1,9007199254740992.0,skip", "may have lost digits"),
+                Arguments.of(PLAIN_CSV + "1,12.000,skip", "\"12.000\" may have a thousands separator"),
+                Arguments.of(
+                        "# events\n{\"user\":1,\"clip\":2}", "line 2 is JSON, but the file begins with \"# events\""),
+                Arguments.of("timestamp,user,clip,action\n45322.5,1,2,skip", "is a fraction of an unknown unit"),
                 Arguments.of(PLAIN_CSV + "1,2.5,skip", "\"2.5\" is not an integer"),
                 Arguments.of(PLAIN_CSV + "1,1e-999999999,skip", "is not an integer"),
                 Arguments.of(PLAIN_CSV + "-9223372036854775809,2,skip", "line 4, column 1 (user)"),
@@ -159,6 +163,7 @@ class EventHistoryTest {
                 "1706702400250999",
                 "2024-01-31T12:00:00.25Z",
                 "2024-01-31 12:00:00.250",
+                "2024/01/31 12:00:00.250",
                 "2024-01-31 12:00:00.250000 UTC",
                 "2024-01-31T17:30:00.250+05:30",
                 "2024-01-31 04:00:00.25-08",

@@ -34,6 +34,7 @@ class EventSorterTest {
                 events.add(new Event(row, timestamp, random.longs(2).toArray(), random.nextInt(256)));
                 sorter.addEvent(events.getLast());
             }
+            sorter.finishInput();
             List<String> expectedEvents = events.stream()
                     .sorted(Comparator.comparingDouble(Event::getTimestamp))
                     .map(EventSorterTest::formatEvent)
@@ -50,9 +51,9 @@ class EventSorterTest {
     @Test
     void namesUnusableTemporaryDirectory() throws IOException {
         try (var sorter = new EventSorter(directory.resolve("absent"), 1, MERGE_FAN_IN)) {
-            assertThatIOException()
-                    .isThrownBy(() -> sorter.addEvent(new Event(1, 0, new long[1], 0)))
-                    .withMessageContainingAll("absent", "TMPDIR");
+            sorter.addEvent(new Event(1, 0, new long[1], 0));
+
+            assertThatIOException().isThrownBy(sorter::finishInput).withMessageContainingAll("absent", "TMPDIR");
         }
     }
 

@@ -37,14 +37,21 @@ class ParquetRecordReaderTest {
     @ParameterizedTest
     @CsvSource({
         "null-id, row 2 (user), the value is missing",
+        "brotli, unsupported feature, rewrite it with the codec snappy",
         "list-id, row 1 (user), is not an integer",
         "rounded-float, row 2 (user), may have lost digits",
         "rounded-double, row 2 (user), may have lost digits"
     })
-    void refusesInvalidValueWithLocation(String fixture, String expectedLocation, String expectedProblem) {
+    void refusesFileWithCause(String fixture, String expectedSubject, String expectedDetail) {
         assertThatIOException()
                 .isThrownBy(() -> readEvents(FEATURES, locateFixture(fixture)))
-                .withMessageContainingAll(expectedLocation, expectedProblem);
+                .withMessageContainingAll(expectedSubject, expectedDetail);
+    }
+
+    @Test
+    void readsColumnWithDotInName() throws IOException {
+        assertThat(readEvents(List.of("viewer.id", "clip"), locateFixture("dotted-name")))
+                .isEqualTo(EXPECTED_EVENTS);
     }
 
     @Test
