@@ -1,5 +1,6 @@
 package dev.tuvalu.dataset;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Throwables;
@@ -75,6 +76,9 @@ final class ParquetRecordReader implements RecordReader {
     public boolean readRecord() throws IOException {
         try {
             if (!rows.hasNext()) {
+                // Some damage to the metadata makes the library end early without an error.
+                long expectedRowCount = file.getFileMetaData().numRows();
+                checkState(rowNumber == expectedRowCount, "read %s rows; expected %s", rowNumber, expectedRowCount);
                 return false;
             }
             rows.next();

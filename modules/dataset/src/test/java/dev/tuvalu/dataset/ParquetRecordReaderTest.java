@@ -76,6 +76,18 @@ class ParquetRecordReaderTest {
     }
 
     @Test
+    void refusesFileWithFewerRowsThanItsFooterStates() throws IOException {
+        byte[] content = Files.readAllBytes(locateFixture("snappy-row-groups"));
+        // In Thrift's compact encoding: num_rows = 2, then a list of 2 row groups.
+        content[Bytes.indexOf(content, new byte[] {0x16, 0x04, 0x19, 0x2C}) + 1] = 0x06;
+        Path file = Files.write(directory.resolve("events"), content);
+
+        assertThatIOException()
+                .isThrownBy(() -> readEvents(FEATURES, file))
+                .withMessageContaining("read 2 rows; expected 3");
+    }
+
+    @Test
     void refusesCompressedFileWithRemedy() throws IOException {
         Path file = directory.resolve("events.parquet.gz");
         try (var output = new GZIPOutputStream(Files.newOutputStream(file))) {
