@@ -50,7 +50,10 @@ final class BookKeeperConfigurations {
         // BookieHealthMonitor learns of every failed request from this threshold.
         client.setBookieErrorThresholdPerInterval(1);
 
-        // recoveryReadBatchSize stays 1: in a larger batch, one entry's answer suppresses speculation for the others.
+        // Recovery reads from all three bookies, so that it never waits for the slowest, and takes the entries that a
+        // writer had in flight in one round trip.
+        client.setEnableParallelRecoveryRead(true);
+        client.setRecoveryReadBatchSize(8);
         client.setReorderReadSequenceEnabled(true);
         client.setFirstSpeculativeReadTimeout(150);
 
@@ -85,6 +88,8 @@ final class BookKeeperConfigurations {
         bookie.setNumReadWorkerThreads(4);
         bookie.setNumHighPriorityWorkerThreads(2);
         bookie.setNumLongPollWorkerThreads(1);
+        // With a slow disk, further appends wait in their clients' bounded queues instead of in direct memory.
+        bookie.setMaxAddsInProgressLimit(1024);
     }
 
     private static void configureFiles(ServerConfiguration bookie, ServerSettings server) {

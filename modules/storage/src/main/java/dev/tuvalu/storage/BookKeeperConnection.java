@@ -29,7 +29,9 @@ record BookKeeperConnection(
 
     static BookKeeperConnection open(ClientConfiguration configuration, ZooKeeper zooKeeper)
             throws BKException, IOException, InterruptedException {
+        var detector = new SlowBookieDetector(System::nanoTime);
         BookKeeper client = BookKeeper.forConfig(configuration)
+                .statsLogger(detector.createStatsLogger())
                 .zk(zooKeeper)
                 .allocator(new DoublingAllocator())
                 .build();
@@ -38,7 +40,7 @@ record BookKeeperConnection(
         return new BookKeeperConnection(
                 client,
                 placement,
-                new BookieHealthMonitor(bookieClient, placement),
+                new BookieHealthMonitor(bookieClient, placement, detector),
                 configuration.getUseV2WireProtocol());
     }
 

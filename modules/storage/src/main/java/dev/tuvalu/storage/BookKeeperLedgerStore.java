@@ -7,6 +7,7 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.RemovalListener;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import dev.tuvalu.api.Backoff;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.StorageStatus;
@@ -15,11 +16,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.LedgerHandle;
 import org.apache.bookkeeper.client.api.DigestType;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
+import org.apache.bookkeeper.client.api.OpenBuilder;
 import org.apache.bookkeeper.client.api.ReadHandle;
 import org.apache.zookeeper.ZooKeeper;
 
@@ -30,7 +33,6 @@ final class BookKeeperLedgerStore implements LedgerStore {
     private static final byte[] NO_PASSWORD = {};
 
     private static final int MAX_ATTEMPTS = 4;
-    private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
     private final CompletableFuture<BookKeeperConnection> connection;
     private final ZooKeeper zooKeeper;
@@ -165,6 +167,7 @@ final class BookKeeperLedgerStore implements LedgerStore {
     private <T> CompletableFuture<T> startOperation(String description, Operation<T> operation) {
         return BlockingCalls.startCall(description, () -> {
             BookKeeperConnection bookKeeper = await(connection);
+            var backoff = new Backoff(Duration.ofMillis(50), Duration.ofMillis(200), ThreadLocalRandom.current());
             for (int attempt = 1; ; attempt++) {
                 try {
                     return operation.run(bookKeeper);
@@ -174,25 +177,27 @@ final class BookKeeperLedgerStore implements LedgerStore {
                         throw e;
                     }
                     bookKeeper.reloadBookieAddresses();
-                    Thread.sleep(RETRY_DELAY.multipliedBy(attempt - 1));
+                    Thread.sleep(backoff.nextDelay());
                 }
             }
         });
     }
 
     private ReadHandle openLedger(BookKeeperConnection bookKeeper, long ledgerId, boolean fence) throws Exception {
-        // The ID may have come from a node whose ZooKeeper server is ahead of this client's.
-        if (bookKeeper.readMetadata(ledgerId).isEmpty()) {
-            ZooKeeperMetadataStore.awaitCompletedWrites(zooKeeper);
-        }
-        return await(bookKeeper
+        OpenBuilder operation = bookKeeper
                 .client()
                 .newOpenLedgerOp()
                 .withLedgerId(ledgerId)
                 .withRecovery(fence)
                 .withDigestType(DigestType.CRC32C)
-                .withPassword(NO_PASSWORD)
-                .execute());
+                .withPassword(NO_PASSWORD);
+        try {
+            return await(operation.execute());
+        } catch (BKException.BKNoSuchLedgerExistsOnMetadataServerException _) {
+            // The ID may have come from a node whose ZooKeeper server is ahead of this client's.
+            ZooKeeperMetadataStore.awaitCompletedWrites(zooKeeper);
+            return await(operation.execute());
+        }
     }
 
     /** Closing a read handle only removes its metadata listener; reads in flight continue. */

@@ -62,8 +62,7 @@ final class BookKeeperLedgerWriter implements LedgerStore.LedgerWriter {
     public boolean isDegraded() {
         if (!degraded) {
             NavigableMap<Long, ?> ensembles = handle.getLedgerMetadata().getAllEnsembles();
-            degraded =
-                    health.hasAnyFailed(handle.getLedgerMetadata().getEnsembleAt(ensembles.lastKey()), createdAtNanos);
+            degraded = health.isDegraded(handle.getLedgerMetadata().getEnsembleAt(ensembles.lastKey()), createdAtNanos);
         }
         return degraded;
     }

@@ -14,8 +14,15 @@ final class DisposableSession extends ZooKeeper {
     static final int TIMEOUT_MILLIS = 5_000;
     static final WatchedEvent EXPIRY_EVENT = new WatchedEvent(EventType.None, KeeperState.Expired, null);
 
+    private final String server;
+
     DisposableSession(String server) throws IOException {
         super(server, TIMEOUT_MILLIS, _ -> {});
+        this.server = server;
+    }
+
+    String getServer() {
+        return server;
     }
 
     /** Ends the session and tells its watchers, which then register on the next one. */

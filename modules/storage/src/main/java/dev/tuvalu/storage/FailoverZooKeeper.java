@@ -1,8 +1,10 @@
 package dev.tuvalu.storage;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -22,8 +24,8 @@ import org.apache.zookeeper.ZooKeeper;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A ZooKeeper handle that replaces its session as soon as its server disconnects or stalls, and retries calls on the
- * new one. ZooKeeper's own client needs two thirds of the session timeout to notice a paused server, and sleeps up to
+ * A ZooKeeper handle that replaces its session as soon as its server disconnects, stalls or is reported slow, and
+ * retries calls on the new one. ZooKeeper's own client needs two thirds of the session timeout to notice a paused server, and sleeps up to
  * a second before each reconnection.
  *
  * <p>Sessions are disposable because clients own no ephemeral znodes. Reads stay monotonic across a replacement:
@@ -34,7 +36,11 @@ final class FailoverZooKeeper extends ZooKeeperClient {
     private static final Duration RETRY_DEADLINE = Duration.ofSeconds(5);
     private static final Duration PROBE_INTERVAL = Duration.ofMillis(200);
 
+    /** Below the delay with which a slow server joins a {@link SessionRace}. */
+    private static final Duration MOVE_TIMEOUT = Duration.ofMillis(800);
+
     private final SessionRace race;
+    private final String reportsPath;
     private final MetadataIdentity identity;
     private final ZooKeeperWatcherBase watchers;
     private final ProbeTimeout probeTimeout = new ProbeTimeout();
@@ -65,6 +71,7 @@ final class FailoverZooKeeper extends ZooKeeperClient {
         Consumer<ZooKeeper> authenticator = ZooKeeperSecurity.createAuthenticator(settings);
         authenticator.accept(this);
         this.race = new SessionRace(settings.zooKeeperServers(), identity, authenticator);
+        this.reportsPath = ZooKeeperMetadataStore.getZnodePath(settings.metadataRoot(), SlowCoordinators.PATH);
         this.watchers = watchers;
         watchers.addChildWatcher(event -> {
             if (event.getState() == KeeperState.Disconnected) {
@@ -76,9 +83,9 @@ final class FailoverZooKeeper extends ZooKeeperClient {
         process(DisposableSession.EXPIRY_EVENT);
     }
 
-    /** Returns false during a replacement, and while calls can still reach the superclass's own first session. */
-    boolean hasSession() {
-        return session.get() != null;
+    /** Returns empty during a replacement, and while calls can still reach the superclass's own first session. */
+    Optional<String> findServer() {
+        return Optional.ofNullable(session.get()).map(DisposableSession::getServer);
     }
 
     /** Called by the superclass, on a thread of its own, after it has closed an expired session. */
@@ -120,13 +127,24 @@ final class FailoverZooKeeper extends ZooKeeperClient {
         try {
             answered.get(probeTimeout.getNanos(), TimeUnit.NANOSECONDS);
         } catch (TimeoutException e) {
-            var fasterSession = race.connectToAny(answered);
-            if (fasterSession.isPresent()) {
-                expireSession(probedSession);
-                fasterSession.get().close();
-            }
+            replaceSession(probedSession, answered);
         }
         probeTimeout.recordLatency(System.nanoTime() - startNanos);
+        if (race.isSlow(probedSession.getServer()) && probedSession.equals(session.get())) {
+            replaceSession(
+                    probedSession,
+                    new CompletableFuture<>().completeOnTimeout(true, MOVE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
+        }
+    }
+
+    /** Keeps {@code current} unless another session works before {@code cancellation} completes. */
+    private void replaceSession(DisposableSession current, CompletableFuture<?> cancellation)
+            throws InterruptedException {
+        var otherSession = race.connectToAny(cancellation);
+        if (otherSession.isPresent()) {
+            expireSession(current);
+            otherSession.get().close();
+        }
     }
 
     /**
@@ -137,10 +155,15 @@ final class FailoverZooKeeper extends ZooKeeperClient {
             if (!identity.verifySession(probedSession)) {
                 expireSession(probedSession);
             }
+            answered.complete(null);
+            race.setReports(SlowCoordinators.decodeReports(
+                    ByteString.copyFrom(probedSession.getData(reportsPath, false, null))));
+        } catch (KeeperException.NoNodeException _) {
+            race.setReports(SlowCoordinators.NONE);
         } catch (KeeperException | InterruptedException e) {
             expireSession(probedSession);
+            answered.complete(null);
         }
-        answered.complete(null);
     }
 
     private void expireSession(@Nullable DisposableSession expected) {

@@ -1,22 +1,29 @@
 package dev.tuvalu.storage;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tuvalu.core.storage.MetadataStore;
 import dev.tuvalu.storage.VotingGuard.PeerReport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import javax.security.sasl.SaslException;
 import org.apache.zookeeper.server.DataNode;
 import org.apache.zookeeper.server.ZKDatabase;
+import org.apache.zookeeper.server.ZooKeeperServer;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.quorum.Election;
+import org.apache.zookeeper.server.quorum.Leader;
 import org.apache.zookeeper.server.quorum.QuorumCnxManager;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.auth.QuorumAuth;
 import org.apache.zookeeper.server.quorum.auth.SaslQuorumAuthLearner;
 import org.apache.zookeeper.server.quorum.auth.SaslQuorumAuthServer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A ZooKeeper server under a {@link VotingGuard}. It abstains by reporting the last transaction ID -1: peers then
@@ -29,6 +36,11 @@ import org.jspecify.annotations.Nullable;
  * <pre>int32 senderId, int8 hasData, int8 isCopy, int64 recipientCounter, int32 magic number and version</pre>
  */
 final class GuardedQuorumPeer extends QuorumPeer {
+    private static final Logger LOGGER = LoggerFactory.getLogger(GuardedQuorumPeer.class);
+
+    /** Lets the others finish their election. A former leader has the newest data, so it would win again. */
+    private static final Duration ABSENCE_AFTER_RESIGNATION = Duration.ofMillis(1_500);
+
     private static final long ABSTAINING_ZXID = -1;
     private static final int TRAILER_BYTES = 18;
     private static final int TRAILER_MAGIC_V1 = 0x54564701;
@@ -40,6 +52,8 @@ final class GuardedQuorumPeer extends QuorumPeer {
 
     @SuppressWarnings("NullAway.Init") // ZooKeeper sets it before the peer starts.
     private volatile ZKDatabase database;
+
+    private volatile boolean resigning;
 
     /** {@code onSynchronized} runs on the peer's thread each time that it has caught up with a leader, or leads. */
     GuardedQuorumPeer(VotingGuard guard, String metadataRoot, Runnable onSynchronized) throws SaslException {
@@ -79,6 +93,30 @@ final class GuardedQuorumPeer extends QuorumPeer {
             onSynchronized.run();
         }
         super.setZabState(state);
+    }
+
+    /** Has no effect unless this server leads, and every other one follows it and can take part in an election. */
+    void resignLeadership() {
+        Leader currentLeader = leader;
+        ZooKeeperServer server = getActiveServer();
+        if (currentLeader != null
+                && server != null
+                && !resigning
+                && getZabState() == ZabState.BROADCAST
+                && currentLeader.getForwardingFollowers().size() == getView().size() - 1) {
+            LOGGER.warn("Resigning as ZooKeeper's leader, because most coordinators find this one slow");
+            resigning = true;
+            server.shutdown();
+        }
+    }
+
+    @Override
+    protected Election makeLEStrategy() {
+        if (resigning) {
+            Uninterruptibles.sleepUninterruptibly(ABSENCE_AFTER_RESIGNATION);
+            resigning = false;
+        }
+        return super.makeLEStrategy();
     }
 
     /** Withdraws this server's current proposal, and proposes again with its real transaction ID. */

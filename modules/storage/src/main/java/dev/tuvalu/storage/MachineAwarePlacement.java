@@ -1,5 +1,6 @@
 package dev.tuvalu.storage;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.netty.util.HashedWheelTimer;
 import java.util.ArrayList;
@@ -33,6 +34,7 @@ public final class MachineAwarePlacement implements EnsemblePlacementPolicy {
     private volatile Set<BookieId> writableBookies = Set.of();
     private volatile Set<BookieId> readOnlyBookies = Set.of();
     private volatile Set<BookieId> suspectedBookies = Set.of();
+    private volatile Set<BookieId> failedBookies = Set.of();
 
     static String generateBookieId(String machine) {
         return "%s:%016x"
@@ -53,8 +55,10 @@ public final class MachineAwarePlacement implements EnsemblePlacementPolicy {
         return suspectedBookies;
     }
 
-    void setSuspectedBookies(Set<BookieId> bookies) {
-        suspectedBookies = Set.copyOf(bookies);
+    /** A slow bookie is still preferred to a failed one. */
+    void setSuspectedBookies(Set<BookieId> failed, Set<BookieId> slow) {
+        failedBookies = Set.copyOf(failed);
+        suspectedBookies = Sets.union(failedBookies, slow).immutableCopy();
     }
 
     @Override
@@ -95,7 +99,7 @@ public final class MachineAwarePlacement implements EnsemblePlacementPolicy {
     public WriteSet reorderReadSequence(List<BookieId> ensemble, BookiesHealthInfo health, WriteSet sequence) {
         long[] costs = ensemble.stream()
                 .mapToLong(bookie ->
-                        suspectedBookies.contains(bookie) ? Long.MAX_VALUE : health.getBookiePendingRequests(bookie))
+                        ((long) computeSuspicion(bookie) << Integer.SIZE) + health.getBookiePendingRequests(bookie))
                 .toArray();
         List<Integer> order = IntStream.range(0, sequence.size())
                 .mapToObj(sequence::get)
@@ -129,11 +133,15 @@ public final class MachineAwarePlacement implements EnsemblePlacementPolicy {
     @Override
     public void registerSlowBookie(BookieId bookie, long entryId) {}
 
+    private int computeSuspicion(BookieId bookie) {
+        return failedBookies.contains(bookie) ? 2 : suspectedBookies.contains(bookie) ? 1 : 0;
+    }
+
     private List<BookieId> chooseBookies(int count, Collection<BookieId> retained, Set<BookieId> excluded)
             throws BKNotEnoughBookiesException {
         List<BookieId> candidates = new ArrayList<>(Sets.difference(writableBookies, excluded));
         Collections.shuffle(candidates, ThreadLocalRandom.current());
-        candidates.sort(Comparator.comparing(suspectedBookies::contains));
+        candidates.sort(Comparator.comparing(Maps.toMap(candidates, this::computeSuspicion)::get));
         Set<String> usedMachines = new HashSet<>();
         retained.forEach(member -> usedMachines.add(getMachine(member)));
         List<BookieId> chosen = new ArrayList<>();

@@ -8,6 +8,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.apache.zookeeper.server.DatadirCleanupManager;
@@ -40,6 +41,7 @@ final class QuorumMember {
     private final GuardedQuorumPeer peer;
     private final CompletableFuture<Void> ready = new CompletableFuture<>();
     private volatile @Nullable PeriodicTask counterTask;
+    private volatile @Nullable CoordinatorHealthMonitor healthMonitor;
     private volatile boolean closed;
 
     private QuorumMember(StorageSettings storage, ServerSettings settings) throws IOException {
@@ -84,6 +86,7 @@ final class QuorumMember {
     void close() {
         closed = true;
         Optional.ofNullable(counterTask).ifPresent(PeriodicTask::close);
+        Optional.ofNullable(healthMonitor).ifPresent(CoordinatorHealthMonitor::close);
         if (peer.isAlive()) {
             peer.shutdown();
         }
@@ -138,11 +141,12 @@ final class QuorumMember {
             }
         }
         if (!closed) {
-            DiskCounter counter = new DiskCounter(
-                    directory,
-                    record,
-                    new ZooKeeperMetadataStore(FailoverZooKeeper.open(storage), storage.metadataRoot()));
+            var metadata = new ZooKeeperMetadataStore(FailoverZooKeeper.open(storage), storage.metadataRoot());
+            DiskCounter counter = new DiskCounter(directory, record, metadata);
             counterTask = PeriodicTask.start("disk-counter", DiskCounter.INTERVAL, counter::increment);
+            List<String> servers = storage.zooKeeperServers();
+            healthMonitor = new CoordinatorHealthMonitor(
+                    servers.get((int) peer.getMyId()), servers, metadata, peer::resignLeadership);
         }
     }
 
@@ -164,6 +168,7 @@ final class QuorumMember {
 
     /** The record is written before this server acknowledges any proposal, so a power loss leaves it a voter. */
     private void handleSynchronization() {
+        LOGGER.info("Joined the coordinators' quorum as {}", peer.getServerState());
         if (ready.isDone()) {
             return;
         }
@@ -173,7 +178,6 @@ final class QuorumMember {
         } catch (IOException e) {
             FatalErrors.haltProcess(e);
         }
-        LOGGER.info("Joined the coordinators' quorum as {}", peer.getServerState());
         ready.complete(null);
     }
 }

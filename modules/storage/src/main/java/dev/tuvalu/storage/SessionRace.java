@@ -1,11 +1,13 @@
 package dev.tuvalu.storage;
 
+import dev.tuvalu.api.Backoff;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.ZooKeeper;
@@ -15,20 +17,30 @@ import org.slf4j.LoggerFactory;
 /** Connects to every ZooKeeper server at once and keeps the first session that has this client's metadata. */
 final class SessionRace {
     private static final Logger LOGGER = LoggerFactory.getLogger(SessionRace.class);
-    /** Frequent attempts cover the duration of an election; a longer outage gets one attempt per second. */
-    private static final int FREQUENT_ATTEMPT_COUNT = 60;
+    private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(40);
+    private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(250);
+    private static final Duration REFUSAL_RETRY_DELAY = Duration.ofSeconds(1);
 
-    private static final Duration SHORT_RETRY_DELAY = Duration.ofMillis(50);
-    private static final Duration LONG_RETRY_DELAY = Duration.ofSeconds(1);
+    /** A slow server joins the race this late, so it wins only if the others are unusable. */
+    private static final Duration SLOW_SERVER_DELAY = Duration.ofSeconds(1);
 
     private final List<String> servers;
     private final MetadataIdentity identity;
     private final Consumer<ZooKeeper> authenticator;
+    private volatile SlowCoordinators reports = SlowCoordinators.NONE;
 
     SessionRace(List<String> servers, MetadataIdentity identity, Consumer<ZooKeeper> authenticator) {
         this.servers = servers;
         this.identity = identity;
         this.authenticator = authenticator;
+    }
+
+    void setReports(SlowCoordinators reports) {
+        this.reports = reports;
+    }
+
+    boolean isSlow(String server) {
+        return reports.isSlow(server, servers.size());
     }
 
     /** Blocks until a session works, or returns empty once {@code cancellation} completes. */
@@ -48,8 +60,10 @@ final class SessionRace {
 
     private void connectUntilDecided(String server, CompletableFuture<Optional<DisposableSession>> winner) {
         try {
-            for (int attempt = 0; !winner.isDone() && !offerSession(server, winner); attempt++) {
-                Thread.sleep(attempt < FREQUENT_ATTEMPT_COUNT ? SHORT_RETRY_DELAY : LONG_RETRY_DELAY);
+            Thread.sleep(isSlow(server) ? SLOW_SERVER_DELAY : Duration.ZERO);
+            var backoff = new Backoff(MIN_RETRY_DELAY, MAX_RETRY_DELAY, ThreadLocalRandom.current());
+            while (!winner.isDone() && !offerSession(server, winner)) {
+                Thread.sleep(backoff.nextDelay());
             }
         } catch (IOException | InterruptedException e) {
             winner.completeExceptionally(e);
@@ -71,7 +85,7 @@ final class SessionRace {
                     || e.code() == KeeperException.Code.NOAUTH
                     || e.code() == KeeperException.Code.SESSIONCLOSEDREQUIRESASLAUTH) {
                 LOGGER.error("ZooKeeper at {} refused this node's credentials; check security.secret_file", server);
-                Thread.sleep(LONG_RETRY_DELAY);
+                Thread.sleep(REFUSAL_RETRY_DELAY);
             }
             candidate.close();
             return false;

@@ -18,7 +18,8 @@ class FailoverZooKeeperIT {
         try (var cluster = new TestCluster(directory, 1, 0)) {
             cluster.startAll().connect().metadata().readLinearizable("/any").get();
             try (var zooKeeper = FailoverZooKeeper.open(StorageSettings.fromConfig(cluster.getConfig()))) {
-                TestCluster.waitUntil(() -> assertThat(zooKeeper.hasSession()).isTrue());
+                TestCluster.waitUntil(
+                        () -> assertThat(zooKeeper.findServer().isPresent()).isTrue());
                 zooKeeper.exists("/", false);
                 long sessionId = zooKeeper.getSessionId();
                 var finished = new CompletableFuture<Void>();

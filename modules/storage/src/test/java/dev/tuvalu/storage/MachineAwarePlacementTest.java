@@ -34,7 +34,7 @@ class MachineAwarePlacementTest {
 
     @RepeatedTest(20)
     void usesASuspectedBookieOnlyWithoutAnAlternative() throws Exception {
-        placement.setSuspectedBookies(Set.of(B));
+        placement.setSuspectedBookies(Set.of(B), Set.of());
         placement.onClusterChanged(Set.of(A1, B, C, D), Set.of());
         assertThat(chooseEnsemble()).containsExactlyInAnyOrder(A1, C, D);
         placement.onClusterChanged(Set.of(A1, B, C), Set.of());

@@ -38,6 +38,10 @@ final class NodeProcess {
         return dataDirectory;
     }
 
+    long getPid() {
+        return process.pid();
+    }
+
     int getPort() {
         return config.getInt("node.port");
     }
@@ -105,6 +109,20 @@ final class NodeProcess {
 
     void resume() throws IOException, InterruptedException {
         runCommand("sh", "-c", "kill -CONT " + process.pid());
+    }
+
+    /** Lets the process run for 30 ms in every 180, until the result is closed. */
+    AutoCloseable limitCpu() throws IOException {
+        Process limiter = new ProcessBuilder(
+                        "sh",
+                        "-c",
+                        "while kill -STOP $0; do sleep 0.15; kill -CONT $0; sleep 0.03; done",
+                        Long.toString(process.pid()))
+                .start();
+        return () -> {
+            limiter.destroyForcibly().waitFor();
+            resume();
+        };
     }
 
     void wipeDisk() throws IOException {

@@ -103,10 +103,11 @@ final class TestCluster implements AutoCloseable {
         return coordinators;
     }
 
-    /** Returns the coordinator that led when it first joined the quorum. */
+    /** Returns the coordinator that led when it last joined a quorum. */
     NodeProcess findLeader() throws IOException {
         for (NodeProcess node : coordinators) {
-            if (node.readLog().contains("quorum as leading")) {
+            String log = node.readLog();
+            if (log.lastIndexOf("quorum as leading") > log.lastIndexOf("quorum as following")) {
                 return node;
             }
         }

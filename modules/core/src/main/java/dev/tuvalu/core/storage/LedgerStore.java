@@ -30,7 +30,7 @@ public interface LedgerStore {
          */
         CompletableFuture<Long> append(ByteString entry);
 
-        /** Returns whether a storage node of this ledger has failed, so that new entries have only two copies. */
+        /** Returns whether a storage node of this ledger has failed or is slow, so that a new ledger would be safer. */
         boolean isDegraded();
 
         /** Closes the ledger after its last acknowledged entry. */
