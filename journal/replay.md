@@ -18,5 +18,6 @@ a trainer and an ingest node were killed. Afterwards the `event_count` of all 37
 
 Of 100 mechanically altered copies of a small CSV and JSON Lines sample, one was silently misread: the header
 `Timestamp Ms` did not match the optional `timestamp_ms`, so `evaluate` used its default rate, and reported an AUC of
-0.514 in place of 0.549. Spaces in names now match underscores. `712.0` and `7.12E+02` stay refused although they are
-exact, because a column that has passed through floating point has probably lost digits in its larger IDs.
+0.514 in place of 0.549. Spaces in names now match underscores. `712.0` and `7.12E+02` stayed refused although they are
+exact, because a column that has passed through floating point has probably lost digits in its larger IDs. They are
+accepted now, and the hash covers the sorted events: see [event files](event-files.md).

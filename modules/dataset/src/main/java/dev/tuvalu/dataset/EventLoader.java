@@ -44,12 +44,16 @@ final class EventLoader {
         try (var progress = new Progress("Reading", totalBytes, " KiB", 1024)) {
             var readers = new RecordReaderFactory(parser, options, notices, progress);
             for (Path file : files) {
+                long previousRowCount = rowCount;
                 try (InputStream bytes = InputFiles.openFile(file);
                         RecordReader records = readers.openReader(file, bytes)) {
                     if (records != null) {
                         hasContent = true;
                         loadRecords(records);
                     }
+                }
+                if (rowCount == previousRowCount) {
+                    notices.recordOccurrence("files without rows", () -> InputFiles.getDisplayName(file));
                 }
             }
         }

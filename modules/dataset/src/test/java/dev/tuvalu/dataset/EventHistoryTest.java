@@ -267,6 +267,8 @@ class EventHistoryTest {
         writeFile("parts/_temporary/part-0", PLAIN_CSV);
 
         assertThat(readEvents(ReadOptions.DEFAULTS, directory.resolve("parts"))).isEqualTo(EXPECTED_EVENTS);
+        assertThat(summary.notices())
+                .contains("files without rows: 1; the first is " + directory.resolve("parts/day=1/part-0"));
     }
 
     @Test
