@@ -102,7 +102,7 @@ final class BookKeeperConfigurations {
         bookie.setMaxJournalSizeMB(FILE_SIZE_MIB);
         bookie.setMaxBackupJournals(0);
 
-        bookie.setLedgerStorageClass(DbLedgerStorage.class.getName());
+        bookie.setLedgerStorageClass(GuardedLedgerStorage.class.getName());
         bookie.setProperty(DbLedgerStorage.WRITE_CACHE_MAX_SIZE_MB, server.writeCacheBytes() >> 20);
         bookie.setProperty(DbLedgerStorage.READ_AHEAD_CACHE_MAX_SIZE_MB, 16);
         // Clients read in batches, so read-ahead would only read entries twice.

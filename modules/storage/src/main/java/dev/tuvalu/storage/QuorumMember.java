@@ -1,7 +1,6 @@
 package dev.tuvalu.storage;
 
 import com.typesafe.config.ConfigException;
-import dev.tuvalu.core.runtime.FatalErrors;
 import dev.tuvalu.core.storage.MetadataStore;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -15,6 +14,7 @@ import org.apache.zookeeper.server.DatadirCleanupManager;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 import org.apache.zookeeper.server.quorum.QuorumPeerMain;
+import org.apache.zookeeper.util.ServiceUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,6 +53,7 @@ final class QuorumMember {
                     "%s lacks this node's node.host:node.port, %s"
                             .formatted(storage.coordinators(), settings.address()));
         }
+        ProcessRestart.waitForDiskSpace(settings.dataDirectory());
         directoryLock = DurableFiles.lockDirectory(settings.dataDirectory());
         directory = settings.dataDirectory().resolve("zookeeper");
         DurableFiles.createDirectories(directory);
@@ -74,8 +75,10 @@ final class QuorumMember {
 
     static QuorumMember start(StorageSettings storage, ServerSettings settings) throws IOException {
         QuorumMember member = new QuorumMember(storage, settings);
-        startThread("zookeeper-server", member::runPeer);
-        startThread("voting-guard", member::superviseGuard);
+        ServiceUtils.setSystemExitProcedure(status -> ProcessRestart.restartIfDiskIsFull(
+                member.directory, new IOException("ZooKeeper has stopped with status " + status)));
+        member.startThread("zookeeper-server", member::runPeer);
+        member.startThread("voting-guard", member::superviseGuard);
         return member;
     }
 
@@ -97,12 +100,12 @@ final class QuorumMember {
         }
     }
 
-    private static void startThread(String name, PeriodicTask.Step body) {
+    private void startThread(String name, PeriodicTask.Step body) {
         Thread.ofPlatform().name(name).daemon().start(() -> {
             try {
                 body.run();
             } catch (Exception | Error e) {
-                FatalErrors.haltProcess(e);
+                ProcessRestart.restartIfDiskIsFull(directory, e);
             }
         });
     }
@@ -176,7 +179,7 @@ final class QuorumMember {
             record.withProgress(Math.max(record.counter(), peer.getRecordedCounter(peer.getMyId())), false)
                     .write(directory);
         } catch (IOException e) {
-            FatalErrors.haltProcess(e);
+            ProcessRestart.restartIfDiskIsFull(directory, e);
         }
         ready.complete(null);
     }

@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A storage node: a bookie with auto-recovery, in this process. It waits for ZooKeeper, checks its disk ({@link
- * BookieDisk}), and then listens. A failure after {@link #start} has returned ends the process.
+ * BookieDisk}), and then listens. A later failure ends or {@linkplain ProcessRestart restarts} the process.
  *
  * <p>The JVM needs {@code -Xmx256m}, and {@code -XX:MaxDirectMemorySize} of {@code storage.write_cache} plus 640 MiB.
  * {@code --add-opens=java.base/java.io=ALL-UNNAMED} is required too, because BookKeeper reads file descriptors by
@@ -63,6 +63,7 @@ public final class StorageServer implements AutoCloseable {
         storageSettings = StorageSettings.fromConfig(config);
         settings = ServerSettings.fromConfig(config);
         ZooKeeperSecurity.configureProcess(storageSettings);
+        ProcessRestart.waitForDiskSpace(settings.dataDirectory());
         directoryLock = DurableFiles.lockDirectory(settings.dataDirectory());
         lockedAtNanos = System.nanoTime();
         configuration = BookKeeperConfigurations.createBookieConfiguration(storageSettings, settings);
@@ -133,6 +134,8 @@ public final class StorageServer implements AutoCloseable {
         if (!bookie.isRunning()) {
             throw new IOException("The bookie stopped during its start with exitCode=" + bookie.getExitCode());
         }
+        ((GuardedLedgerStorage) bookie.getLedgerStorage())
+                .setShutdownListener(() -> handleFailure(new IOException("The bookie has stopped itself")));
         running = new RunningBookie(
                 registry,
                 components,
@@ -175,8 +178,9 @@ public final class StorageServer implements AutoCloseable {
     /** Under metadata that was replaced or rolled back, the bookie would delete ledgers that are still needed. */
     private void advanceCounter(DiskCounter counter) throws Exception {
         DiskState diskState = counter.verifyAndIncrement();
-        if (diskState != DiskState.CURRENT) {
-            handleFailure(new IOException("The coordinators' record of this running node has changed: " + diskState));
+        if (diskState != DiskState.CURRENT && !closed) {
+            FatalErrors.haltProcess(
+                    new IOException("The coordinators' record of this running node has changed: " + diskState));
         }
     }
 
@@ -188,8 +192,13 @@ public final class StorageServer implements AutoCloseable {
     }
 
     private void handleFailure(Throwable error) {
-        if (!closed) {
-            FatalErrors.haltProcess(error);
+        if (closed) {
+            return;
+        }
+        if (ready.isDone()) {
+            ProcessRestart.restartProcess(error);
+        } else {
+            ProcessRestart.restartIfDiskIsFull(settings.dataDirectory(), error);
         }
     }
 }
