@@ -83,3 +83,17 @@ The first fix synced the latest snapshot before each election. With the same fau
 the first leader did not: on taking office it overwrites that snapshot in place, again without an fsync. `DurableSnapshotLog`
 now makes every snapshot synced and atomic. The third run, at `64c73f3`, recovered from both power losses
 and lost none of its 17,114 acknowledged batches.
+
+## The collector and a lagging follower
+
+A bookie deletes the local ledgers that ZooKeeper's listing omits, and BookKeeper syncs only before it reads a range of 10,000 IDs
+that it already knows. `verifyMetadataOnGC` reads each omitted ledger again, but from the same follower, so it relies on an earlier
+range's sync. The listing therefore begins with a write. My first test passed on the faulty code: requests of one session are
+ordered, so the disk counter's pending write happened to act as that barrier.
+
+## Connections without the secret
+
+A bookie buffered a frame of 64 MiB, and ZooKeeper one of 1 MiB, for any connection. By its source the bookie also never releases an
+append that it refuses, so a limit on the frame's size alone would still leak. Both listeners now admit only a handshake's worth of
+bytes, from the newest 512 connections. ZooKeeper's quorum port authenticates one connection at a time and its election port twenty,
+which already bounds their memory (read, not tested).
