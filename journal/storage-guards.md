@@ -88,8 +88,8 @@ and lost none of its 17,114 acknowledged batches.
 
 A bookie deletes the local ledgers that ZooKeeper's listing omits, and BookKeeper syncs only before it reads a range of 10,000 IDs
 that it already knows. `verifyMetadataOnGC` reads each omitted ledger again, but from the same follower, so it relies on an earlier
-range's sync. The listing therefore begins with a write. My first test passed on the faulty code: requests of one session are
-ordered, so the disk counter's pending write happened to act as that barrier.
+range's sync. The listing therefore begins with a write. My first test passed on the faulty code, probably because one session's requests
+are ordered, so that the disk counter's pending write acted as that barrier.
 
 ## Connections without the secret
 

@@ -3,6 +3,7 @@ package dev.tuvalu.log;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.ByteString;
+import dev.tuvalu.api.Backoff;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.storage.LedgerStore;
 import dev.tuvalu.log.MetadataCell.ConflictException;
@@ -30,7 +31,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class LogWriter {
     private static final Logger LOGGER = LoggerFactory.getLogger(LogWriter.class);
-    private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
     /** New ledgers can include a failed storage node until its registration expires, so repairs are spaced out. */
     private static final Duration REPAIR_INTERVAL = Duration.ofSeconds(2);
@@ -201,18 +201,15 @@ public final class LogWriter {
     }
 
     private <T> CompletableFuture<T> retryWhileWriting(Supplier<CompletableFuture<T>> operation) {
-        var result = new CompletableFuture<T>();
-        runAttempt(operation, result);
-        return result;
+        return retryWhileWriting(
+                operation, new Backoff(Duration.ofMillis(50), Duration.ofMillis(400), loop.getRandom()));
     }
 
-    private <T> void runAttempt(Supplier<CompletableFuture<T>> operation, CompletableFuture<T> result) {
-        loop.onComplete(operation.get(), result::complete, error -> {
-            if (error instanceof ConflictException || pipeline.isFailed()) {
-                result.completeExceptionally(error);
-            } else {
-                loop.schedule(RETRY_DELAY, () -> runAttempt(operation, result));
-            }
-        });
+    private <T> CompletableFuture<T> retryWhileWriting(Supplier<CompletableFuture<T>> operation, Backoff backoff) {
+        return futures.handleFailure(
+                operation.get(),
+                error -> error instanceof ConflictException || pipeline.isFailed()
+                        ? CompletableFuture.failedFuture(error)
+                        : futures.delayStage(backoff.nextDelay(), () -> retryWhileWriting(operation, backoff)));
     }
 }

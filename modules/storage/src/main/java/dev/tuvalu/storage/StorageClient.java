@@ -5,12 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.net.HostAndPort;
 import com.typesafe.config.Config;
+import dev.tuvalu.api.Backoff;
 import dev.tuvalu.core.storage.Storage;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.conf.ClientConfiguration;
 import org.apache.bookkeeper.util.BookKeeperConstants;
@@ -27,7 +29,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class StorageClient implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(StorageClient.class);
-    private static final Duration CONNECT_RETRY_DELAY = Duration.ofMillis(100);
 
     private final ZooKeeper zooKeeper;
     private final ClientConfiguration configuration;
@@ -118,6 +119,7 @@ public final class StorageClient implements AutoCloseable {
     }
 
     private void connectToBookKeeper(String ledgerRoot) {
+        var backoff = new Backoff(Duration.ofMillis(50), Duration.ofMillis(200), ThreadLocalRandom.current());
         try {
             while (!connection.isDone()) {
                 try {
@@ -136,7 +138,7 @@ public final class StorageClient implements AutoCloseable {
                 } catch (BKException | IOException | KeeperException | IllegalArgumentException e) {
                     LOGGER.info("Waiting for ZooKeeper: {}", e.toString());
                 }
-                Thread.sleep(CONNECT_RETRY_DELAY);
+                Thread.sleep(backoff.nextDelay());
             }
         } catch (InterruptedException | RuntimeException e) {
             connection.completeExceptionally(e);
