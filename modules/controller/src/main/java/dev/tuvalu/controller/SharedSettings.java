@@ -56,7 +56,7 @@ final class SharedSettings {
             new Rule("ingest\\.retry_horizon", ValueType.DURATION, Role.INGEST),
             new Rule("features\\..+\\.ttl", ValueType.DURATION, Role.TRAINER),
             new Rule("(features|model)\\..+|table\\.(max_rows|update_encoding)", ValueType.OTHER, Role.TRAINER),
-            new Rule("serving\\.max_lag", ValueType.DURATION, Role.REPLICA),
+            new Rule("serving\\.max_lag", ValueType.DURATION, Role.TRAINER, Role.REPLICA),
             new Rule("serving\\.copies", ValueType.OTHER, Role.COORDINATOR, Role.REPLICA));
 
     private SharedSettings() {}

@@ -29,7 +29,7 @@ final class SharedSettingsTest {
     @Test
     void clusterValuesReplaceOnlyTheKeysThatTheRoleUses() {
         Config own =
-                parseConfig("feature_defaults.ttl = 2s, features.clip.rate = 3, model.later = 1, serving.max_lag = 1h");
+                parseConfig("feature_defaults.ttl = 2s, features.clip.rate = 3, model.later = 1, serving.copies = 7");
         Map<String, String> clusterValues =
                 SharedSettings.listValues(parseConfig("features.user.rate = 0.25, model.objectives = [a, \"b c\"]"));
 
@@ -41,7 +41,7 @@ final class SharedSettingsTest {
         assertThat(config.getStringList("model.objectives")).containsExactly("a", "b c");
         assertThat(config.hasPath("features.clip.rate")).isFalse();
         assertThat(config.getInt("model.later")).isEqualTo(1);
-        assertThat(config.getString("serving.max_lag")).isEqualTo("1h");
+        assertThat(config.getInt("serving.copies")).isEqualTo(7);
     }
 
     private static Config parseConfig(String overrides) {

@@ -5,6 +5,7 @@ import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.core.proto.GetBarrierResponse;
 import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.core.runtime.Timing;
 import dev.tuvalu.ingest.proto.GetHeadsRequest;
 import dev.tuvalu.ingest.proto.GetHeadsResponse;
 import java.time.Duration;
@@ -22,16 +23,18 @@ import org.jspecify.annotations.Nullable;
  */
 final class BarrierRounds {
     private static final Duration MIN_ROUND_INTERVAL = Duration.ofMillis(50);
-    private static final Duration GET_HEADS_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration GET_HEADS_TIMEOUT = Timing.MAX_HEARTBEAT_INTERVAL.plusSeconds(1);
 
     private final EventLoop loop;
     private final Cluster cluster;
     private final LeaderRouter router;
     private final int partitionCount;
+    private final GetHeadsRequest request;
     private @Nullable CompletableFuture<GetBarrierResponse> nextRound;
     private boolean busy;
 
-    BarrierRounds(EventLoop loop, Cluster cluster, LeaderRouter router, int partitionCount) {
+    BarrierRounds(EventLoop loop, Cluster cluster, LeaderRouter router, int partitionCount, boolean isUrgent) {
+        this.request = GetHeadsRequest.newBuilder().setUrgent(isUrgent).build();
         this.loop = loop;
         this.cluster = cluster;
         this.router = router;
@@ -75,8 +78,7 @@ final class BarrierRounds {
             Map<String, CompletableFuture<GetHeadsResponse>> callsByLeader, String leader, int partition) {
         CompletableFuture<GetHeadsResponse> call = callsByLeader.get(leader);
         if (call == null || call.isDone()) {
-            call = cluster.call(
-                    leader, LeaderMethods.GET_HEADS, GetHeadsRequest.getDefaultInstance(), GET_HEADS_TIMEOUT);
+            call = cluster.call(leader, LeaderMethods.GET_HEADS, request, GET_HEADS_TIMEOUT);
             callsByLeader.put(leader, call);
         }
         return call.thenApply(response -> {

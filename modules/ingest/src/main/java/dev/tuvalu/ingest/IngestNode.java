@@ -12,8 +12,7 @@ import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.core.cluster.ClusterView;
 import dev.tuvalu.core.cluster.IngestMethods;
-import dev.tuvalu.core.proto.FetchEventsRequest;
-import dev.tuvalu.core.proto.FetchEventsResponse;
+import dev.tuvalu.core.cluster.Reachability;
 import dev.tuvalu.core.proto.NodeReport;
 import dev.tuvalu.core.proto.PartitionAssignment;
 import dev.tuvalu.core.proto.StoredBatch;
@@ -26,6 +25,7 @@ import dev.tuvalu.ingest.IngestMetrics.Refusal;
 import dev.tuvalu.ingest.Partition.Progress;
 import dev.tuvalu.ingest.Partition.State;
 import dev.tuvalu.ingest.proto.AppendBatchResponse;
+import dev.tuvalu.ingest.proto.GetHeadsRequest;
 import dev.tuvalu.ingest.proto.GetHeadsResponse;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -55,7 +55,8 @@ public final class IngestNode implements IngestService {
     private final List<LeaderRouter> batchRouters = new ArrayList<>();
     private final LeaderRouter barrierRouter;
     private final BarrierRounds barriers;
-    private final LeaderProbes probes;
+    private final BarrierRounds proofBarriers;
+    private final Reachability reachability;
 
     public IngestNode(NodeContext context, Cluster cluster, Storage storage) {
         this.context = context;
@@ -64,14 +65,19 @@ public final class IngestNode implements IngestService {
         this.metrics = new IngestMetrics(context.metrics());
         this.pendingBytes = new PendingBytes(settings.maxPendingBytes());
         for (int index = 0; index < context.schema().partitionCount(); index++) {
-            var partition = new Partition(PartitionContext.create(index, context, storage, settings, metrics));
+            var partition = new Partition(
+                    PartitionContext.create(index, context, cluster.getClock(), storage, settings, metrics));
             partitions.add(partition);
             batchRouters.add(new LeaderRouter(partition.getLoop(), cluster, settings.requestTimeout()));
         }
         this.diskAdmission = new DiskAdmission(context, storage, this::estimateClusterBacklog);
         this.barrierRouter = new LeaderRouter(context.controlLoop(), cluster, settings.requestTimeout());
-        this.barriers = new BarrierRounds(context.controlLoop(), cluster, barrierRouter, partitions.size());
-        this.probes = new LeaderProbes(context, cluster);
+        this.barriers = new BarrierRounds(context.controlLoop(), cluster, barrierRouter, partitions.size(), true);
+        this.proofBarriers = new BarrierRounds(context.controlLoop(), cluster, barrierRouter, partitions.size(), false);
+        this.reachability = new Reachability(
+                context,
+                cluster,
+                placement -> placement.getPartitionsList().stream().map(PartitionAssignment::getLeader));
     }
 
     /** Registers the handlers and starts following the placement. */
@@ -79,16 +85,19 @@ public final class IngestNode implements IngestService {
         EventLoop controlLoop = context.controlLoop();
         Transport transport = context.transport();
         transport.register(LeaderMethods.APPEND_BATCH, this::appendForwardedBatch);
-        transport.register(LeaderMethods.GET_HEADS, _ -> readLocalHeads());
-        transport.register(LeaderMethods.PROBE, CompletableFuture::completedFuture);
-        transport.register(IngestMethods.FETCH_EVENTS, this::fetchEvents);
+        transport.register(LeaderMethods.GET_HEADS, this::readLocalHeads);
+
+        transport.registerStream(
+                IngestMethods.FOLLOW_EVENTS,
+                (first, stream) -> partitions.get(first.getPartition()).acceptWorker(first, stream));
         transport.register(
-                IngestMethods.GET_BARRIER, _ -> callOnLoop(controlLoop, barriers::requestBarrier, Function.identity()));
+                IngestMethods.GET_BARRIER,
+                _ -> callOnLoop(controlLoop, proofBarriers::requestBarrier, Function.identity()));
         metrics.registerGauges(partitions);
         cluster.addListener(this::applyPlacement);
         controlLoop.execute(this::applyPlacement);
         controlLoop.execute(diskAdmission::updatePeriodically);
-        controlLoop.execute(probes::probeLeaders);
+        reachability.start();
     }
 
     /** Returns whether every partition has a live leader, and this node has recovered those that it leads. */
@@ -111,7 +120,7 @@ public final class IngestNode implements IngestService {
                 .reduce(0, Math::max);
         return NodeReport.newBuilder()
                 .setReady(isReady())
-                .addAllUnreachableNodes(probes.listUnreachableLeaders())
+                .addAllUnreachableNodes(reachability.listUnreachableNodes())
                 .setStorageStallMillis(TimeUnit.NANOSECONDS.toMillis(stallNanos))
                 .build();
     }
@@ -231,11 +240,12 @@ public final class IngestNode implements IngestService {
                 createResponse::apply);
     }
 
-    private CompletableFuture<GetHeadsResponse> readLocalHeads() {
+    private CompletableFuture<GetHeadsResponse> readLocalHeads(GetHeadsRequest request) {
         List<PartitionStatus> assigned = listPartitions();
         List<CompletableFuture<Long>> heads = assigned.stream()
                 .map(status -> partitions.get(status.getPartition()))
-                .map(partition -> callOnLoop(partition.getLoop(), partition::readHead, Function.identity()))
+                .map(partition -> callOnLoop(
+                        partition.getLoop(), () -> partition.readHead(request.getUrgent()), Function.identity()))
                 .toList();
         return callOnLoop(context.controlLoop(), () -> Futures.collectValues(heads), offsets -> {
             var response = GetHeadsResponse.newBuilder();
@@ -244,15 +254,6 @@ public final class IngestNode implements IngestService {
             }
             return response.build();
         });
-    }
-
-    private CompletableFuture<FetchEventsResponse> fetchEvents(FetchEventsRequest request) {
-        Partition partition = partitions.get(request.getPartition());
-        return callOnLoop(
-                partition.getLoop(),
-                () -> partition.fetchEntries(request),
-                entries ->
-                        FetchEventsResponse.newBuilder().addAllEntries(entries).build());
     }
 
     private int selectPartition(StoredBatch batch) {

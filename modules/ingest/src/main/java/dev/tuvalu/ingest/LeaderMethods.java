@@ -1,6 +1,5 @@
 package dev.tuvalu.ingest;
 
-import com.google.protobuf.Empty;
 import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.core.runtime.RpcMethod;
 import dev.tuvalu.core.runtime.RpcMethod.TrafficClass;
@@ -15,9 +14,6 @@ final class LeaderMethods {
 
     static final RpcMethod<GetHeadsRequest, GetHeadsResponse> GET_HEADS = new RpcMethod<>(
             "GetPartitionHeads", GetHeadsRequest.parser(), GetHeadsResponse.parser(), TrafficClass.CONTROL);
-
-    static final RpcMethod<Empty, Empty> PROBE =
-            new RpcMethod<>("ProbeLeader", Empty.parser(), Empty.parser(), TrafficClass.CONTROL);
 
     private LeaderMethods() {}
 }

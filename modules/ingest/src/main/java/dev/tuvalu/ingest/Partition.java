@@ -1,15 +1,17 @@
 package dev.tuvalu.ingest;
 
-import com.google.protobuf.ByteString;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
-import dev.tuvalu.core.proto.FetchEventsRequest;
+import dev.tuvalu.core.proto.EventMessage;
+import dev.tuvalu.core.proto.EventRequest;
 import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.core.runtime.MessageStream;
+import dev.tuvalu.core.runtime.StreamListener;
 import java.time.Duration;
-import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -92,19 +94,31 @@ final class Partition {
         return callLeader(currentLeader -> currentLeader.appendBatch(batch));
     }
 
-    CompletableFuture<Long> readHead() {
-        return callLeader(PartitionLeader::readHead);
+    CompletableFuture<Long> readHead(boolean isUrgent) {
+        return callLeader(currentLeader -> currentLeader.readHead(isUrgent));
     }
 
-    /** A recovering node responds too, possibly with no entries, so that workers do not report it as unreachable. */
-    CompletableFuture<List<ByteString>> fetchEntries(FetchEventsRequest request) {
-        if (progress.state() == State.UNASSIGNED) {
-            return CompletableFuture.failedFuture(createNotLeaderError());
-        }
-        if (leader != null) {
-            leader.getState().backlog().recordTrainedOffset(request.getTrainedOffset());
-        }
-        return eventServer.fetchEntries(request);
+    /** Accepts a worker's stream, also while recovering. Thread-safe. */
+    StreamListener<EventRequest> acceptWorker(EventRequest first, MessageStream<EventMessage> stream) {
+        var subscriber = new EventServer.Subscriber(stream, first.getFromOffset());
+        Consumer<EventRequest> handleRequest = request -> {
+            if (leader != null) {
+                leader.getState().backlog().recordTrainedOffset(request.getTrainedOffset());
+                if (progress.state() == State.LEADING) {
+                    recordCommit(leader.getState());
+                }
+            }
+            eventServer.addCredit(subscriber, request.getCreditBytes());
+        };
+        loop.execute(() -> {
+            if (progress.state() == State.UNASSIGNED) {
+                stream.close("the node does not lead partition=" + context.partition());
+            } else {
+                eventServer.addSubscriber(subscriber);
+                handleRequest.accept(first);
+            }
+        });
+        return StreamListener.runOnLoop(loop, handleRequest, _ -> eventServer.removeSubscriber(subscriber));
     }
 
     /** Runs the operation now, or when the current recovery ends. */
@@ -155,7 +169,8 @@ final class Partition {
                 recovered.state().getEndOffset(),
                 recovered.state().fingerprints().getSize());
         recovery = null;
-        leader = new PartitionLeader(context, recovered, () -> recordCommit(recovered.state()), this::scheduleRetry);
+        leader = new PartitionLeader(
+                context, recovered, eventServer, () -> recordCommit(recovered.state()), this::scheduleRetry);
     }
 
     private void recordCommit(CommittedState state) {
@@ -189,7 +204,7 @@ final class Partition {
             leader.stop(createNotLeaderError());
             leader = null;
         }
-        eventServer.getWindow().reset(0);
+        eventServer.reset();
     }
 
     private void resetProgress(State state) {

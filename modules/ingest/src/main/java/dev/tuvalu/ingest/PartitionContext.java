@@ -1,5 +1,6 @@
 package dev.tuvalu.ingest;
 
+import dev.tuvalu.core.cluster.ClusterClock;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.core.storage.Storage;
@@ -13,6 +14,7 @@ import java.util.function.Supplier;
 record PartitionContext(
         int partition,
         EventLoop loop,
+        ClusterClock clock,
         Log eventLog,
         CheckpointStore checkpoints,
         IngestSettings settings,
@@ -20,11 +22,17 @@ record PartitionContext(
         IngestMetrics metrics) {
 
     static PartitionContext create(
-            int partition, NodeContext node, Storage storage, IngestSettings settings, IngestMetrics metrics) {
+            int partition,
+            NodeContext node,
+            ClusterClock clock,
+            Storage storage,
+            IngestSettings settings,
+            IngestMetrics metrics) {
         EventLoop loop = node.dataLoops().get(partition % node.dataLoops().size());
         return new PartitionContext(
                 partition,
                 loop,
+                clock,
                 new Log("events-" + partition, storage, loop, LogSettings.fromConfig(node.config())),
                 new CheckpointStore("fingerprints-" + partition, storage, loop),
                 settings,

@@ -7,6 +7,7 @@ import dev.tuvalu.api.Fingerprint;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.core.runtime.Timing;
 import dev.tuvalu.core.storage.EventEntryCodec;
 import dev.tuvalu.ingest.IngestMetrics.Refusal;
 import dev.tuvalu.log.LogWriter;
@@ -35,7 +36,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class PartitionLeader {
     private static final int MAX_APPENDS_IN_FLIGHT = 4;
-    private static final long HEARTBEAT_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
 
     private record UncommittedBatch(CompletableFuture<Long> endOffset, long acceptedAtNanos) {}
 
@@ -44,6 +44,7 @@ final class PartitionLeader {
     private final LogWriter writer;
     private final CommittedState state;
     private final FingerprintCheckpointer checkpointer;
+    private final EventServer eventServer;
     private final Runnable onCommit;
     private final Consumer<Throwable> onFailure;
     private final Map<Fingerprint, UncommittedBatch> uncommittedBatches = new LinkedHashMap<>();
@@ -54,12 +55,14 @@ final class PartitionLeader {
     private long uncommittedBytes;
     private int appendsInFlight;
     private long lastAppendNanos;
+    private boolean headIsUrgent;
     private boolean flushScheduled;
     private boolean stopped;
 
     PartitionLeader(
             PartitionContext context,
             PartitionRecovery.Result recovered,
+            EventServer eventServer,
             Runnable onCommit,
             Consumer<Throwable> onFailure) {
         this.context = context;
@@ -67,9 +70,10 @@ final class PartitionLeader {
         this.writer = recovered.writer();
         this.state = recovered.state();
         this.checkpointer = new FingerprintCheckpointer(context, state, recovered.checkpointOffset());
+        this.eventServer = eventServer;
         this.onCommit = onCommit;
         this.onFailure = onFailure;
-        this.lastAppendNanos = loop.getNanos() - HEARTBEAT_INTERVAL_NANOS;
+        this.lastAppendNanos = loop.getNanos() - Timing.MAX_HEARTBEAT_INTERVAL.toNanos();
         loop.execute(this::sendHeartbeats);
     }
 
@@ -99,12 +103,15 @@ final class PartitionLeader {
         return endOffset;
     }
 
-    /** Returns an offset above every entry that any leader acknowledged before this call. */
-    CompletableFuture<Long> readHead() {
+    /** Returns an offset above every entry that any leader acknowledged before this call. Unless {@code isUrgent}, it waits for an append that happens anyway. */
+    CompletableFuture<Long> readHead(boolean isUrgent) {
         if (requestedHead == null) {
             requestedHead = new CompletableFuture<>();
         }
-        scheduleFlush();
+        if (isUrgent) {
+            headIsUrgent = true;
+            scheduleFlush();
+        }
         return requestedHead;
     }
 
@@ -137,14 +144,13 @@ final class PartitionLeader {
         if (stopped) {
             return;
         }
-        long delayNanos = lastAppendNanos + HEARTBEAT_INTERVAL_NANOS - loop.getNanos();
-        if (delayNanos <= 0) {
-            delayNanos = HEARTBEAT_INTERVAL_NANOS;
-            if (appendsInFlight < MAX_APPENDS_IN_FLIGHT) {
-                appendEntry();
-            }
+        Duration interval = context.settings().heartbeatInterval();
+        long nowNanos = loop.getNanos();
+        if (nowNanos - lastAppendNanos > interval.toNanos() / 2 && appendsInFlight < MAX_APPENDS_IN_FLIGHT) {
+            appendEntry();
         }
-        loop.schedule(Duration.ofNanos(delayNanos), this::sendHeartbeats);
+        // All idle logs append at the same tick, so that each storage node syncs its journal once for them.
+        loop.scheduleAt(context.clock().getNextTickNanos(nowNanos, interval), this::sendHeartbeats);
     }
 
     /** Defers the append behind the loop's queued tasks, so that the batches among them share its entry. */
@@ -159,9 +165,7 @@ final class PartitionLeader {
     }
 
     private void flushQueue() {
-        while (!stopped
-                && appendsInFlight < MAX_APPENDS_IN_FLIGHT
-                && (!queuedBatches.isEmpty() || requestedHead != null)) {
+        while (!stopped && appendsInFlight < MAX_APPENDS_IN_FLIGHT && (!queuedBatches.isEmpty() || headIsUrgent)) {
             appendEntry();
         }
     }
@@ -172,6 +176,7 @@ final class PartitionLeader {
         appendsInFlight++;
         lastAppendNanos = loop.getNanos();
         CompletableFuture<Long> append = writer.append(entry);
+        eventServer.recordAppend(entry);
         loop.onComplete(append, offset -> commitEntry(offset, entry, batches), error -> {
             if (!stopped) {
                 onFailure.accept(error);
@@ -180,6 +185,7 @@ final class PartitionLeader {
         CompletableFuture<Long> head = requestedHead;
         if (head != null) {
             requestedHead = null;
+            headIsUrgent = false;
             // The append proves that no other leader existed when it began, so the end at that time is the head.
             long endOffset = state.getEndOffset();
             loop.onComplete(append, _ -> head.complete(endOffset), head::completeExceptionally);
@@ -212,6 +218,7 @@ final class PartitionLeader {
         appendsInFlight--;
         flushQueue();
         state.applyEntry(entry, batches);
+        eventServer.recordCommit();
         long nowNanos = loop.getNanos();
         for (StoredBatch batch : batches) {
             UncommittedBatch committed =

@@ -6,9 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.Token;
-import dev.tuvalu.core.cluster.IngestMethods;
-import dev.tuvalu.core.proto.GetBarrierRequest;
-import dev.tuvalu.core.proto.GetBarrierResponse;
+import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.ingest.IngestCluster.Node;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -78,19 +76,19 @@ final class BarrierTest {
         var cluster = new IngestCluster(1, 2, "cluster.partitions = 16");
         var ledgerConditions = cluster.simulator.getLedgerStore().getConditions();
         long initialOperationCount = ledgerConditions.getOperationCount();
-        var responses = new ArrayList<CompletableFuture<GetBarrierResponse>>();
+        var responses = new ArrayList<CompletableFuture<TokenResponse>>();
 
         for (int caller = 0; caller < 2000; caller++) {
-            responses.add(cluster.call(
-                    cluster.nodes.get(0),
-                    IngestMethods.GET_BARRIER,
-                    GetBarrierRequest.getDefaultInstance(),
-                    Duration.ofMillis(100)));
+            responses.add(cluster.nodes.get(0).ingest.createBarrier());
+            int callersPer100Millis = 200;
+            if (caller >= callersPer100Millis) {
+                assertThat(responses.get(caller - callersPer100Millis)).isCompleted();
+            }
             cluster.simulator.runFor(Duration.ofNanos(500_000));
         }
 
         assertThat(cluster.awaitValue(Futures.collectValues(responses)))
-                .allMatch(barrier -> barrier.getOffsetsCount() == 16);
+                .allMatch(barrier -> !barrier.getToken().isEmpty());
         int maxRoundCount = 22;
         int maxProbeMessageCount = 10;
         assertThat(cluster.simulator

@@ -4,20 +4,28 @@ import com.google.protobuf.ByteString;
 import dev.tuvalu.api.Fingerprint;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.core.cluster.IngestMethods;
-import dev.tuvalu.core.proto.FetchEventsRequest;
-import dev.tuvalu.core.proto.FetchEventsResponse;
+import dev.tuvalu.core.proto.EventMessage;
+import dev.tuvalu.core.proto.EventRequest;
 import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.core.runtime.MessageStream;
+import dev.tuvalu.core.runtime.Scope;
+import dev.tuvalu.core.runtime.StreamListener;
 import dev.tuvalu.core.storage.EventEntryCodec;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 
-/** Follows one partition from offset 0 as a worker does, and records every entry. */
+/** Follows one partition from offset 0 as a worker does, and records every committed entry. */
 final class EventConsumer {
+    private static final int CREDIT_BYTES = 1 << 20;
+
     private final IngestCluster cluster;
     private final EventLoop loop;
     private final int partition;
@@ -49,29 +57,50 @@ final class EventConsumer {
         return offsetsByBatch.getOrDefault(Fingerprint.compute(batch), List.of());
     }
 
+    /** Reads from a new stream until it delivers committed entries, or for 100 ms. */
     private void fetchEntries() {
-        var request = FetchEventsRequest.newBuilder()
+        var request = EventRequest.newBuilder()
                 .setPartition(partition)
                 .setFromOffset(entries.size())
-                .setMaxBytes(1 << 20)
-                .setMaxWaitMillis(100)
+                .setCreditBytes(CREDIT_BYTES)
                 .setTrainedOffset(getTrainedOffset.applyAsLong(entries.size()))
                 .build();
+        var attempt = new Scope(loop);
+        var received = new ArrayDeque<ByteString>();
+        var finished = new CompletableFuture<Duration>();
+        Consumer<EventMessage> recordEntries = message -> {
+            received.addAll(message.getEntriesList());
+            while (!received.isEmpty() && entries.size() < message.getCommittedOffset()) {
+                recordEntry(received.remove());
+                finished.complete(pollDelay);
+            }
+        };
+        MessageStream<EventRequest> stream = cluster.client
+                .getContext()
+                .transport()
+                .openStream(
+                        cluster.getLeader(partition).process.getName(),
+                        IngestMethods.FOLLOW_EVENTS,
+                        request,
+                        StreamListener.runOnLoop(
+                                attempt, recordEntries, _ -> finished.complete(Duration.ofMillis(20))));
+        attempt.schedule(Duration.ofMillis(100), () -> finished.complete(pollDelay));
         loop.onComplete(
-                cluster.call(cluster.getLeader(partition), IngestMethods.FETCH_EVENTS, request, Duration.ofMillis(500)),
-                this::recordEntries,
-                _ -> loop.schedule(Duration.ofMillis(20), this::fetchEntries));
+                finished,
+                delay -> {
+                    attempt.cancel();
+                    stream.close("finished");
+                    loop.schedule(delay, this::fetchEntries);
+                },
+                _ -> {});
     }
 
-    private void recordEntries(FetchEventsResponse response) {
-        for (ByteString entry : response.getEntriesList()) {
-            for (StoredBatch batch : EventEntryCodec.decodeEntry(entry)) {
-                offsetsByBatch
-                        .computeIfAbsent(BatchEncoder.getFingerprint(batch), _ -> new ArrayList<>())
-                        .add((long) entries.size());
-            }
-            entries.add(entry);
+    private void recordEntry(ByteString entry) {
+        for (StoredBatch batch : EventEntryCodec.decodeEntry(entry)) {
+            offsetsByBatch
+                    .computeIfAbsent(BatchEncoder.getFingerprint(batch), _ -> new ArrayList<>())
+                    .add((long) entries.size());
         }
-        loop.schedule(pollDelay, this::fetchEntries);
+        entries.add(entry);
     }
 }

@@ -90,11 +90,12 @@ final class IngestNodeTest {
     }
 
     @Test
-    void appendsHeartbeatEvery200Milliseconds() {
+    void appendsHeartbeatTwicePerSecond() {
         startCluster("");
-        cluster.runForMillis(2100);
+        long startOffset = leader.ingest.listPartitions().getFirst().getOffset();
+        cluster.runForMillis(5000);
 
-        assertThat(leader.ingest.listPartitions().getFirst().getOffset()).isEqualTo(11);
+        assertThat(leader.ingest.listPartitions().getFirst().getOffset()).isBetween(startOffset + 9, startOffset + 11);
         assertThat(follower.ingest.listPartitions()).isEmpty();
     }
 

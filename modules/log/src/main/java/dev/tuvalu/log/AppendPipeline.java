@@ -4,8 +4,8 @@ import com.google.protobuf.ByteString;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.core.runtime.Timing;
 import dev.tuvalu.core.storage.LedgerStore;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -18,14 +18,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>No entry is sent to a ledger until every entry sent to the previous ledger is acknowledged.
- *   <li>An entry is acknowledged only if it was stored within {@link #FENCE_MEMORY} of a time at which the ledger was
+ *   <li>An entry is acknowledged only if it was stored within {@link Timing#FENCE_MEMORY} of a time at which the ledger was
  *       provably not fenced. Otherwise the metadata must first confirm that the ledger is open.
  *   <li>After a failure nothing is acknowledged.
  * </ul>
  */
 final class AppendPipeline {
-    /** A storage node forgets a fence only by restarting, which takes longer than this. */
-    static final Duration FENCE_MEMORY = Duration.ofSeconds(1);
 
     private static final class Append {
         final ByteString entry;
@@ -133,7 +131,7 @@ final class AppendPipeline {
 
     private void acknowledgeStored() {
         while (!checkingFence && !sent.isEmpty() && sent.element().stored) {
-            if (sent.element().storedAtNanos - unfencedAtNanos > FENCE_MEMORY.toNanos()) {
+            if (sent.element().storedAtNanos - unfencedAtNanos > Timing.FENCE_MEMORY.toNanos()) {
                 checkFence();
                 return;
             }

@@ -18,7 +18,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The single writer of a log. Its caller bounds the appends in flight, and appends at least every 200 ms so that an
+ * The single writer of a log. Its caller bounds the appends in flight, and appends at least every {@link Timing#MAX_HEARTBEAT_INTERVAL} so that an
  * acknowledgement does not need the metadata store.
  *
  * <p>Appends never wait for the metadata store. One maintenance operation at a time runs beside them:

@@ -2,16 +2,12 @@ package dev.tuvalu.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 final class EntryWindowTest {
-    private static final Duration MAX_WAIT = Duration.ofSeconds(1);
 
-    private final LogFixture fixture = new LogFixture();
-    private final EntryWindow<String> window =
-            new EntryWindow<>(fixture.startNode().loop(), 10, 3, String::length);
+    private final EntryWindow<String> window = new EntryWindow<>(10, 3, String::length);
 
     @Test
     void evictsAtTheCountLimit() {
@@ -19,8 +15,6 @@ final class EntryWindowTest {
 
         assertThat(window.readEntries(0, 100)).isEmpty();
         assertThat(window.readEntries(1, 100)).containsExactly("b", "c", "d");
-        assertThat(fixture.awaitFailure(window.awaitEntries(0, 100, MAX_WAIT)))
-                .isInstanceOf(LogTruncatedException.class);
     }
 
     @Test
@@ -41,36 +35,12 @@ final class EntryWindowTest {
     }
 
     @Test
-    void completesEachPollWhenItsOffsetIsAdded() {
-        var firstPoll = window.awaitEntries(0, 100, MAX_WAIT);
-        var secondPoll = window.awaitEntries(1, 100, MAX_WAIT);
-
+    void resetDiscardsEntries() {
         window.add("a");
-        assertThat(firstPoll).isCompletedWithValue(List.of("a"));
-        assertThat(secondPoll).isNotDone();
-        window.add("b");
-        assertThat(secondPoll).isCompletedWithValue(List.of("b"));
-    }
-
-    @Test
-    void returnsNoEntriesAfterMaxWait() {
-        var poll = window.awaitEntries(0, 100, MAX_WAIT);
-
-        fixture.simulator.runFor(MAX_WAIT.minusMillis(1));
-        assertThat(poll).isNotDone();
-        fixture.simulator.runFor(Duration.ofMillis(2));
-        assertThat(poll).isCompletedWithValue(List.of());
-    }
-
-    @Test
-    void resetDiscardsEntriesAndEndsPolls() {
-        window.add("a");
-        var poll = window.awaitEntries(1, 100, MAX_WAIT);
 
         window.reset(50);
         window.add("b");
 
-        assertThat(poll).isCompletedWithValue(List.of());
         assertThat(window.getEndOffset()).isEqualTo(51);
         assertThat(window.readEntries(50, 100)).containsExactly("b");
     }

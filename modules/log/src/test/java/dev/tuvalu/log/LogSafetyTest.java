@@ -3,6 +3,7 @@ package dev.tuvalu.log;
 import static dev.tuvalu.log.LogFixture.createEntry;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tuvalu.core.runtime.Timing;
 import dev.tuvalu.log.LogFixture.Node;
 import dev.tuvalu.log.proto.LogLedger;
 import java.time.Duration;
@@ -130,7 +131,7 @@ final class LogSafetyTest {
 
     @Test
     void checksTheFenceOnceAfterPauseAndContinues() {
-        fixture.simulator.runFor(AppendPipeline.FENCE_MEMORY);
+        fixture.simulator.runFor(Timing.FENCE_MEMORY);
         fixture.appendEntries(writer, 5);
 
         assertThat(first.storage().listCalls("isOpen")).hasSize(1);
@@ -171,7 +172,7 @@ final class LogSafetyTest {
 
     private void takeOverAndForgetFence() {
         fixture.awaitValue(second.log().takeOver(2));
-        fixture.simulator.runFor(AppendPipeline.FENCE_MEMORY.plusMillis(1));
+        fixture.simulator.runFor(Timing.FENCE_MEMORY.plusMillis(1));
         fixture.simulator.getLedgerStore().forgetFences();
     }
 

@@ -119,7 +119,7 @@ public final class RoleAssembler {
                 () -> gate.isOpen() && replica.isReady(),
                 () -> capacity.addCapacity(replica.buildStatus()),
                 replica.getStore());
-        return new NodeServices(admin, null, replica.getService(), replica.getService());
+        return new NodeServices(admin, null, replica.getService(), replica.getRowService());
     }
 
     private NodeAdmin createAdmin(

@@ -5,14 +5,13 @@ import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.core.cluster.ClusterView;
 import dev.tuvalu.core.proto.NodeReport;
 import dev.tuvalu.core.runtime.NodeContext;
+import dev.tuvalu.core.service.RowService;
 import dev.tuvalu.shard.FollowRoute;
 import dev.tuvalu.shard.FreshnessProof;
-import dev.tuvalu.shard.LocalRowReader;
-import dev.tuvalu.shard.RowServer;
 import dev.tuvalu.shard.SegmentDonor;
 import dev.tuvalu.shard.ShardCopy;
 import dev.tuvalu.shard.ShardFollower;
-import dev.tuvalu.shard.ShardSnapshot;
+import dev.tuvalu.shard.ShardReader;
 import dev.tuvalu.shard.ShardStore;
 import dev.tuvalu.shard.StepServer;
 import dev.tuvalu.table.TableMemory;
@@ -22,7 +21,6 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -32,8 +30,6 @@ import java.util.stream.IntStream;
  * changes run on the control loop; the public methods are thread-safe.
  */
 public final class ReplicaNode {
-    /** A starting replica waits this long for its first barrier, so that its first responses are not flagged stale. */
-    private static final long BARRIER_GRACE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     /** Peers keep reading a moved shard here until the new placement has reached them. */
     private static final Duration REMOVAL_DELAY = Duration.ofSeconds(1);
@@ -44,12 +40,10 @@ public final class ReplicaNode {
     private final Cluster cluster;
     private final Supplier<ServingSettings> settings;
     private final ShardStore store;
-    private final VersionFloors floors;
-    private final FreshnessMonitor monitor;
-    private final LocalRowReader localReader;
+    private final ShardReader reader;
     private final ReplicaService service;
     private final int shardCount;
-    private final long startNanos;
+
     private final Map<Integer, HeldShard> heldShards = new HashMap<>();
     private volatile List<List<String>> peersByShard;
 
@@ -58,30 +52,28 @@ public final class ReplicaNode {
         this.cluster = cluster;
         this.settings = context.liveConfig().followConfig(ServingSettings::fromConfig);
         this.shardCount = context.schema().getDenseShard() + 1;
-        this.startNanos = context.getNanos();
+
         this.peersByShard = Collections.nCopies(shardCount, List.of());
         this.store = new ShardStore(context, memory, false);
-        this.floors = new VersionFloors(shardCount);
-        Supplier<Duration> maxLag = () -> settings.get().maxLag();
-        this.monitor = new FreshnessMonitor(context, cluster, store, floors, maxLag, this::reportSlowSource);
-        this.localReader = new LocalRowReader(context, store, monitor::getProof, maxLag);
-        this.service = new ReplicaService(
-                context,
-                new ReplicaReader(context, cluster, settings, localReader, floors, shard -> peersByShard.get(shard)));
+        this.reader = new ShardReader(context, cluster, store, shard -> peersByShard.get(shard), this::expectVersion);
+        this.service = new ReplicaService(context, reader);
     }
 
     public void start() {
-        RowServer.registerHandler(context, localReader, context.getModelLoops().getLast());
-        StepServer.registerHandler(context, store);
+        StepServer.registerAcceptor(context.transport(), store::findCopy);
         SegmentDonor.registerHandler(context, store);
         registerGauge("tuvalu.serving.lag", "every committed step", FreshnessProof::lagProvedNanos);
         registerGauge("tuvalu.serving.age", "every acknowledged event", FreshnessProof::ageProvedNanos);
         cluster.addListener(this::applyPlacement);
-        monitor.start();
+        reader.start();
     }
 
     public ReplicaService getService() {
         return service;
+    }
+
+    public RowService getRowService() {
+        return reader;
     }
 
     public ShardStore getStore() {
@@ -96,32 +88,28 @@ public final class ReplicaNode {
     public NodeReport createReport() {
         return NodeReport.newBuilder()
                 .setReady(isReady())
-                .addAllLoadedShards(store.listCompleteShards())
+                .addAllLoadedShards(store.listCompleteShards().stream()
+                        .filter(reader::hasProvedCopy)
+                        .toList())
                 .build();
     }
 
     public StatusResponse.Builder buildStatus() {
         return store.buildStatus((shard, status) -> {
-            FreshnessProof proof = monitor.getProof(shard);
-            String state = localReader.hasLaggingCopy(shard) ? "lagging" : "serving";
+            FreshnessProof proof = reader.getProof(shard);
+            String state = reader.hasLaggingCopy(shard) ? "lagging" : "serving";
             status.setState(store.findSnapshot(shard) == null ? "loading" : state)
-                    .setLagMs(ShardProofs.convertToMillis(context.getNanos() - proof.lagProvedNanos()))
-                    .setAgeMs(ShardProofs.convertToMillis(context.getNanos() - proof.ageProvedNanos()));
+                    .setLagMs(FreshnessProof.convertToMillis(context.getNanos() - proof.lagProvedNanos()))
+                    .setAgeMs(FreshnessProof.convertToMillis(context.getNanos() - proof.ageProvedNanos()));
         });
     }
 
     private boolean isShardReady(int shard) {
-        ShardSnapshot snapshot = store.findSnapshot(shard);
-        FreshnessProof proof = monitor.getProof(shard);
-        long nowNanos = context.getNanos();
-        if (floors.getFloor(shard) == VersionFloors.UNKNOWN) {
-            return false;
-        }
-        if (snapshot == null || proof.version() == 0) {
-            return settings.get().isPartitioned() && !peersByShard.get(shard).isEmpty();
-        }
-        boolean awaitsBarrier = proof.ageProvedNanos() - startNanos < 0 && nowNanos - startNanos < BARRIER_GRACE_NANOS;
-        return !localReader.hasLaggingCopy(shard) && !awaitsBarrier;
+        return reader.hasFloor(shard)
+                && (reader.hasProvedCopy(shard)
+                        ? !reader.hasLaggingCopy(shard)
+                        : settings.get().isPartitioned()
+                                && !peersByShard.get(shard).isEmpty());
     }
 
     private void applyPlacement() {
@@ -172,17 +160,17 @@ public final class ReplicaNode {
         }
     }
 
-    private void reportSlowSource(int shard) {
+    private void expectVersion(int shard, long head) {
         HeldShard held = heldShards.get(shard);
         if (held != null) {
-            held.copy().getLoop().execute(held.follower()::reportSlowSource);
+            held.copy().getLoop().execute(() -> held.follower().expectVersion(head));
         }
     }
 
     /** Registers the time since the oldest proof of any complete copy. */
     private void registerGauge(String name, String content, ToLongFunction<FreshnessProof> getProvedNanos) {
         Supplier<Number> getSeconds = () -> store.listCompleteShards().stream()
-                        .mapToLong(shard -> context.getNanos() - getProvedNanos.applyAsLong(monitor.getProof(shard)))
+                        .mapToLong(shard -> context.getNanos() - getProvedNanos.applyAsLong(reader.getProof(shard)))
                         .max()
                         .orElse(0)
                 / 1e9;

@@ -1,26 +1,25 @@
 package dev.tuvalu.serving;
 
 import dev.tuvalu.api.v1.Column;
-import dev.tuvalu.api.v1.RowsRequest;
-import dev.tuvalu.api.v1.RowsResponse;
 import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.api.v1.ScoreResponse;
 import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.runtime.NodeContext;
-import dev.tuvalu.core.service.RowService;
 import dev.tuvalu.core.service.ScoringService;
 import dev.tuvalu.model.ModelSettings;
 import dev.tuvalu.model.Scorer;
+import dev.tuvalu.shard.FreshnessProof;
 import dev.tuvalu.shard.PublicRows;
 import dev.tuvalu.shard.ReadOptions;
 import dev.tuvalu.shard.RowRead;
 import dev.tuvalu.shard.RowReadPool;
+import dev.tuvalu.shard.ShardReader;
 import io.micrometer.core.instrument.Counter;
 import java.util.concurrent.CompletableFuture;
 
-/** The public calls of a replica: scoring and row reads. */
-public final class ReplicaService implements ScoringService, RowService {
+/** Scores candidates on a replica. */
+public final class ReplicaService implements ScoringService {
     /** One thread's reusable buffers. */
     private final class Scratch {
         final Scorer scorer = new Scorer(schema, modelSettings);
@@ -31,14 +30,14 @@ public final class ReplicaService implements ScoringService, RowService {
     private final NodeContext context;
     private final Schema schema;
     private final ModelSettings modelSettings;
-    private final ReplicaReader reader;
+    private final ShardReader reader;
     private final RowReadPool pool;
     private final Counter staleResponses;
 
     @SuppressWarnings("ThreadLocalUsage") // The buffers depend on this node's schema.
     private final ThreadLocal<Scratch> scratches = ThreadLocal.withInitial(() -> new Scratch());
 
-    ReplicaService(NodeContext context, ReplicaReader reader) {
+    ReplicaService(NodeContext context, ShardReader reader) {
         this.context = context;
         this.schema = context.schema();
         this.modelSettings = ModelSettings.fromConfig(context.config());
@@ -70,17 +69,6 @@ public final class ReplicaService implements ScoringService, RowService {
             pool.releaseRead(read);
             return response;
         });
-    }
-
-    @Override
-    public CompletableFuture<RowsResponse> getRows(RowsRequest request) {
-        var read = new RowRead(schema);
-        PublicRows.beginRead(read, request, context, false);
-        return reader.readRows(
-                read,
-                () -> PublicRows.buildResponse(read, schema)
-                        .setStale(reader.isStale(read))
-                        .build());
     }
 
     /** Adds the request's keys, lists the key index of each ID in schema order, and returns the candidate count. */
@@ -115,7 +103,7 @@ public final class ReplicaService implements ScoringService, RowService {
         var response = ScoreResponse.newBuilder()
                 .setVersions(PublicRows.buildVersionVector(read, schema))
                 .setDenseVersion(read.getVersion(schema.getDenseShard()))
-                .setAgeMs(ShardProofs.convertToMillis(read.getAgeNanos()))
+                .setAgeMs(FreshnessProof.convertToMillis(read.getAgeNanos()))
                 .setStale(isStale)
                 .setTokenReflected(read.isTokenReflected())
                 .setReplica(context.name());

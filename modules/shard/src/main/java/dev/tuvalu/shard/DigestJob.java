@@ -49,6 +49,10 @@ final class DigestJob {
         return isDone();
     }
 
+    boolean isRunning() {
+        return nextSegment > 0 && !isDone();
+    }
+
     boolean isDone() {
         return result.isDone();
     }

@@ -3,6 +3,7 @@ package dev.tuvalu.shard;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.ImmutableList;
 import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.RetryBudget;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.core.proto.Member;
@@ -20,11 +21,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads the pending shards of a {@link RowRead} from other nodes, with one call per peer.
  *
- * <p>When a call fails or outlasts the hedge delay within the {@link HedgeBudget}, its shards are requested from their next peers as well, and the
+ * <p>When a call fails or outlasts the hedge delay within the {@link RetryBudget}, its shards are requested from their next peers as well, and the
  * first response supplies each shard. Peers that failed recently or have a late call are tried last. Confined to its loop.
  */
 public final class PeerRowReader {
     private static final int MAX_ATTEMPTS_PER_SHARD = 4;
+    private static final int MAX_HEDGE_BURST = 20;
+    private static final int MIN_HEDGES_PER_SECOND = 20;
 
     /** A paused peer looks like one that waits for a token, but a token is normally reflected within this time. */
     private static final Duration MAX_UNHEDGED_WAIT = Duration.ofMillis(500);
@@ -45,7 +48,7 @@ public final class PeerRowReader {
     private final Duration hedgeDelay;
     private final Duration callTimeout;
     private final PeerPenalties penalties;
-    private final HedgeBudget hedgeBudget;
+    private final RetryBudget hedgeBudget;
 
     /** Creates a reader; {@code peersByShard} lists the holders of a shard, the preferred one first. */
     public PeerRowReader(
@@ -60,7 +63,7 @@ public final class PeerRowReader {
         this.hedgeDelay = hedgeDelay;
         this.callTimeout = callTimeout;
         this.penalties = new PeerPenalties(loop::getNanos, Duration.ofSeconds(1));
-        this.hedgeBudget = new HedgeBudget(loop.getNanos());
+        this.hedgeBudget = new RetryBudget(MAX_HEDGE_BURST, MIN_HEDGES_PER_SECOND, loop::getNanos);
     }
 
     /**
@@ -125,7 +128,7 @@ public final class PeerRowReader {
             };
             Duration unhedgedWait = Comparators.min(wait, MAX_UNHEDGED_WAIT);
             EventLoop.Timer hedgeTimer = loop.schedule(unhedgedWait.plus(hedgeDelay), () -> {
-                if (!finished && hedgeBudget.tryAcquireHedge(loop.getNanos())) {
+                if (!finished && hedgeBudget.tryAcquireAttempt()) {
                     if (unhedgedWait.equals(wait)) {
                         // The peer is overdue. Later reads avoid it until it answers, so a paused peer needs few
                         // hedges.
@@ -134,7 +137,7 @@ public final class PeerRowReader {
                     askNextPeers.run();
                 }
             });
-            hedgeBudget.recordCall(loop.getNanos());
+            hedgeBudget.recordCall();
             openCallCount++;
             loop.onComplete(
                     cluster.call(peer, ShardMethods.READ_ROWS, request, wait.plus(callTimeout)),

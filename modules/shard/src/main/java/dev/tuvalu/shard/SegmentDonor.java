@@ -17,6 +17,9 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class SegmentDonor {
     private static final int MAX_RECEIVERS_PER_SHARD = 2;
 
+    /** A longer queue could outlast the receivers' timeout, whose retries would lengthen it further. Standbys get twice this. */
+    private static final long MAX_QUEUE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private final ShardStore store;
     private final long bytesPerSecond;
     private final Counter sentBytes;
@@ -44,13 +47,18 @@ public final class SegmentDonor {
             if (!copy.isComplete() || (request.getWithOptimizer() && !copy.hasOptimizerState())) {
                 result.completeExceptionally(
                         new TuvaluException(ErrorCode.UNAVAILABLE, "No complete copy: shard=" + request.getShard()));
+            } else if (nextSendNanos.get() - nowNanos > (request.getWithOptimizer() ? 2 : 1) * MAX_QUEUE_NANOS) {
+                result.completeExceptionally(
+                        new TuvaluException(ErrorCode.OVERLOADED, "Earlier requests use all of catch_up.donor_rate"));
             } else if (!leases.tryAcquireLease(request.getShard(), request.getReceiver(), nowNanos)
                     // A standby has no other donor, and it protects the shard's availability.
                     && !request.getWithOptimizer()) {
-                result.completeExceptionally(leases.createRefusal(request.getShard(), "receivers"));
+                result.completeExceptionally(leases.createRefusal(request.getShard()));
             } else {
                 SegmentChunk chunk = copy.exportChunk(
-                        request.getFirstSegment(), request.getEndSegment(), request.getWithOptimizer());
+                        request.getFirstSegment(),
+                        Math.min(request.getEndSegment(), request.getFirstSegment() + request.getMaxSegments()),
+                        request.getWithOptimizer());
                 long sendNanos = reserveSendTime(nowNanos, chunk.getSerializedSize());
                 if (chunk.getSegmentsCount() == request.getEndSegment() - request.getFirstSegment()) {
                     leases.releaseLease(request.getShard(), request.getReceiver());

@@ -65,6 +65,7 @@ public final class ShardCopy {
     private final long windowBytes;
     private final EntryWindow<TimedStep> window;
     private final MemoryGuard memoryGuard;
+    private final StepPublisher publisher = new StepPublisher(this);
     private final List<Waiter> waiters = new ArrayList<>();
     private final List<Transfer> transfers = new ArrayList<>();
     private final List<DigestJob> digestJobs = new ArrayList<>();
@@ -83,7 +84,7 @@ public final class ShardCopy {
         this.stateFactory = stateFactory;
         this.windowBytes = windowBytes;
         this.window = new EntryWindow<>(
-                loop, windowBytes, MAX_WINDOW_STEPS, timed -> timed.step().getSerializedSize());
+                windowBytes, MAX_WINDOW_STEPS, timed -> timed.step().getSerializedSize());
         this.memoryGuard = new MemoryGuard(this, budget);
     }
 
@@ -147,12 +148,13 @@ public final class ShardCopy {
         replaceState(null, 0);
     }
 
-    /** Adds the next committed step. Followers that wait for it are answered before it is applied. */
+    /** Adds the next committed step. It is sent to the followers before it is applied. */
     public void addStep(Step step) {
         addStep(step, loop.getNanos());
     }
 
     void addStep(Step step, long commitNanos) {
+        ShardFormat.checkStepVersion(step);
         checkState(
                 step.getVersion() == getVersion() + 1,
                 "Out-of-order step: shard=%s, stepVersion=%s, copyVersion=%s",
@@ -161,6 +163,7 @@ public final class ShardCopy {
                 getVersion());
         var timed = new TimedStep(step, commitNanos);
         window.add(timed);
+        publisher.publishSteps();
         transfers.forEach(transfer -> transfer.steps.add(timed));
         getState().applyStep(step);
         lastStep = step;
@@ -216,6 +219,15 @@ public final class ShardCopy {
         return transfers.getLast();
     }
 
+    StepPublisher getPublisher() {
+        return publisher;
+    }
+
+    /** Returns whether a digest has started and needs further versions to finish. */
+    public boolean isComputingDigest() {
+        return digestJobs.stream().anyMatch(DigestJob::isRunning);
+    }
+
     EntryWindow<TimedStep> getWindow() {
         return window;
     }
@@ -232,7 +244,9 @@ public final class ShardCopy {
         }
         state = newState;
         lastStep = Step.newBuilder().setVersion(version).build();
+        transfers.clear();
         window.reset(version);
+        publisher.publishSteps();
         digestJobs.forEach(job -> job.fail("the copy was discarded"));
         digestJobs.clear();
     }

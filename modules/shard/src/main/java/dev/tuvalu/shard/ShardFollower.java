@@ -3,73 +3,71 @@ package dev.tuvalu.shard;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.cluster.Cluster;
-import dev.tuvalu.core.runtime.EventLoop;
-import dev.tuvalu.core.runtime.FreshnessStage;
+import dev.tuvalu.core.cluster.StreamClient;
 import dev.tuvalu.core.runtime.NodeContext;
-import dev.tuvalu.core.runtime.RpcMethod;
-import dev.tuvalu.shard.proto.FetchStepsRequest;
-import dev.tuvalu.shard.proto.FetchStepsResponse;
-import dev.tuvalu.shard.proto.FetchStepsResponse.Outcome;
-import dev.tuvalu.shard.proto.Step;
+import dev.tuvalu.core.runtime.Scope;
+import dev.tuvalu.shard.proto.FollowRequest;
+import dev.tuvalu.shard.proto.LagReport;
+import dev.tuvalu.shard.proto.ReadStepsRequest;
+import dev.tuvalu.shard.proto.ReadStepsResponse;
+import dev.tuvalu.shard.proto.StepMessage;
 import io.micrometer.core.instrument.Counter;
-import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.OptionalLong;
-import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a copy current from other nodes' committed steps.
+ * Keeps a copy current from other nodes' committed steps. Confined to the copy's loop.
  *
- * <p>An unset copy joins the live stream first and loads its segments afterwards. A source that fails, stalls or is
- * reported slow is left for the next one of the {@link SourceSelector}. Steps that no source holds in memory are
- * read from the delta log through the owner; when they are too old for that, or the owner is too busy, the copy is
- * loaded again.
+ * <ul>
+ *   <li><em>Following:</em> a stream from the selected source is open. An unset copy joins at the source's latest step and
+ *       loads its segments afterwards. A source that fails, lacks the next step or is late is left for the next one.
+ *   <li><em>Replaying:</em> not even the owner holds the next step in memory, so it reads steps from the delta log. If they
+ *       are too old for that, or the owner stays too busy, the copy is discarded and loaded again.
+ *   <li><em>Waiting:</em> for a retry, or for memory after the copy was discarded.
+ * </ul>
  *
- * <p>Only the latest request drives the next one, but steps from any response are used, so a slow link still makes
- * progress. Confined to the copy's loop.
+ * <p>Each state's work runs in the {@link StreamClient}'s attempt, which the next state cancels.
  */
 public final class ShardFollower {
     private static final Logger LOGGER = LoggerFactory.getLogger(ShardFollower.class);
-    private static final Duration FETCH_TIMEOUT = SourceSelector.MAX_STALL_TIMEOUT;
+    private static final int WINDOW_BYTES = 2 * ShardMethods.MAX_FETCH_BYTES;
+    private static final int CREDITS_PER_WINDOW = 4;
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(8);
     private static final Duration MAX_REPLAY_WAIT = Duration.ofSeconds(5);
-    private static final Duration RETRY_DELAY = Duration.ofMillis(50);
 
-    /**
-     * The preferred source may be starting too; if every unset copy left it at once, they would flood the fallbacks.
-     */
-    private static final int MAX_JOIN_ATTEMPTS = 40;
+    /** A step that has not arrived this long after the owner confirmed it is late. */
+    private static final Duration MAX_STEP_DELAY = Duration.ofMillis(200);
 
-    private final NodeContext context;
+    private final String name;
     private final Cluster cluster;
     private final ShardCopy copy;
-    private final EventLoop loop;
+    private final Scope scope;
     private final SourceSelector selector;
-    private final Timer relayTimer;
-    private final Timer applyTimer;
+    private final StreamClient<FollowRequest, StepMessage> stream;
+    private final StepTimers timers;
     private final Counter reloads;
     private final Counter sourceChanges;
-    private long requestNumber;
-    private int joinAttemptCount;
-    private boolean hasStalledAgain;
+    private Scope loading;
+    private int consumedBytes;
     private OptionalLong gapSinceNanos = OptionalLong.empty();
-    private @Nullable SegmentLoader loader;
+    private boolean reportedLate;
     private boolean awaitsMemory;
-    private boolean stopped;
 
     public ShardFollower(NodeContext context, Cluster cluster, ShardCopy copy) {
-        this.context = context;
+        this.name = context.name();
         this.cluster = cluster;
         this.copy = copy;
-        this.loop = copy.getLoop();
-        this.selector = new SourceSelector(loop::getNanos);
+        this.scope = new Scope(copy.getLoop());
+        this.loading = new Scope(scope);
+        this.selector = new SourceSelector(scope::getNanos, scope.getRandom());
+        this.stream =
+                new StreamClient<>(scope, cluster, ShardMethods.FOLLOW_STEPS, this::handleMessage, this::leaveSource);
+        this.timers = new StepTimers(context.metrics());
         this.sourceChanges = Counter.builder("tuvalu.follower.source.changes")
                 .description("Times that a copy left a source of steps that failed or was slow")
                 .register(context.metrics());
-        this.relayTimer = FreshnessStage.RELAY.createTimer(context.metrics());
-        this.applyTimer = FreshnessStage.APPLY.createTimer(context.metrics());
         this.reloads = Counter.builder("tuvalu.catch.up.reloads")
                 .description("Shard copies discarded because they were too far behind to replay")
                 .register(context.metrics());
@@ -77,120 +75,167 @@ public final class ShardFollower {
 
     /** Starts following, or continues under a new placement. */
     public void updateRoute(FollowRoute route) {
-        if (selector.updateRoute(route)) {
-            fetchSteps();
+        if (selector.updateRoute(route) && !awaitsMemory) {
+            followSource();
         }
     }
 
-    /** Reports that the current source delivers steps late. */
-    public void reportSlowSource() {
-        if (selector.recordSlowSource()) {
-            abandonSource();
+    /** Reports that the owner has just confirmed version {@code head}, which the source must therefore deliver soon. */
+    public void expectVersion(long head) {
+        if (copy.getVersion() >= head) {
+            checkDelivery(head);
+        } else {
+            scope.schedule(MAX_STEP_DELAY, () -> checkDelivery(head));
         }
     }
 
     /** Stops for good. A copy that is still loading is discarded. */
     public void stop() {
-        stopped = true;
-        stopLoader();
+        scope.cancel();
+        stream.close();
         if (!copy.isComplete()) {
             copy.discardState();
         }
     }
 
-    private void fetchSteps() {
-        requestNumber++;
+    private void followSource() {
         selector.selectSource();
-        if (!stopped && !awaitsMemory && !selector.getSource().isEmpty()) {
-            sendRequest(ShardMethods.FETCH_STEPS, selector.getStallTimeout());
-        }
-    }
-
-    private void sendRequest(RpcMethod<FetchStepsRequest, FetchStepsResponse> method, Duration timeout) {
-        var request = FetchStepsRequest.newBuilder()
+        var request = FollowRequest.newBuilder()
                 .setShard(copy.getShard())
                 .setWithOptimizer(copy.hasOptimizerState())
-                .setOneStepOnly(hasStalledAgain);
-        hasStalledAgain = false;
+                .setIsFallback(
+                        selector.isOwnerSelected() && !selector.getRoute().isOwnerChild())
+                .setCreditBytes(WINDOW_BYTES)
+                .setSentNanos(scope.getNanos());
         if (!copy.isUnset()) {
             request.setAfterVersion(copy.getVersion());
         }
-        if (selector.isOwnerSelected() && !selector.getRoute().isOwnerChild()) {
-            request.setFallbackFollower(context.name());
-        }
-        long number = ++requestNumber;
-        long sentNanos = loop.getNanos();
-        EventLoop.Timer stallTimer = loop.schedule(timeout, () -> {
-            if (number == requestNumber) {
-                // A large response on a slow link looks like a stall; repeating it at once would slow it further.
-                hasStalledAgain = selector.recordStall();
-                abandonSource();
-            }
-        });
-        loop.onComplete(
-                cluster.call(selector.getSource(), method, request.build(), FETCH_TIMEOUT),
-                response -> {
-                    stallTimer.cancel();
-                    selector.recordResponse(loop.getNanos() - sentNanos);
-                    if (!stopped) {
-                        handleResponse(method, response, sentNanos, number == requestNumber);
-                    }
-                },
-                error -> {
-                    stallTimer.cancel();
-                    if (number == requestNumber && !stopped) {
-                        handleFailure(error);
-                    }
-                });
+        consumedBytes = 0;
+        stream.open(selector.getSource(), request.build());
     }
 
-    private void handleResponse(RpcMethod<?, ?> method, FetchStepsResponse response, long sentNanos, boolean isLatest) {
-        if (isLatest && copy.isUnset() && response.getStepsCount() > 0) {
-            beginLoading(response.getSteps(0));
+    private void leaveSource() {
+        sourceChanges.increment();
+        if (selector.penalizeSource()) {
+            followSource();
+        } else {
+            stream.scheduleRetry(this::followSource);
         }
-        if (!copy.isUnset()) {
-            addSteps(response, sentNanos);
-            if (!copy.getMemoryGuard().permitsCopy()) {
-                releaseMemory();
-                return;
-            }
-        }
-        if (!isLatest) {
+    }
+
+    private void handleMessage(StepMessage message) {
+        if (message.getNotInMemory()) {
+            handleGap();
             return;
         }
-        if (response.getOutcome() == Outcome.STEPS || copy.isUnset()) {
-            gapSinceNanos = OptionalLong.empty();
-        } else if (gapSinceNanos.isEmpty()) {
-            gapSinceNanos = OptionalLong.of(loop.getNanos());
+        if (copy.isUnset()) {
+            copy.beginLoading(message.getSteps(0).getVersion() - 1);
+            new SegmentLoader(copy, loading, cluster, name, selector::getRoute).start();
         }
-        boolean isFromLog = method.equals(ShardMethods.READ_STEPS);
-        if (response.getOutcome() == Outcome.SNAPSHOT_REQUIRED) {
-            reloadCopy();
-        } else if (copy.isUnset()
-                && selector.isPreferredSourceSelected()
-                && ++joinAttemptCount % MAX_JOIN_ATTEMPTS != 0) {
-            fetchStepsAfter(RETRY_DELAY);
-        } else if (response.getOutcome() == Outcome.NOT_IN_MEMORY && selector.isOwnerSelected() && !copy.isUnset()) {
-            sendRequest(ShardMethods.READ_STEPS, FETCH_TIMEOUT);
-        } else if (response.getOutcome() == Outcome.NOT_IN_MEMORY || (isFromLog && response.getStepsCount() == 0)) {
-            abandonSource();
-        } else {
-            selector.clearPenalty();
-            fetchSteps();
+        timers.addSteps(message, copy);
+        if (!recordProgress()) {
+            return;
+        }
+        consumedBytes += message.getSerializedSize();
+        if (selector.hasBetterSource()) {
+            followSource();
+        } else if (consumedBytes >= WINDOW_BYTES / CREDITS_PER_WINDOW) {
+            stream.send(FollowRequest.newBuilder()
+                    .setCreditBytes(consumedBytes)
+                    .setSentNanos(scope.getNanos())
+                    .build());
+            consumedBytes = 0;
         }
     }
 
-    /**
-     * When many followers have a gap, most would wait long for the owner's few replays, while peers can donate at once.
-     */
-    private void handleFailure(Throwable error) {
+    /** Called after steps were added. Returns false if they have made the copy too large to keep. */
+    private boolean recordProgress() {
+        gapSinceNanos = OptionalLong.empty();
+        selector.clearPenalty();
+        stream.resetBackoff();
+        if (copy.getMemoryGuard().permitsCopy()) {
+            return true;
+        }
+        discardCopy();
+        stream.close();
+        awaitsMemory = true;
+        scope.schedule(MemoryGuard.RELOAD_DELAY, () -> {
+            awaitsMemory = false;
+            followSource();
+        });
+        return false;
+    }
+
+    private void handleGap() {
+        if (copy.isUnset()) {
+            leaveSource();
+            return;
+        }
+        gapSinceNanos = OptionalLong.of(gapSinceNanos.orElse(scope.getNanos()));
+        if (selector.isOwnerSelected()) {
+            replaySteps();
+        } else {
+            leaveSource();
+        }
+    }
+
+    private void replaySteps() {
+        stream.close();
+        var request = ReadStepsRequest.newBuilder()
+                .setShard(copy.getShard())
+                .setAfterVersion(copy.getVersion())
+                .setWithOptimizer(copy.hasOptimizerState())
+                .build();
+        stream.getAttempt()
+                .onComplete(
+                        cluster.call(selector.getSource(), ShardMethods.READ_STEPS, request, CALL_TIMEOUT),
+                        this::handleReplay,
+                        this::handleReplayFailure);
+    }
+
+    private void handleReplay(ReadStepsResponse response) {
+        if (response.getSnapshotRequired()) {
+            reloadCopy();
+        } else if (response.getStepsCount() == 0) {
+            gapSinceNanos = OptionalLong.empty();
+            leaveSource();
+        } else {
+            response.getStepsList().forEach(copy::addStep);
+            if (recordProgress()) {
+                followSource();
+            }
+        }
+    }
+
+    /** When many followers have a gap, most would wait long for the owner's few replays, while peers can donate at once. */
+    private void handleReplayFailure(Throwable error) {
         boolean isRefused = error instanceof TuvaluException failure && failure.getCode() == ErrorCode.OVERLOADED;
-        if (isRefused
-                && gapSinceNanos.isPresent()
-                && loop.getNanos() - gapSinceNanos.getAsLong() > MAX_REPLAY_WAIT.toNanos()) {
+        if (isRefused && scope.getNanos() - gapSinceNanos.orElseThrow() > MAX_REPLAY_WAIT.toNanos()) {
             reloadCopy();
         } else {
-            abandonSource();
+            leaveSource();
+        }
+    }
+
+    private void checkDelivery(long head) {
+        if (!copy.isComplete()) {
+            return;
+        }
+        boolean isLate = copy.getVersion() < head;
+        if (isLate || reportedLate) {
+            var report = LagReport.newBuilder()
+                    .setShard(copy.getShard())
+                    .setReplica(name)
+                    .setVersion(copy.getVersion());
+            var _ = cluster.call(selector.getRoute().owner(), ShardMethods.REPORT_LAG, report.build(), CALL_TIMEOUT);
+        }
+        reportedLate = isLate;
+        if (!isLate) {
+            selector.recordTimelyStep();
+        } else if (selector.recordLateStep()) {
+            leaveSource();
+            // The next source may be the one that made the previous source late.
+            expectVersion(head);
         }
     }
 
@@ -202,70 +247,13 @@ public final class ShardFollower {
         reloads.increment();
         gapSinceNanos = OptionalLong.empty();
         discardCopy();
-        fetchSteps();
-    }
-
-    /** Step ages are sums of durations on single clocks, so the offsets between machines' clocks do not affect them. */
-    private void addSteps(FetchStepsResponse response, long sentNanos) {
-        long arrivalNanos = loop.getNanos();
-        long roundTripNanos = arrivalNanos - sentNanos - TimeUnit.MICROSECONDS.toNanos(response.getWaitMicros());
-        long transitNanos = Math.max(0, roundTripNanos / 2);
-        for (int index = 0; index < response.getStepsCount(); index++) {
-            Step step = response.getSteps(index);
-            if (step.getVersion() != copy.getVersion() + 1) {
-                continue;
-            }
-            ShardFormat.checkStepVersion(step);
-            boolean hasAge = index < response.getStepAgeMicrosCount();
-            long ageNanos = hasAge ? transitNanos + TimeUnit.MICROSECONDS.toNanos(response.getStepAgeMicros(index)) : 0;
-            copy.addStep(step, arrivalNanos - ageNanos);
-            if (hasAge && copy.isComplete() && !step.getRows().isEmpty()) {
-                relayTimer.record(ageNanos, TimeUnit.NANOSECONDS);
-                applyTimer.record(loop.getNanos() - arrivalNanos, TimeUnit.NANOSECONDS);
-            }
-        }
-    }
-
-    private void beginLoading(Step firstStep) {
-        copy.beginLoading(firstStep.getVersion() - 1);
-        loader = new SegmentLoader(copy, cluster, context.name(), selector::getRoute);
-        loader.start();
-    }
-
-    private void discardCopy() {
-        stopLoader();
-        copy.discardState();
+        followSource();
     }
 
     /** A complete copy can still have a segment request in flight, whose response must not reach a later state. */
-    private void stopLoader() {
-        if (loader != null) {
-            loader.stop();
-        }
-    }
-
-    private void releaseMemory() {
-        discardCopy();
-        requestNumber++;
-        awaitsMemory = true;
-        loop.schedule(MemoryGuard.RELOAD_DELAY, () -> {
-            awaitsMemory = false;
-            fetchSteps();
-        });
-    }
-
-    private void abandonSource() {
-        sourceChanges.increment();
-        boolean hasAlternative = selector.penalizeSource();
-        fetchStepsAfter(hasAlternative ? Duration.ZERO : RETRY_DELAY);
-    }
-
-    private void fetchStepsAfter(Duration delay) {
-        long number = ++requestNumber;
-        loop.schedule(delay, () -> {
-            if (number == requestNumber) {
-                fetchSteps();
-            }
-        });
+    private void discardCopy() {
+        loading.cancel();
+        loading = new Scope(scope);
+        copy.discardState();
     }
 }

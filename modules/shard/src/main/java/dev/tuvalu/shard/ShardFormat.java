@@ -25,6 +25,13 @@ public final class ShardFormat {
         return chunk;
     }
 
+    /** Returns the step in the form that a follower with or without optimizer state receives. */
+    public static Step selectColumns(Step step, boolean withOptimizer) {
+        return withOptimizer || step.getOptimizer().isEmpty()
+                ? step
+                : step.toBuilder().clearOptimizer().build();
+    }
+
     static void checkStepVersion(Step step) {
         checkVersion("step", step.getFormatVersion(), VERSION);
     }

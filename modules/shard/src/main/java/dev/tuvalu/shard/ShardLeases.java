@@ -6,7 +6,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
-/** Admits a bounded number of nodes per shard, each for as long as it keeps renewing its lease. Thread-safe. */
+/** Admits a bounded number of receivers per shard, each for as long as it keeps renewing its lease. Thread-safe. */
 final class ShardLeases {
     private static final long LEASE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -32,8 +32,8 @@ final class ShardLeases {
         endNanosByShard.getOrDefault(shard, new HashMap<>()).remove(node);
     }
 
-    TuvaluException createRefusal(int shard, String holderKind) {
+    TuvaluException createRefusal(int shard) {
         return new TuvaluException(
-                ErrorCode.OVERLOADED, "Shard %d already has %d %s".formatted(shard, maxHolders, holderKind));
+                ErrorCode.OVERLOADED, "Shard %d already has %d receivers".formatted(shard, maxHolders));
     }
 }

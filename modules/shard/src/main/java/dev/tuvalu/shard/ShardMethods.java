@@ -1,28 +1,36 @@
 package dev.tuvalu.shard;
 
+import com.google.protobuf.Empty;
 import dev.tuvalu.core.runtime.RpcMethod;
 import dev.tuvalu.core.runtime.RpcMethod.TrafficClass;
 import dev.tuvalu.shard.proto.FetchSegmentsRequest;
-import dev.tuvalu.shard.proto.FetchStepsRequest;
-import dev.tuvalu.shard.proto.FetchStepsResponse;
+import dev.tuvalu.shard.proto.FollowRequest;
 import dev.tuvalu.shard.proto.GetShardHeadsRequest;
 import dev.tuvalu.shard.proto.GetShardHeadsResponse;
+import dev.tuvalu.shard.proto.LagReport;
 import dev.tuvalu.shard.proto.ReadRowsRequest;
 import dev.tuvalu.shard.proto.ReadRowsResponse;
+import dev.tuvalu.shard.proto.ReadStepsRequest;
+import dev.tuvalu.shard.proto.ReadStepsResponse;
 import dev.tuvalu.shard.proto.SegmentChunk;
+import dev.tuvalu.shard.proto.StepMessage;
 
 /** The calls between the holders of a shard. */
 public final class ShardMethods {
-    /** The most step bytes in one response, unless a single step is larger. */
+    /** The most step bytes in one message, unless a single step is larger. */
     public static final int MAX_FETCH_BYTES = 1 << 20;
 
-    /** Served from memory by every holder. */
-    public static final RpcMethod<FetchStepsRequest, FetchStepsResponse> FETCH_STEPS =
-            new RpcMethod<>("FetchSteps", FetchStepsRequest.parser(), FetchStepsResponse.parser(), TrafficClass.STREAM);
+    /** A stream, served from memory by every holder. */
+    public static final RpcMethod<FollowRequest, StepMessage> FOLLOW_STEPS =
+            new RpcMethod<>("FollowSteps", FollowRequest.parser(), StepMessage.parser(), TrafficClass.STREAM);
 
     /** Served from the delta log by the owner, without waiting for new steps. */
-    public static final RpcMethod<FetchStepsRequest, FetchStepsResponse> READ_STEPS =
-            new RpcMethod<>("ReadSteps", FetchStepsRequest.parser(), FetchStepsResponse.parser(), TrafficClass.BULK);
+    public static final RpcMethod<ReadStepsRequest, ReadStepsResponse> READ_STEPS =
+            new RpcMethod<>("ReadSteps", ReadStepsRequest.parser(), ReadStepsResponse.parser(), TrafficClass.BULK);
+
+    /** Served by the owner. */
+    public static final RpcMethod<LagReport, Empty> REPORT_LAG =
+            new RpcMethod<>("ReportLag", LagReport.parser(), Empty.parser(), TrafficClass.CONTROL);
 
     public static final RpcMethod<FetchSegmentsRequest, SegmentChunk> FETCH_SEGMENTS =
             new RpcMethod<>("FetchSegments", FetchSegmentsRequest.parser(), SegmentChunk.parser(), TrafficClass.BULK);

@@ -70,6 +70,10 @@ public final class ShardStore {
                 .register(context.metrics());
     }
 
+    public boolean hasOptimizerState() {
+        return stateFactory.hasOptimizerState();
+    }
+
     /** Adds an unset copy on the least used shard loop. */
     public ShardCopy addCopy(int shard) {
         EventLoop loop = LoopBalancer.selectLoop(

@@ -66,7 +66,10 @@ class ShardCopyTest {
 
     @Test
     void refusesAStepOutOfOrder() {
-        assertThatThrownBy(() -> donor.addStep(Step.newBuilder().setVersion(12).build()))
+        assertThatThrownBy(() -> donor.addStep(Step.newBuilder()
+                        .setFormatVersion(ShardFormat.VERSION)
+                        .setVersion(12)
+                        .build()))
                 .hasMessageContaining("stepVersion=12, copyVersion=10");
     }
 
@@ -83,6 +86,7 @@ class ShardCopyTest {
     private static void addSteps(ShardCopy copy, long lastVersion) {
         while (copy.getVersion() < lastVersion) {
             copy.addStep(Step.newBuilder()
+                    .setFormatVersion(ShardFormat.VERSION)
                     .setVersion(copy.getVersion() + 1)
                     .addWatermarks(0)
                     .build());

@@ -1,7 +1,6 @@
 package dev.tuvalu.shard;
 
 import static java.time.Duration.ofMillis;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -9,10 +8,12 @@ import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.core.cluster.ClusterView;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.Placement;
+import dev.tuvalu.core.runtime.ClosedStream;
+import dev.tuvalu.core.runtime.MessageStream;
 import dev.tuvalu.core.runtime.NodeContext;
-import dev.tuvalu.shard.proto.FetchStepsResponse;
 import dev.tuvalu.shard.proto.SegmentChunk;
 import dev.tuvalu.shard.proto.Step;
+import dev.tuvalu.shard.proto.StepMessage;
 import dev.tuvalu.table.TableMemory;
 import dev.tuvalu.testkit.Simulator;
 import java.util.List;
@@ -55,19 +56,17 @@ class ShardFollowerTest {
     void stepAgeIsItsAgeAtTheSourcePlusHalfOfTheRoundTrip() {
         ShardCopy copy = new ShardStore(replica, new TableMemory(), false).addCopy(0);
         copy.beginEmpty();
-        var response = new CompletableFuture<FetchStepsResponse>();
-        owner.transport()
-                .register(
-                        ShardMethods.FETCH_STEPS,
-                        request -> request.getAfterVersion() == 0 ? response : new CompletableFuture<>());
+        CompletableFuture<MessageStream<StepMessage>> stream = acceptFollower();
+        long requestNanos = replica.getNanos();
         followOwner(copy);
-        long responseNanos = replica.getNanos();
 
-        response.complete(FetchStepsResponse.newBuilder()
-                .addSteps(FIRST_STEP)
-                .addStepAgeMicros(7_000)
-                .setWaitMicros(60_000)
-                .build());
+        long responseNanos = replica.getNanos();
+        stream.join()
+                .send(StepMessage.newBuilder()
+                        .addSteps(FIRST_STEP)
+                        .addStepAgeMicros(7_000)
+                        .setEchoNanos(requestNanos + 60_000_000)
+                        .build());
         simulator.runFor(ofMillis(50));
 
         long commitNanos = copy.getWindow().readEntries(0, 1).getFirst().commitNanos();
@@ -76,12 +75,21 @@ class ShardFollowerTest {
 
     /** Follows an owner that has one step, until the follower has requested its segments. */
     private ShardFollower startFollower(ShardCopy copy) {
-        var response = FetchStepsResponse.newBuilder().addSteps(FIRST_STEP).build();
-        owner.transport()
-                .register(
-                        ShardMethods.FETCH_STEPS,
-                        request -> request.hasAfterVersion() ? new CompletableFuture<>() : completedFuture(response));
+        var _ = acceptFollower()
+                .thenAccept(stream -> stream.send(StepMessage.newBuilder()
+                        .addSteps(FIRST_STEP)
+                        .addStepAgeMicros(0)
+                        .build()));
         return followOwner(copy);
+    }
+
+    private CompletableFuture<MessageStream<StepMessage>> acceptFollower() {
+        var accepted = new CompletableFuture<MessageStream<StepMessage>>();
+        owner.transport().registerStream(ShardMethods.FOLLOW_STEPS, (_, stream) -> {
+            accepted.complete(stream);
+            return new ClosedStream<>();
+        });
+        return accepted;
     }
 
     /** Starts a follower and runs it for 100 ms. */

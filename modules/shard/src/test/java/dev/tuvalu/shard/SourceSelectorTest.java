@@ -5,12 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class SourceSelectorTest {
     private long nowNanos;
-    private final SourceSelector selector = new SourceSelector(() -> nowNanos);
+    private final SourceSelector selector = new SourceSelector(() -> nowNanos, new SplittableRandom(1));
 
     @BeforeEach
     void setRoute() {
@@ -35,25 +36,23 @@ class SourceSelectorTest {
         var changeSeconds = new ArrayList<Integer>();
         for (int second = 0; second < 30; second++) {
             nowNanos = Duration.ofSeconds(second).toNanos();
-            if (selector.recordSlowSource()) {
+            if (selector.recordLateStep()) {
                 changeSeconds.add(second);
             }
         }
 
-        assertThat(changeSeconds).containsExactly(0, 1, 3, 7, 15, 23);
+        assertThat(changeSeconds).startsWith(0, 1, 2, 3).hasSizeBetween(8, 12);
+        assertThat(changeSeconds.getLast() - changeSeconds.get(changeSeconds.size() - 2))
+                .isBetween(4, 8);
     }
 
     @Test
-    void stallTimeoutGrowsWithStallsAndReturnsWithFastResponses() {
-        Duration initialTimeout = selector.getStallTimeout();
+    void timelyStepAllowsTheNextChangeAtOnce() {
+        assertThat(selector.recordLateStep()).isTrue();
+        assertThat(selector.recordLateStep()).isFalse();
 
-        assertThat(selector.recordStall()).isFalse();
-        assertThat(selector.recordStall()).isTrue();
-        assertThat(selector.getStallTimeout()).isEqualTo(initialTimeout.multipliedBy(4));
-        for (int response = 0; response < 11; response++) {
-            selector.recordResponse(0);
-        }
+        selector.recordTimelyStep();
 
-        assertThat(selector.getStallTimeout()).isEqualTo(initialTimeout);
+        assertThat(selector.recordLateStep()).isTrue();
     }
 }

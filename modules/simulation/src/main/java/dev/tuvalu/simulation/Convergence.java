@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The liveness checks of a cluster whose faults have ended. Nodes that have crashed are ignored. */
 public final class Convergence {
@@ -29,6 +31,8 @@ public final class Convergence {
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(190);
     private static final Duration MAX_LAG = Duration.ofMillis(1500);
     private static final int DIGEST_LEAD_VERSIONS = 2;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(Convergence.class);
 
     private final SimulatedCluster cluster;
     private final Schema schema;
@@ -55,6 +59,12 @@ public final class Convergence {
                                             && node.isCurrent(MAX_LAG)
                                             && view.findMember(node.getName()) != null)) {
                         stableSinceNanos.set(simulator.getNanos());
+                        LOGGER.debug(
+                                "Unstable at placement version {}: {}",
+                                latestVersion,
+                                streamLiveNodes()
+                                        .filter(node -> !node.isReady() || !node.isCurrent(MAX_LAG))
+                                        .toList());
                     }
                     return simulator.getNanos() - stableSinceNanos.get() > STABLE_PERIOD.toNanos();
                 },

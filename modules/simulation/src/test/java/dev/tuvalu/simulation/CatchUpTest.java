@@ -89,4 +89,16 @@ class CatchUpTest {
         }
         return maxBytes;
     }
+
+    @Test
+    void massRestartFinishesWhenItsRequestsExceedTheDonorRate() {
+        var scenario = Scenario.startIdle(ClusterSpec.DEFAULT
+                .withReplicas(6)
+                .withOverrides("cluster.shards=16", "table.segments=1", "catch_up.donor_rate=16KiB"));
+        scenario.trainRange(0, 1400);
+
+        scenario.restartNodes(Role.REPLICA);
+
+        scenario.verifyConvergence();
+    }
 }

@@ -26,17 +26,17 @@ class ScaleTest {
             "replica Heartbeat", 25,
             "replica GetBarrier", 5,
             "replica GetShardHeads", 25,
-            "replica FetchSteps", 200,
+            "replica FollowSteps", 200,
             "trainer Heartbeat", 50,
             "trainer GetShardHeads", 1200,
-            "trainer FetchSteps", 300,
+            "trainer FollowSteps", 300,
             "ingest GetBarrier", 400);
 
     private static final ImmutableMap<String, Integer> RESTART_LIMITS = ImmutableMap.of(
             "replica Heartbeat", 25,
             "replica GetShardHeads", 100,
-            "replica FetchSteps", 300,
-            "trainer FetchSteps", 600);
+            "replica FollowSteps", 300,
+            "trainer FollowSteps", 600);
 
     @Test
     void costPerNodeIsBoundedInSteadyStateAndInAMassRestart() {

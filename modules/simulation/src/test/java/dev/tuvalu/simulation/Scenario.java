@@ -15,7 +15,8 @@ import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.api.v1.ScoreResponse;
 import dev.tuvalu.api.v1.ShardStatus;
 import dev.tuvalu.core.proto.Role;
-import dev.tuvalu.shard.proto.FetchStepsRequest;
+import dev.tuvalu.shard.proto.FollowRequest;
+import dev.tuvalu.shard.proto.ReadStepsRequest;
 import dev.tuvalu.testkit.SimulatedNetwork;
 import dev.tuvalu.testkit.Simulator;
 import java.time.Duration;
@@ -157,7 +158,8 @@ final class Scenario {
     void blockSteps(SimulatedNode replica, int shard) {
         network.dropRequests(
                 replica.getProcess(),
-                request -> request instanceof FetchStepsRequest fetch && fetch.getShard() == shard);
+                request -> (request instanceof FollowRequest follow && follow.getShard() == shard)
+                        || (request instanceof ReadStepsRequest read && read.getShard() == shard));
     }
 
     void crashNodes(Role role) {

@@ -5,6 +5,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import com.typesafe.config.Config;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.runtime.FatalErrors;
+import dev.tuvalu.core.runtime.Timing;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -34,11 +35,6 @@ import org.slf4j.LoggerFactory;
  * reflection.
  */
 public final class StorageServer implements AutoCloseable {
-    /**
-     * A restarted bookie may have forgotten a fence. Writers check their ledger's state after any second without an
-     * acknowledgement, which is sufficient only because no restart is shorter than that.
-     */
-    static final Duration MIN_RESTART_DURATION = Duration.ofMillis(1_200);
 
     private static final Logger LOGGER = LoggerFactory.getLogger(StorageServer.class);
 
@@ -121,7 +117,7 @@ public final class StorageServer implements AutoCloseable {
         var metadata = new ZooKeeperMetadataStore(zooKeeper, storageSettings.metadataRoot());
         BookieDisk disk = new BookieDisk(settings, registry, metadata);
         DiskCounter counter = prepareDiskWithRetries(disk, registry, new StorageMembership(metadata));
-        Thread.sleep(MIN_RESTART_DURATION.minusNanos(System.nanoTime() - lockedAtNanos));
+        Thread.sleep(Timing.MIN_RESTART_DURATION.minusNanos(System.nanoTime() - lockedAtNanos));
         EmbeddedServer server = EmbeddedServer.builder(new BookieConfiguration(configuration))
                 .metadataDriver(registry)
                 .ledgerManagerFactory(

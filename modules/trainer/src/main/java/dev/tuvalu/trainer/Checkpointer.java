@@ -1,6 +1,6 @@
 package dev.tuvalu.trainer;
 
-import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.core.runtime.Scope;
 import dev.tuvalu.core.storage.LedgerStore;
 import dev.tuvalu.log.CheckpointStore;
 import dev.tuvalu.log.CheckpointWriter;
@@ -10,6 +10,7 @@ import dev.tuvalu.shard.ShardCopy;
 import dev.tuvalu.shard.proto.SegmentChunk;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,7 +27,7 @@ final class Checkpointer {
     private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
 
     private final ShardCopy copy;
-    private final EventLoop loop;
+    private final Scope loop;
     private final LogWriter logWriter;
     private final CheckpointStore store;
     private final long intervalNanos;
@@ -40,11 +41,14 @@ final class Checkpointer {
     private long logBytes;
     private long triggerBytes = MIN_TRIGGER_BYTES;
     private boolean running;
-    private boolean stopped;
 
-    Checkpointer(TrainerContext context, ShardCopy copy, LogWriter logWriter) {
+    /** The checkpoint that is being written, until its commit begins. */
+    private @Nullable CheckpointWriter openWriter;
+
+    /** Creates a checkpointer that runs until {@code scope} is cancelled.  */
+    Checkpointer(TrainerContext context, ShardCopy copy, LogWriter logWriter, Scope scope) {
         this.copy = copy;
-        this.loop = copy.getLoop();
+        this.loop = scope;
         this.logWriter = logWriter;
         this.ledgers = context.storage().ledgers();
         this.shardCount = context.getSchema().shardCount();
@@ -73,8 +77,11 @@ final class Checkpointer {
         }
     }
 
-    void stop() {
-        stopped = true;
+    void abortCheckpoint() {
+        if (openWriter != null) {
+            openWriter.abort();
+            openWriter = null;
+        }
     }
 
     /** Returns whether the delta logs have outgrown the free space, which ingest's refusals would not return. */
@@ -93,10 +100,8 @@ final class Checkpointer {
     }
 
     private void writeChunk(CheckpointWriter writer, int firstSegment, long oldestVersion, long writtenBytes) {
-        if (stopped) {
-            writer.abort();
-            return;
-        }
+
+        openWriter = writer;
         int segmentCount = copy.getState().getSegmentCount();
         SegmentChunk chunk = copy.exportChunk(firstSegment, segmentCount, true);
         long newestVersion = copy.getVersion();
@@ -114,7 +119,7 @@ final class Checkpointer {
                     }
                 },
                 error -> {
-                    writer.abort();
+                    abortCheckpoint();
                     handleFailure(error);
                 });
     }
@@ -128,6 +133,7 @@ final class Checkpointer {
     }
 
     private void commitCheckpoint(CheckpointWriter writer, long oldestVersion, long newestVersion, long sizeBytes) {
+        openWriter = null;
         loop.onComplete(
                 writer.commit(oldestVersion, newestVersion),
                 committed -> {

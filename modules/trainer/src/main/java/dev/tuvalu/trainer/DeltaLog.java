@@ -14,17 +14,19 @@ import dev.tuvalu.log.LogTruncatedException;
 import dev.tuvalu.shard.ShardFormat;
 import dev.tuvalu.shard.ShardMethods;
 import dev.tuvalu.shard.ShardSettings;
-import dev.tuvalu.shard.StepServer;
-import dev.tuvalu.shard.proto.FetchStepsRequest;
-import dev.tuvalu.shard.proto.FetchStepsResponse;
-import dev.tuvalu.shard.proto.FetchStepsResponse.Outcome;
+import dev.tuvalu.shard.proto.LagReport;
+import dev.tuvalu.shard.proto.ReadStepsRequest;
+import dev.tuvalu.shard.proto.ReadStepsResponse;
+import dev.tuvalu.trainer.proto.Push;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One shard's delta log on the node that the placement names as its owner. It answers head reads and replays through
- * the active owner, or from the sealed log while there is none. Confined to its loop.
+ * One shard's delta log on the node that the placement names as its owner. It passes pushes to the active owner,
+ * and serves head reads and replays through it, or from the sealed log while there is none. Confined to its loop.
  */
 final class DeltaLog {
     /** Replays share the storage nodes with commits, so few run at once. */
@@ -39,6 +41,10 @@ final class DeltaLog {
     private @Nullable ShardOwner owner;
     private @Nullable CompletableFuture<Long> nextSealedHead;
     private int replayCount;
+    private boolean closed;
+
+    /** The streams of workers that wait for the next owner. */
+    private final List<PushSession> waitingSessions = new ArrayList<>();
 
     DeltaLog(NodeContext context, Storage storage, int shard, EventLoop loop) {
         this.loop = loop;
@@ -61,6 +67,45 @@ final class DeltaLog {
 
     void setOwner(@Nullable ShardOwner newOwner) {
         owner = newOwner;
+        if (newOwner != null) {
+            waitingSessions.forEach(newOwner.getInbox()::addSession);
+            waitingSessions.clear();
+        }
+    }
+
+    void close() {
+        closed = true;
+        waitingSessions.forEach(session -> session.close("the assignment has ended"));
+        waitingSessions.clear();
+    }
+
+    void addSession(PushSession session) {
+        if (closed) {
+            session.close("the assignment has ended");
+        } else if (owner != null) {
+            owner.getInbox().addSession(session);
+        } else {
+            waitingSessions.add(session);
+        }
+    }
+
+    void removeSession(PushSession session) {
+        waitingSessions.remove(session);
+        if (owner != null) {
+            owner.getInbox().removeSession(session);
+        }
+    }
+
+    void acceptPush(PushSession session, Push push) {
+        if (owner != null) {
+            owner.acceptPush(session, push);
+        }
+    }
+
+    void recordLag(LagReport report) {
+        if (owner != null) {
+            owner.recordLag(report);
+        }
     }
 
     /** Returns a version that no version committed before this call exceeds. */
@@ -79,7 +124,7 @@ final class DeltaLog {
         return nextSealedHead;
     }
 
-    void readSteps(FetchStepsRequest request, CompletableFuture<FetchStepsResponse> result) {
+    void readSteps(ReadStepsRequest request, CompletableFuture<ReadStepsResponse> result) {
         if (replayCount == MAX_CONCURRENT_REPLAYS) {
             result.completeExceptionally(new TuvaluException(
                     ErrorCode.OVERLOADED, "Shard %d serves %d replays".formatted(request.getShard(), replayCount)));
@@ -97,21 +142,23 @@ final class DeltaLog {
         return owner != null ? owner.readHead() : log.readSealedHead();
     }
 
-    private void readStepsBelow(long head, FetchStepsRequest request, CompletableFuture<FetchStepsResponse> result) {
-        var snapshotRequired = FetchStepsResponse.newBuilder()
-                .setOutcome(Outcome.SNAPSHOT_REQUIRED)
-                .build();
+    private void readStepsBelow(long head, ReadStepsRequest request, CompletableFuture<ReadStepsResponse> result) {
+        var snapshotRequired =
+                ReadStepsResponse.newBuilder().setSnapshotRequired(true).build();
         long stepCount = head - request.getAfterVersion();
         if (stepCount <= 0) {
-            result.complete(FetchStepsResponse.getDefaultInstance());
+            result.complete(ReadStepsResponse.getDefaultInstance());
         } else if (stepCount > maxReplaySteps) {
             result.complete(snapshotRequired);
         } else {
             loop.onComplete(
                     log.readEntries(request.getAfterVersion(), head, 4 * ShardMethods.MAX_FETCH_BYTES),
-                    entries -> result.complete(
-                            StepServer.buildResponse(request, Lists.transform(entries, ShardFormat::parseStep))
-                                    .build()),
+                    entries -> result.complete(ReadStepsResponse.newBuilder()
+                            .addAllSteps(Lists.transform(
+                                    entries,
+                                    entry -> ShardFormat.selectColumns(
+                                            ShardFormat.parseStep(entry), request.getWithOptimizer())))
+                            .build()),
                     error -> {
                         if (error instanceof LogTruncatedException) {
                             result.complete(snapshotRequired);

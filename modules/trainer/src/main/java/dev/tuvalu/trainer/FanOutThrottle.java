@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells an owner to stop accepting gradients while over a quarter of the replicas are far behind its steps.
+ * Tells an owner to withhold gradients from its steps while over a quarter of the replicas are far behind its steps.
  *
  * <p>Trainers work off a backlog faster than the relay trees can deliver it. Without throttling, every replica would
  * leave the windows at once, pass the lag limit and refuse requests; with it, the backlog waits in the event log. One
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * not count, because waiting cannot help it. Confined to the owner's loop.
  */
 final class FanOutThrottle {
-    private static final long MIN_LIMIT_BYTES = 4 << 20;
+
     private static final int MAX_TRACKED_STEPS = 1024;
     private static final long REPORT_LIFETIME_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
     private static final long MAX_STALL_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -34,7 +34,7 @@ final class FanOutThrottle {
 
     /** Creates a throttle for followers that keep {@code windowBytes} of this shard's steps. */
     FanOutThrottle(long windowBytes) {
-        this.limitBytes = Math.max(MIN_LIMIT_BYTES, windowBytes / 4);
+        this.limitBytes = windowBytes / 4;
     }
 
     void recordStep(long version, int sizeBytes) {
@@ -55,12 +55,13 @@ final class FanOutThrottle {
         behindCount += countBehind(report) - countBehind(previous);
     }
 
-    boolean isThrottling(long nowNanos) {
+    /** Only late replicas send reports, so the others of the {@code replicaCount} count as close. */
+    boolean isThrottling(int replicaCount, long nowNanos) {
         while (!reports.isEmpty()
                 && nowNanos - reports.firstEntry().getValue().receivedNanos() > REPORT_LIFETIME_NANOS) {
             behindCount -= countBehind(reports.pollFirstEntry().getValue());
         }
-        return behindCount > Math.max(1, reports.size() / 4) || (behindCount == 1 && reports.size() == 1);
+        return behindCount > Math.max(1, replicaCount / 4) || (behindCount == 1 && replicaCount == 1);
     }
 
     private static int countBehind(@Nullable Report report) {

@@ -33,7 +33,7 @@ public final class LogSealer {
     }
 
     public void start() {
-        StepServer.registerEmptyHandler(context);
+        StepServer.registerAcceptor(context.transport(), _ -> null);
         cluster.addListener(this::applyPlacement);
     }
 

@@ -2,6 +2,8 @@ package dev.tuvalu.trainer;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import dev.tuvalu.api.Backoff;
+import dev.tuvalu.core.runtime.Scope;
 import dev.tuvalu.log.LogWriter;
 import dev.tuvalu.shard.MemoryGuard;
 import dev.tuvalu.shard.ShardCopy;
@@ -21,17 +23,18 @@ import org.slf4j.LoggerFactory;
  */
 final class Ownership {
     private static final Logger LOGGER = LoggerFactory.getLogger(Ownership.class);
-    private static final long MIN_RETRY_MILLIS = 25;
-    private static final long MAX_RETRY_MILLIS = 400;
+    private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(25);
+    private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(400);
 
     private final TrainerContext context;
     private final ShardCopy copy;
     private final DeltaLog deltaLog;
     private final long epoch;
+    private final Scope scope;
+    private final Backoff retryDelays;
     private final ShardRestorer restorer;
     private @Nullable LogWriter writer;
-    private long retryMillis = MIN_RETRY_MILLIS;
-    private boolean stopped;
+
     private volatile boolean active;
     private volatile OptionalLong failingSinceNanos = OptionalLong.empty();
 
@@ -40,8 +43,10 @@ final class Ownership {
         this.copy = copy;
         this.deltaLog = new DeltaLog(context.node(), context.storage(), copy.getShard(), copy.getLoop());
         this.epoch = epoch;
-        this.restorer = new ShardRestorer(
-                context, copy, deltaLog.getLog(), () -> stopped, this::handleFailure, this::awaitMemory);
+        this.scope = new Scope(copy.getLoop());
+        this.retryDelays = new Backoff(MIN_RETRY_DELAY, MAX_RETRY_DELAY, scope.getRandom());
+        this.restorer =
+                new ShardRestorer(context, copy, deltaLog.getLog(), scope, this::handleFailure, this::awaitMemory);
     }
 
     DeltaLog getDeltaLog() {
@@ -65,9 +70,7 @@ final class Ownership {
     }
 
     void start() {
-        if (stopped) {
-            return;
-        }
+
         if (copy.isComplete()) {
             takeOverLog();
         } else {
@@ -80,7 +83,7 @@ final class Ownership {
 
     /** Stops for good. A copy that is still being restored is discarded. */
     void stop() {
-        stopped = true;
+        scope.cancel();
         stopWriting();
         if (!copy.isComplete()) {
             copy.discardState();
@@ -111,7 +114,7 @@ final class Ownership {
         if (owner.equals(deltaLog.getOwner())) {
             active = true;
             failingSinceNanos = OptionalLong.empty();
-            retryMillis = MIN_RETRY_MILLIS;
+            retryDelays.reset();
         }
     }
 
@@ -130,7 +133,7 @@ final class Ownership {
 
     private void awaitMemory() {
         stopWriting();
-        copy.getLoop().schedule(MemoryGuard.RELOAD_DELAY, this::start);
+        scope.schedule(MemoryGuard.RELOAD_DELAY, this::start);
     }
 
     private void handleFailure(Throwable error) {
@@ -139,7 +142,6 @@ final class Ownership {
             LOGGER.warn("Cannot write shard {}; retrying: epoch={}: {}", copy.getShard(), epoch, error.getMessage());
             failingSinceNanos = OptionalLong.of(copy.getLoop().getNanos());
         }
-        copy.getLoop().schedule(Duration.ofMillis(retryMillis), this::start);
-        retryMillis = Math.min(retryMillis * 2, MAX_RETRY_MILLIS);
+        scope.schedule(retryDelays.nextDelay(), this::start);
     }
 }

@@ -1,5 +1,6 @@
 package dev.tuvalu.trainer;
 
+import dev.tuvalu.core.runtime.Timing;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 
@@ -10,8 +11,7 @@ import java.util.concurrent.TimeUnit;
  * row expires early.
  */
 final class ShardClock {
-    /** An idle cluster must advance every watermark more often than this, or its rows expire late. */
-    static final Duration MAX_STALL = Duration.ofSeconds(1);
+    private static final Duration MAX_STALL = Timing.MAX_SHARD_CLOCK_STALL;
 
     private final long[] watermarksAtAdvance;
     private long clockMillis;

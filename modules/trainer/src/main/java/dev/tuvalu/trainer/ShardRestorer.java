@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
 import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.core.runtime.Scope;
 import dev.tuvalu.log.CheckpointReader;
 import dev.tuvalu.log.CheckpointStore;
 import dev.tuvalu.log.Log;
@@ -13,7 +14,6 @@ import dev.tuvalu.shard.ShardFormat;
 import dev.tuvalu.shard.ShardMethods;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -25,23 +25,23 @@ final class ShardRestorer {
     private final EventLoop loop;
     private final Log log;
     private final CheckpointStore checkpoints;
-    private final BooleanSupplier isCancelled;
+
     private final Consumer<Throwable> onFailure;
     private final Runnable onMemoryExhausted;
 
-    /** Creates a restorer that stops touching the copy, and calls nothing, once {@code isCancelled} is true. */
+    /** Creates a restorer that stops touching the copy, and calls nothing, once {@code scope} is cancelled. */
     ShardRestorer(
             TrainerContext context,
             ShardCopy copy,
             Log log,
-            BooleanSupplier isCancelled,
+            Scope scope,
             Consumer<Throwable> onFailure,
             Runnable onMemoryExhausted) {
         this.copy = copy;
-        this.loop = copy.getLoop();
+        this.loop = scope;
         this.log = log;
         this.checkpoints = Checkpointer.createStore(context, copy);
-        this.isCancelled = isCancelled;
+
         this.onFailure = onFailure;
         this.onMemoryExhausted = onMemoryExhausted;
     }
@@ -70,21 +70,12 @@ final class ShardRestorer {
 
     /** Passes the result of {@code future} on, on the loop, unless the restorer has been cancelled meanwhile. */
     <T> void awaitResult(CompletableFuture<T> future, Consumer<T> onSuccess) {
-        loop.onComplete(
-                future,
-                value -> {
-                    if (!isCancelled.getAsBoolean()) {
-                        onSuccess.accept(value);
-                    }
-                },
-                error -> {
-                    if (!isCancelled.getAsBoolean()) {
-                        if (error instanceof LogTruncatedException) {
-                            copy.discardState();
-                        }
-                        onFailure.accept(error);
-                    }
-                });
+        loop.onComplete(future, onSuccess, error -> {
+            if (error instanceof LogTruncatedException) {
+                copy.discardState();
+            }
+            onFailure.accept(error);
+        });
     }
 
     /** Like {@link #awaitResult}, but discards the copy instead if the node has no memory for more of it. */

@@ -2,6 +2,7 @@ package dev.tuvalu.trainer;
 
 import com.google.protobuf.ByteString;
 import dev.tuvalu.core.cluster.Cluster;
+import dev.tuvalu.core.data.RequestLimits;
 import dev.tuvalu.model.learning.GradientAccumulator;
 import dev.tuvalu.shard.CapacityReporter;
 import dev.tuvalu.shard.SparseState;
@@ -15,10 +16,9 @@ import java.util.random.RandomGenerator;
 
 /** Builds the steps of a sparse shard: one optimizer update per changed row, and the tombstones that are due. */
 final class SparseStepBuilder implements StepBuilder {
-    /** Keeps a step to a few megabytes, and the time to build and apply it to a few milliseconds. */
-    private static final int MAX_ROWS = 65_536;
 
     private final Cluster cluster;
+    private final long maxRowCount;
     private final SparseState state;
     private final RandomGenerator random;
     private final GradientAccumulator accumulator;
@@ -28,6 +28,9 @@ final class SparseStepBuilder implements StepBuilder {
 
     SparseStepBuilder(TrainerContext context, SparseState state, RandomGenerator random) {
         this.cluster = context.cluster();
+        this.maxRowCount = (long) TARGET_STEP_BYTES
+                * context.getSchema().getFeatureCount()
+                / RequestLimits.computeMaxStepBytes(context.getSchema(), 1);
         this.state = state;
         this.random = random;
         this.accumulator = new GradientAccumulator(context.getSchema(), context.modelSettings());
@@ -49,7 +52,7 @@ final class SparseStepBuilder implements StepBuilder {
 
     @Override
     public boolean isFull() {
-        return accumulator.getRowCount() >= MAX_ROWS;
+        return accumulator.getRowCount() >= maxRowCount;
     }
 
     @Override

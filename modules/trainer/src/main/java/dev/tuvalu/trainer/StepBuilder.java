@@ -8,9 +8,15 @@ import dev.tuvalu.shard.proto.Step;
 
 /** Collects the accepted gradients of one shard and computes its next step from the committed state. */
 interface StepBuilder {
+    /**
+     * A step takes no further push at this size, and a batch of several entries is no larger. With the largest entry, a step
+     * therefore stays well within a ledger entry.
+     */
+    int TARGET_STEP_BYTES = 4 << 20;
+
     void addGradients(ByteString gradients);
 
-    /** Returns whether the next step has no room for more gradients. */
+    /** Returns whether the next step has no capacity for more gradients. */
     boolean isFull();
 
     /** Sets the step's row and optimizer columns and forgets the gradients. The state is not changed. */

@@ -1,8 +1,10 @@
 package dev.tuvalu.trainer;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.ImmutableList;
 import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.core.data.Schema;
+import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.core.proto.ShardAssignment;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.NodeContext;
@@ -12,7 +14,6 @@ import dev.tuvalu.shard.PeerRowReader;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.IntFunction;
 import java.util.function.Supplier;
 
 /** What the workers and shards of one trainer share. */
@@ -22,8 +23,11 @@ record TrainerContext(
         Storage storage,
         TrainerSettings settings,
         Supplier<ModelSettings> modelSettingsSupplier) {
-    /** Every batch needs rows of every shard, so without a hedge one slow owner would delay all workers. */
-    private static final Duration PULL_HEDGE_DELAY = Duration.ofMillis(25);
+    /** Lengthens the tick of a large cluster, so that no node handles over 2,500 pulls and as many pushes per second. */
+    private static final Duration TICK_PER_PEER = Duration.ofNanos(400_000);
+
+    private static final Duration PULL_TIMEOUT = Duration.ofSeconds(2);
+    private static final int HEAP_PER_STALL_BUFFER = 4;
 
     /** Returns the settings in effect now. */
     ModelSettings modelSettings() {
@@ -38,15 +42,33 @@ record TrainerContext(
         return node.metrics();
     }
 
-    /** Creates a reader of committed rows that asks each shard's owner first, and then its standbys. */
+    /** Returns the length of the common tick, which is equal on all nodes with one placement. */
+    Duration getTickInterval() {
+        int peerCount = Math.max(
+                getSchema().partitionCount(),
+                cluster.getView().listMembers(Role.TRAINER).size());
+        return Comparators.max(settings.batchInterval(), TICK_PER_PEER.multipliedBy(peerCount));
+    }
+
+    /** Returns the heap that each of this node's workers may fill with the gradients of stalled shards. */
+    long computeStallBufferBytes() {
+        long workerCount = cluster.getView().getPlacement().getPartitionsList().stream()
+                .filter(partition -> partition.getWorker().equals(node.name()))
+                .count();
+        return Runtime.getRuntime().maxMemory() / HEAP_PER_STALL_BUFFER / Math.max(1, workerCount);
+    }
+
+    /** Lists the trainers of a shard, the owner first. */
+    List<String> listHolders(int shard) {
+        ShardAssignment assignment = cluster.getView().getShard(shard);
+        return ImmutableList.<String>builder()
+                .add(assignment.getOwner())
+                .addAll(assignment.getStandbysList())
+                .build();
+    }
+
+    /** Every batch needs rows of every shard, so a pull that takes longer than a tick is repeated at the standby. */
     PeerRowReader createRowReader(EventLoop loop) {
-        IntFunction<List<String>> listHolders = shard -> {
-            ShardAssignment assignment = cluster.getView().getShard(shard);
-            return ImmutableList.<String>builder()
-                    .add(assignment.getOwner())
-                    .addAll(assignment.getStandbysList())
-                    .build();
-        };
-        return new PeerRowReader(loop, cluster, listHolders, PULL_HEDGE_DELAY, Duration.ofSeconds(2));
+        return new PeerRowReader(loop, cluster, this::listHolders, getTickInterval(), PULL_TIMEOUT);
     }
 }

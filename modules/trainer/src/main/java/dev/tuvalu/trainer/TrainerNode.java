@@ -6,7 +6,9 @@ import dev.tuvalu.api.v1.PartitionStatus;
 import dev.tuvalu.api.v1.StatusResponse;
 import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.core.cluster.ClusterView;
+import dev.tuvalu.core.cluster.Reachability;
 import dev.tuvalu.core.proto.NodeReport;
+import dev.tuvalu.core.proto.PartitionAssignment;
 import dev.tuvalu.core.proto.ShardAssignment;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.LoopBalancer;
@@ -16,20 +18,19 @@ import dev.tuvalu.core.storage.Storage;
 import dev.tuvalu.model.ModelSettings;
 import dev.tuvalu.model.learning.Quality;
 import dev.tuvalu.model.learning.QualityMonitor;
-import dev.tuvalu.shard.FreshnessProof;
-import dev.tuvalu.shard.LocalRowReader;
-import dev.tuvalu.shard.RowServer;
 import dev.tuvalu.shard.SegmentDonor;
+import dev.tuvalu.shard.ShardReader;
 import dev.tuvalu.shard.ShardStore;
 import dev.tuvalu.shard.StepServer;
 import dev.tuvalu.table.TableMemory;
 import io.micrometer.core.instrument.Gauge;
-import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A trainer: runs the workers, owners and standbys that the placement assigns to it. Placement changes and reports run
@@ -43,7 +44,7 @@ public final class TrainerNode {
     private final ShardStore store;
     private final DeltaLogServer logServer;
     private final Reachability reachability;
-    private final TrainerRows rows;
+    private final ShardReader reader;
     private final QualityMonitor quality = new QualityMonitor(QUALITY_WINDOW_EVENTS);
     private final Map<Integer, TrainerShard> shards = new ConcurrentSkipListMap<>();
     private final Map<Integer, Worker> workers = new ConcurrentSkipListMap<>();
@@ -58,16 +59,19 @@ public final class TrainerNode {
                 node.liveConfig().followConfig(ModelSettings::fromConfig));
         this.store = new ShardStore(node, memory, true);
         this.logServer = new DeltaLogServer(node.transport());
-        this.reachability = new Reachability(node.controlLoop(), cluster);
-        this.rows = new TrainerRows(context, node.getModelLoops().getLast());
+        this.reachability = new Reachability(
+                node,
+                cluster,
+                placement -> Stream.concat(
+                        placement.getPartitionsList().stream().map(PartitionAssignment::getLeader),
+                        placement.getShardsList().stream().map(ShardAssignment::getOwner)));
+        this.reader = new ShardReader(node, cluster, store, this::listPeers, (_, _) -> {});
     }
 
     public void start() {
-        // The freshness gate belongs to replicas; a trainer answers from any complete copy.
-        IntFunction<FreshnessProof> proofs = shard -> new FreshnessProof(0, node.getNanos(), node.getNanos());
-        var reader = new LocalRowReader(node, store, proofs, () -> Duration.ofDays(1));
-        RowServer.registerHandler(node, reader, node.getModelLoops().getLast());
-        StepServer.registerHandler(node, store);
+        reader.start();
+        reachability.start();
+        StepServer.registerAcceptor(node.transport(), store::findCopy);
         SegmentDonor.registerHandler(node, store);
         registerQualityGauge("tuvalu.model.auc", "AUC", Quality::auc);
         registerQualityGauge("tuvalu.model.log.loss", "Log loss", Quality::logLoss);
@@ -77,7 +81,7 @@ public final class TrainerNode {
     }
 
     public RowService getRowService() {
-        return rows;
+        return reader;
     }
 
     public ShardStore getStore() {
@@ -90,6 +94,8 @@ public final class TrainerNode {
         return view.findMember(node.name()) != null
                 && view.getPlacement().getShardsList().stream()
                         .allMatch(shard -> shard.getLoadedList().contains(shard.getOwner()))
+                && IntStream.rangeClosed(0, node.schema().getDenseShard()).allMatch(reader::hasFloor)
+                && shards.keySet().stream().allMatch(reader::hasProvedCopy)
                 && shards.values().stream().noneMatch(shard -> getState(shard).equals("loading"));
     }
 
@@ -118,6 +124,12 @@ public final class TrainerNode {
         return status;
     }
 
+    private List<String> listPeers(int shard) {
+        return context.listHolders(shard).stream()
+                .filter(holder -> !holder.equals(node.name()))
+                .toList();
+    }
+
     private void registerQualityGauge(String name, String measure, ToDoubleFunction<Quality> getValue) {
         Gauge.builder(name, () -> getValue.applyAsDouble(quality.getQuality()))
                 .description(measure + " of this node's recent events, each predicted before it was trained")
@@ -144,7 +156,7 @@ public final class TrainerNode {
             } else if (worker == null) {
                 startWorker(partition);
             } else {
-                worker.getLoop().execute(worker::applyPlacement);
+                worker.applyPlacement();
             }
         }
     }
@@ -176,9 +188,9 @@ public final class TrainerNode {
                 startWorker(partition);
             }
         });
-        var worker = new Worker(context, partition, loop, reachability, quality, replaceWorker);
+        var worker = new Worker(context, partition, loop, quality, replaceWorker);
         workers.put(partition, worker);
-        loop.execute(worker::applyPlacement);
+        worker.applyPlacement();
     }
 
     private void stopWorker(int partition) {

@@ -8,12 +8,14 @@ import java.time.Duration;
 /** The {@code trainer} and {@code checkpoint} sections of the configuration. */
 public record TrainerSettings(
         Duration batchInterval, Duration stepInterval, long resendBufferBytes, Duration checkpointInterval) {
+    private static final Duration MAX_STEP_INTERVAL = Duration.ofMillis(200);
+
     public TrainerSettings {
         checkArgument(
-                stepInterval.compareTo(ShardOwner.HEARTBEAT_INTERVAL) <= 0,
+                stepInterval.compareTo(MAX_STEP_INTERVAL) <= 0,
                 "trainer.step_interval is %s ms; expected at most %s ms",
                 stepInterval.toMillis(),
-                ShardOwner.HEARTBEAT_INTERVAL.toMillis());
+                MAX_STEP_INTERVAL.toMillis());
         checkArgument(
                 resendBufferBytes > 0, "trainer.resend_buffer_size is %s; expected a positive size", resendBufferBytes);
         checkArgument(

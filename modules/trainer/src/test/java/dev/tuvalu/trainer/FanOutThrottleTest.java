@@ -24,10 +24,10 @@ class FanOutThrottleTest {
         throttle.recordReport("a", 91, 0);
         throttle.recordReport("b", 91, 0);
         throttle.recordReport("c", 100, 0);
-        assertThat(throttle.isThrottling(0)).isTrue();
+        assertThat(throttle.isThrottling(3, 0)).isTrue();
 
         throttle.recordReport("a", 92, 0);
-        assertThat(throttle.isThrottling(0)).isFalse();
+        assertThat(throttle.isThrottling(3, 0)).isFalse();
     }
 
     @Test
@@ -35,17 +35,17 @@ class FanOutThrottleTest {
         for (int replica = 0; replica < 60; replica++) {
             throttle.recordReport("replica-" + replica, replica < 15 ? 10 : 100, 0);
         }
-        assertThat(throttle.isThrottling(0)).isFalse();
+        assertThat(throttle.isThrottling(60, 0)).isFalse();
 
         throttle.recordReport("replica-15", 10, 0);
-        assertThat(throttle.isThrottling(0)).isTrue();
+        assertThat(throttle.isThrottling(60, 0)).isTrue();
     }
 
     @Test
     void ignoresOneSlowReplicaOfTwo() {
         throttle.recordReport("a", 10, 0);
         throttle.recordReport("b", 100, 0);
-        assertThat(throttle.isThrottling(0)).isFalse();
+        assertThat(throttle.isThrottling(2, 0)).isFalse();
     }
 
     @Test
@@ -53,17 +53,28 @@ class FanOutThrottleTest {
         long stallNanos = TimeUnit.SECONDS.toNanos(5);
         throttle.recordReport("a", 10, 0);
         throttle.recordReport("a", 10, stallNanos);
-        assertThat(throttle.isThrottling(stallNanos)).isTrue();
+        assertThat(throttle.isThrottling(1, stallNanos)).isTrue();
 
         throttle.recordReport("a", 10, stallNanos + 1);
-        assertThat(throttle.isThrottling(stallNanos + 1)).isFalse();
+        assertThat(throttle.isThrottling(1, stallNanos + 1)).isFalse();
     }
 
     @Test
     void forgetsReplicaThatStopsReporting() {
         throttle.recordReport("a", 10, 0);
         long lifetimeNanos = TimeUnit.MILLISECONDS.toNanos(1500);
-        assertThat(throttle.isThrottling(lifetimeNanos)).isTrue();
-        assertThat(throttle.isThrottling(lifetimeNanos + 1)).isFalse();
+        assertThat(throttle.isThrottling(1, lifetimeNanos)).isTrue();
+        assertThat(throttle.isThrottling(1, lifetimeNanos + 1)).isFalse();
+    }
+
+    @Test
+    void throttlesWithinTheSmallWindowsOfManyShards() {
+        var small = new FanOutThrottle(2L * STEP_BYTES);
+        for (int version = 1; version <= 100; version++) {
+            small.recordStep(version, STEP_BYTES / 8);
+        }
+        small.recordReport("a", 90, 0);
+
+        assertThat(small.isThrottling(1, 0)).isTrue();
     }
 }

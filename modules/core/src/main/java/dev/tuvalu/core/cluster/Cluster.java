@@ -22,12 +22,17 @@ public final class Cluster {
             new RpcMethod<>("Ping", Empty.parser(), Empty.parser(), RpcMethod.TrafficClass.STREAM);
 
     private final Transport transport;
+    private final ClusterClock clock = new ClusterClock();
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private volatile ClusterView view = ClusterView.EMPTY;
 
     public Cluster(Transport transport) {
         this.transport = transport;
         transport.register(PING, CompletableFuture::completedFuture);
+    }
+
+    public ClusterClock getClock() {
+        return clock;
     }
 
     public ClusterView getView() {

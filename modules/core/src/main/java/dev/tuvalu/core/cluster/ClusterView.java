@@ -1,7 +1,9 @@
 package dev.tuvalu.core.cluster;
 
+import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multimaps;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.PartitionAssignment;
 import dev.tuvalu.core.proto.Placement;
@@ -16,10 +18,12 @@ public final class ClusterView {
 
     private final Placement placement;
     private final ImmutableMap<String, Member> members;
+    private final ImmutableListMultimap<Role, Member> membersByRole;
 
     public ClusterView(Placement placement) {
         this.placement = placement;
         this.members = Maps.uniqueIndex(placement.getMembersList(), Member::getName);
+        this.membersByRole = Multimaps.index(placement.getMembersList(), Member::getRole);
     }
 
     public Placement getPlacement() {
@@ -31,9 +35,7 @@ public final class ClusterView {
     }
 
     public List<Member> listMembers(Role role) {
-        return members.values().stream()
-                .filter(member -> member.getRole() == role)
-                .toList();
+        return membersByRole.get(role);
     }
 
     /** Returns whether the node has a partition, a shard to write or follow, or a copy that others may read. */

@@ -1,7 +1,7 @@
 package dev.tuvalu.core.cluster;
 
-import dev.tuvalu.core.proto.FetchEventsRequest;
-import dev.tuvalu.core.proto.FetchEventsResponse;
+import dev.tuvalu.core.proto.EventMessage;
+import dev.tuvalu.core.proto.EventRequest;
 import dev.tuvalu.core.proto.GetBarrierRequest;
 import dev.tuvalu.core.proto.GetBarrierResponse;
 import dev.tuvalu.core.runtime.RpcMethod;
@@ -9,11 +9,11 @@ import dev.tuvalu.core.runtime.RpcMethod.TrafficClass;
 
 /** The calls that ingest nodes serve to workers and replicas. */
 public final class IngestMethods {
-    /** Served by the partition's leader. */
-    public static final RpcMethod<FetchEventsRequest, FetchEventsResponse> FETCH_EVENTS = new RpcMethod<>(
-            "FetchEvents", FetchEventsRequest.parser(), FetchEventsResponse.parser(), TrafficClass.STREAM);
+    /** A stream, served by the partition's leader. */
+    public static final RpcMethod<EventRequest, EventMessage> FOLLOW_EVENTS =
+            new RpcMethod<>("FollowEvents", EventRequest.parser(), EventMessage.parser(), TrafficClass.STREAM);
 
-    /** Served by every ingest node. */
+    /** Served by every ingest node. It causes no append, so an idle partition delays it until its next heartbeat. */
     public static final RpcMethod<GetBarrierRequest, GetBarrierResponse> GET_BARRIER = new RpcMethod<>(
             "GetBarrier", GetBarrierRequest.parser(), GetBarrierResponse.parser(), TrafficClass.CONTROL);
 

@@ -3,7 +3,7 @@ package dev.tuvalu.simulation.invariant;
 import static com.google.common.base.Verify.verify;
 
 import dev.tuvalu.api.Token;
-import dev.tuvalu.serving.ServingSettings;
+import dev.tuvalu.core.runtime.Timing;
 import dev.tuvalu.simulation.history.History;
 import java.time.Duration;
 
@@ -18,7 +18,7 @@ final class NoSilentStaleness implements Invariant {
 
     NoSilentStaleness(History history) {
         this.history = history;
-        this.maxLag = ServingSettings.fromConfig(history.getConfig()).maxLag();
+        this.maxLag = Timing.getMaxLag(history.getConfig());
     }
 
     @Override

@@ -1,10 +1,10 @@
-package dev.tuvalu.serving;
+package dev.tuvalu.shard;
 
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
- * The lowest version of each shard that this replica may still report. A floor starts at the delta log's head, which is
+ * The lowest version of each shard that this node may still report. A floor starts at the delta log's head, which is
  * at least any version reported before a restart, and rises with every response. Thread-safe.
  */
 final class VersionFloors {

@@ -1,4 +1,4 @@
-package dev.tuvalu.serving;
+package dev.tuvalu.shard;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -7,10 +7,8 @@ import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.NodeContext;
-import dev.tuvalu.shard.LocalRowReader;
-import dev.tuvalu.shard.PeerRowReader;
+import dev.tuvalu.core.runtime.Timing;
 import dev.tuvalu.shard.PeerRowReader.Mode;
-import dev.tuvalu.shard.RowRead;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
 import java.util.BitSet;
@@ -22,11 +20,11 @@ import java.util.function.IntFunction;
 import java.util.function.Supplier;
 
 /**
- * Completes a replica's reads. Each shard comes from the first of these that can supply it at or above its version
+ * Completes a node's public reads. Each shard comes from the first of these that can supply it at or above its version
  * floor: the fresh local copy, a fresh peer and, only with {@code allow_stale}, the lagging local copy or a lagging
  * peer. A read that is entirely local and does not wait finishes on the calling thread. Thread-safe.
  */
-final class ReplicaReader {
+final class RowCollector {
     private static final Duration PEER_TIMEOUT = Duration.ofMillis(500);
 
     /** Beyond this, a read would only wait for the loop, and the waiting reads would exhaust the heap. */
@@ -46,26 +44,24 @@ final class ReplicaReader {
     private final Semaphore peerReadPermits;
     private final Semaphore waitingPeerReadPermits = new Semaphore(MAX_WAITING_PEER_READS);
 
-    ReplicaReader(
+    RowCollector(
             NodeContext context,
             Cluster cluster,
-            Supplier<ServingSettings> settings,
             LocalRowReader localReader,
             VersionFloors floors,
             IntFunction<List<String>> peersByShard) {
         this.context = context;
         this.localReader = localReader;
         this.floors = floors;
-        this.maxLag = () -> settings.get().maxLag();
+        this.maxLag = context.liveConfig().followConfig(Timing::getMaxLag);
+        Duration hedgeDelay = context.config().getDuration("serving.hedge_delay");
         this.peerLoops = context.getModelLoops().stream()
-                .map(loop -> new PeerLoop(
-                        loop,
-                        new PeerRowReader(
-                                loop, cluster, peersByShard, settings.get().hedgeDelay(), PEER_TIMEOUT)))
+                .map(loop ->
+                        new PeerLoop(loop, new PeerRowReader(loop, cluster, peersByShard, hedgeDelay, PEER_TIMEOUT)))
                 .toList();
         this.peerReadPermits = new Semaphore(MAX_PEER_READS_PER_LOOP * peerLoops.size());
         this.peerReads = Counter.builder("tuvalu.serving.peer.reads")
-                .description("Requests that needed rows from other replicas")
+                .description("Requests that needed rows from other nodes")
                 .register(context.metrics());
     }
 
@@ -77,8 +73,7 @@ final class ReplicaReader {
             if (floor == VersionFloors.UNKNOWN) {
                 return failedFuture(new TuvaluException(
                         ErrorCode.UNAVAILABLE,
-                        "Replica %s is starting and has not read the head of shard %d"
-                                .formatted(context.name(), shard)));
+                        "Node %s is starting and has not read the head of shard %d".formatted(context.name(), shard)));
             }
             read.setMinVersion(shard, floor);
         }
@@ -110,7 +105,7 @@ final class ReplicaReader {
         if (!permits.tryAcquire()) {
             result.completeExceptionally(new TuvaluException(
                     ErrorCode.OVERLOADED,
-                    "Replica %s has too many requests waiting for its peers".formatted(context.name())));
+                    "Node %s has too many requests waiting for its peers".formatted(context.name())));
             return;
         }
         peerReads.increment();
@@ -146,6 +141,6 @@ final class ReplicaReader {
         }
         return new TuvaluException(
                 ErrorCode.UNAVAILABLE,
-                "No reachable replica has shard %d at version %d or later".formatted(shard, floors.getFloor(shard)));
+                "No reachable copy has shard %d at version %d or later".formatted(shard, floors.getFloor(shard)));
     }
 }

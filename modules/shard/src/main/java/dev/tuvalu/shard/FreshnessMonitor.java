@@ -1,4 +1,4 @@
-package dev.tuvalu.serving;
+package dev.tuvalu.shard;
 
 import com.google.common.primitives.Longs;
 import dev.tuvalu.api.Token;
@@ -9,15 +9,11 @@ import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.NodeContext;
-import dev.tuvalu.shard.FreshnessProof;
-import dev.tuvalu.shard.ShardMethods;
-import dev.tuvalu.shard.ShardSnapshot;
-import dev.tuvalu.shard.ShardStore;
+import dev.tuvalu.core.runtime.Timing;
 import dev.tuvalu.shard.proto.GetShardHeadsRequest;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -26,8 +22,9 @@ import java.util.stream.Stream;
  * initial version floors. Runs on the control loop; {@link #getProof} is thread-safe.
  */
 final class FreshnessMonitor {
-    private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
-    private static final Duration MAX_REQUEST_INTERVAL = Duration.ofMillis(500);
+    /** Proofs are checked after each response, and this long afterwards for copies that had not yet reached it. */
+    private static final Duration CHECK_DELAY = Duration.ofMillis(100);
+
     private static final int REQUESTS_PER_MAX_LAG = 8;
 
     /** Each holder of a shard with more holders than this skips rounds, which bounds the head reads at its owner. */
@@ -35,15 +32,15 @@ final class FreshnessMonitor {
 
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(3);
 
-    private final String name;
     private final EventLoop loop;
     private final Cluster cluster;
     private final ShardStore store;
     private final VersionFloors floors;
-    private final IntConsumer onSlowSource;
-    private final Supplier<Duration> maxLag;
+    private final ShardReader.HeadListener headListener;
+    private final Supplier<Duration> requestInterval;
     private final List<ShardProofs> proofs;
-    private long nextRequestNanos;
+    private final Supplier<Duration> maxLag;
+
     private long round;
 
     FreshnessMonitor(
@@ -51,47 +48,46 @@ final class FreshnessMonitor {
             Cluster cluster,
             ShardStore store,
             VersionFloors floors,
-            Supplier<Duration> maxLag,
-            IntConsumer onSlowSource) {
-        this.name = context.name();
+            ShardReader.HeadListener headListener) {
+
         this.loop = context.controlLoop();
         this.cluster = cluster;
         this.store = store;
         this.floors = floors;
-        this.onSlowSource = onSlowSource;
-        this.maxLag = maxLag;
-
+        this.headListener = headListener;
+        this.requestInterval = context.liveConfig().followConfig(Timing::getHeartbeatInterval);
+        this.maxLag = context.liveConfig().followConfig(Timing::getMaxLag);
         this.proofs = Stream.generate(() -> new ShardProofs(loop.getNanos()))
                 .limit(context.schema().getDenseShard() + 1)
                 .toList();
-        this.nextRequestNanos = loop.getNanos();
     }
 
     void start() {
-        loop.execute(this::checkShards);
+        loop.execute(this::startRound);
     }
 
     FreshnessProof getProof(int shard) {
         return proofs.get(shard).getProof();
     }
 
+    private void startRound() {
+        loop.schedule(requestInterval.get(), this::startRound);
+        round++;
+        checkShards();
+        requestBarrier();
+        requestHeads();
+    }
+
     private void checkShards() {
-        loop.schedule(CHECK_INTERVAL, this::checkShards);
         for (int shard = 0; shard < proofs.size(); shard++) {
             checkShard(shard);
-        }
-        if (loop.getNanos() - nextRequestNanos >= 0) {
-            nextRequestNanos = loop.getNanos() + getRequestIntervalNanos();
-            round++;
-            requestBarrier();
-            requestHeads();
         }
     }
 
     private void checkShard(int shard) {
         ShardSnapshot snapshot = store.findSnapshot(shard);
-        if (snapshot != null && proofs.get(shard).checkSnapshot(snapshot, loop.getNanos())) {
-            onSlowSource.accept(shard);
+        if (snapshot != null) {
+            proofs.get(shard).checkSnapshot(snapshot, loop.getNanos());
         }
     }
 
@@ -107,11 +103,10 @@ final class FreshnessMonitor {
                 cluster.call(node, IngestMethods.GET_BARRIER, GetBarrierRequest.getDefaultInstance(), REQUEST_TIMEOUT),
                 response -> {
                     Token barrier = Token.ofOffsets(Longs.toArray(response.getOffsetsList()));
-                    for (int shard = 0; shard < proofs.size(); shard++) {
-                        if (store.findCopy(shard) != null) {
-                            proofs.get(shard).addBarrier(barrier, requestedNanos, loop.getNanos());
-                        }
-                    }
+                    // Also for shards without a copy, so that one that moves here has a proof of its age at once.
+                    proofs.forEach(shardProofs -> shardProofs.addBarrier(barrier, requestedNanos));
+                    checkShards();
+                    loop.schedule(CHECK_DELAY, this::checkShards);
                 },
                 FreshnessMonitor::ignoreFailure);
     }
@@ -120,14 +115,9 @@ final class FreshnessMonitor {
         var requests = new LinkedHashMap<String, GetShardHeadsRequest.Builder>();
         for (int shard = 0; shard < proofs.size(); shard++) {
             if (isHeadDue(shard)) {
-                GetShardHeadsRequest.Builder request = requests.computeIfAbsent(
-                                cluster.getView().getShard(shard).getOwner(),
-                                owner -> GetShardHeadsRequest.newBuilder().setReplica(name))
+                requests.computeIfAbsent(
+                                cluster.getView().getShard(shard).getOwner(), _ -> GetShardHeadsRequest.newBuilder())
                         .addShards(shard);
-                ShardSnapshot snapshot = store.findSnapshot(shard);
-                if (snapshot != null) {
-                    request.putCopyVersions(shard, snapshot.version());
-                }
             }
         }
         long requestedNanos = loop.getNanos();
@@ -135,15 +125,18 @@ final class FreshnessMonitor {
                 cluster.call(owner, ShardMethods.GET_HEADS, request.build(), REQUEST_TIMEOUT),
                 response -> response.getVersionsMap().forEach((shard, head) -> {
                     floors.initializeFloor(shard, head);
-                    proofs.get(shard).addHead(head, requestedNanos, loop.getNanos());
+                    proofs.get(shard).addHead(head, requestedNanos);
                     checkShard(shard);
+                    headListener.expectVersion(shard, head);
                 }),
                 FreshnessMonitor::ignoreFailure));
     }
 
     private boolean isHeadDue(int shard) {
         int holderCount = cluster.getView().getShard(shard).getReplicasCount();
-        long maxRoundsPerHead = maxLag.get().toNanos() / REQUESTS_PER_MAX_LAG / getRequestIntervalNanos();
+        long maxRoundsPerHead = maxLag.get().toNanos()
+                / REQUESTS_PER_MAX_LAG
+                / requestInterval.get().toNanos();
         long roundsPerHead = Math.clamp(Math.ceilDiv(holderCount, MAX_HEAD_READS_PER_ROUND), 1, maxRoundsPerHead);
         return floors.getFloor(shard) == VersionFloors.UNKNOWN
                 || (store.findCopy(shard) != null && round % roundsPerHead == 0);
@@ -151,8 +144,4 @@ final class FreshnessMonitor {
 
     /** A failed request proves nothing, so lag or age grows until a later one succeeds. */
     private static void ignoreFailure(Throwable unused) {}
-
-    private long getRequestIntervalNanos() {
-        return Math.min(MAX_REQUEST_INTERVAL.toNanos(), maxLag.get().toNanos() / REQUESTS_PER_MAX_LAG);
-    }
 }

@@ -1,11 +1,9 @@
-package dev.tuvalu.serving;
+package dev.tuvalu.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.tuvalu.api.Token;
-import dev.tuvalu.shard.FreshnessProof;
-import dev.tuvalu.shard.ShardSnapshot;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -27,7 +25,7 @@ class ShardProofsTest {
 
     @Test
     void barrierProvesAgeAndLagAsOfItsRequestOnceTheWatermarksReachIt() {
-        proofs.addBarrier(Token.of(0, 7), SECOND_NANOS, 40 * SECOND_NANOS);
+        proofs.addBarrier(Token.of(0, 7), SECOND_NANOS);
 
         proofs.checkSnapshot(createSnapshot(3, 6), 41 * SECOND_NANOS);
         assertThat(proofs.getProof().ageProvedNanos()).isNegative();
@@ -37,40 +35,31 @@ class ShardProofsTest {
     }
 
     @Test
-    void headProvesLagButNotAge() {
-        proofs.addHead(5, SECOND_NANOS, 2 * SECOND_NANOS);
+    void headProvesLagButNotAgeOnceAStartingNodeHasWaitedForABarrier() {
+        proofs.addHead(5, SECOND_NANOS);
 
-        proofs.checkSnapshot(createSnapshot(5, 0), 3 * SECOND_NANOS);
+        proofs.checkSnapshot(createSnapshot(5, 0), 10 * SECOND_NANOS - 1);
+        assertThat(proofs.getProof().lagProvedNanos()).isNegative();
+        proofs.checkSnapshot(createSnapshot(5, 0), 10 * SECOND_NANOS);
 
         assertThat(proofs.getProof().lagProvedNanos()).isEqualTo(SECOND_NANOS);
         assertThat(proofs.getProof().ageProvedNanos()).isNegative();
     }
 
     @Test
-    void lateAnswerToAnEarlierRequestDoesNotWeakenTheProof() {
-        proofs.addHead(5, 2 * SECOND_NANOS, 2 * SECOND_NANOS);
-        proofs.checkSnapshot(createSnapshot(5, 0), 2 * SECOND_NANOS);
-
-        proofs.addHead(4, SECOND_NANOS, 3 * SECOND_NANOS);
-        proofs.checkSnapshot(createSnapshot(5, 0), 3 * SECOND_NANOS);
+    void lateResponseToAnEarlierRequestDoesNotWeakenTheProof() {
+        proofs.addHead(5, 2 * SECOND_NANOS);
+        proofs.checkSnapshot(createSnapshot(5, 0), 12 * SECOND_NANOS);
+        proofs.addHead(4, SECOND_NANOS);
+        proofs.checkSnapshot(createSnapshot(5, 0), 13 * SECOND_NANOS);
 
         assertThat(proofs.getProof().lagProvedNanos()).isEqualTo(2 * SECOND_NANOS);
     }
 
     @Test
-    void overdueHeadIsReportedOnce() {
-        proofs.addHead(5, 0, 0);
-
-        assertThat(proofs.checkSnapshot(createSnapshot(4, 0), SECOND_NANOS / 5)).isFalse();
-        assertThat(proofs.checkSnapshot(createSnapshot(4, 0), SECOND_NANOS / 5 + 1))
-                .isTrue();
-        assertThat(proofs.checkSnapshot(createSnapshot(4, 0), SECOND_NANOS)).isFalse();
-    }
-
-    @Test
     void longBacklogOfBarriersNeverProvesMoreThanWasReached() {
         for (long offset = 1; offset <= 1000; offset++) {
-            proofs.addBarrier(Token.of(0, offset), offset * SECOND_NANOS, offset * SECOND_NANOS);
+            proofs.addBarrier(Token.of(0, offset), offset * SECOND_NANOS);
         }
 
         for (long offset = 1; offset <= 1000; offset++) {

@@ -1,0 +1,66 @@
+package dev.tuvalu.core.runtime;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.Comparators;
+import com.typesafe.config.Config;
+import java.time.Duration;
+
+/** The durations that several modules rely on, with the relations between them. */
+public final class Timing {
+    /** A writer assumes that no storage node has forgotten a fence that is younger than this. */
+    public static final Duration FENCE_MEMORY = Duration.ofSeconds(1);
+
+    /** A storage node forgets a fence only by restarting, and delays its start so that this time has passed. */
+    public static final Duration MIN_RESTART_DURATION = Duration.ofMillis(1200);
+
+    /** Every log gets an entry, and so every stream a message, at least this often. */
+    public static final Duration MAX_HEARTBEAT_INTERVAL = Duration.ofMillis(500);
+
+    /** A stream without a message for this long has lost its peer. */
+    public static final Duration MIN_STREAM_TIMEOUT = Duration.ofMillis(1250);
+
+    /** The shard clock stops this long after the last advance of every partition's watermark. */
+    public static final Duration MAX_SHARD_CLOCK_STALL = Duration.ofSeconds(1);
+
+    /** A proof of freshness takes up to three heartbeats, which must leave most of {@code serving.max_lag}. */
+    private static final int HEARTBEATS_PER_MAX_LAG = 8;
+
+    static {
+        // Safety: otherwise a fenced writer could acknowledge an entry.
+        checkOrder("FENCE_MEMORY", FENCE_MEMORY, "MIN_RESTART_DURATION", MIN_RESTART_DURATION);
+        // Otherwise the first append after an idle period would need the metadata store.
+        checkOrder("MAX_HEARTBEAT_INTERVAL", MAX_HEARTBEAT_INTERVAL, "FENCE_MEMORY", FENCE_MEMORY);
+        checkOrder(
+                "MAX_HEARTBEAT_INTERVAL",
+                MAX_HEARTBEAT_INTERVAL,
+                "MIN_STREAM_TIMEOUT / 2",
+                MIN_STREAM_TIMEOUT.dividedBy(2));
+        // Otherwise the rows of an idle cluster would expire late.
+        checkOrder("MAX_HEARTBEAT_INTERVAL", MAX_HEARTBEAT_INTERVAL, "MAX_SHARD_CLOCK_STALL", MAX_SHARD_CLOCK_STALL);
+    }
+
+    private Timing() {}
+
+    public static Duration getMaxLag(Config config) {
+        Duration maxLag = config.getDuration("serving.max_lag");
+        checkArgument(maxLag.toSeconds() >= 1, "serving.max_lag is %s ms; expected at least 1s", maxLag.toMillis());
+        return maxLag;
+    }
+
+    /** Returns the time between the entries of an idle log, and between the proofs of a copy's freshness. */
+    public static Duration getHeartbeatInterval(Config config) {
+        return Comparators.min(MAX_HEARTBEAT_INTERVAL, getMaxLag(config).dividedBy(HEARTBEATS_PER_MAX_LAG));
+    }
+
+    private static void checkOrder(String shorterName, Duration shorter, String longerName, Duration longer) {
+        checkState(
+                shorter.compareTo(longer) < 0,
+                "%s is %s; expected less than %s = %s",
+                shorterName,
+                shorter,
+                longerName,
+                longer);
+    }
+}
