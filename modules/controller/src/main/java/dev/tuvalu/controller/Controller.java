@@ -46,7 +46,7 @@ public final class Controller {
     private static final int TICKS_PER_TIMEOUT = 20;
 
     /** Delays such as the stable delay end without a heartbeat changing, so planning is also periodic. */
-    private static final Duration REPLAN_INTERVAL = Duration.ofMillis(250);
+    private static final Duration REPLAN_INTERVAL = Duration.ofMillis(200);
 
     /** Every node downloads each version, so the interval between versions grows with the cluster. */
     private static final Duration WRITE_INTERVAL_PER_MEMBER = Duration.ofMillis(2);
@@ -68,6 +68,7 @@ public final class Controller {
     private final MembershipClient membership;
     private final HeartbeatResponder responder;
     private final WriterQuarantine quarantine;
+    private final SlowNodeDetector slowNodes;
 
     /** Null until the store has answered, because the startup grace must not elapse while the store starts. */
     private @Nullable LivenessTracker tracker;
@@ -92,6 +93,7 @@ public final class Controller {
         this.controllerCount = controllerAddresses.size();
         this.settings = ControllerSettings.fromConfig(context.config());
         this.quarantine = new WriterQuarantine(settings.failureTimeout());
+        this.slowNodes = new SlowNodeDetector(settings.failureTimeout());
         this.planner = context.liveConfig()
                 .followConfig(config -> new PlacementPlanner(
                         ControllerSettings.fromConfig(config),
@@ -103,7 +105,7 @@ public final class Controller {
                 () -> planner.get().settings().servingCopies());
         this.recorder = new ClusterRecorder(context.config(), settings.failureTimeout(), loop.getNanos());
         this.membership = new MembershipClient(context, cluster, self, controllerAddresses, reportSupplier);
-        this.responder = new HeartbeatResponder(membership, () -> acting && isNamed());
+        this.responder = new HeartbeatResponder(loop::getNanos, membership, () -> acting && isNamed());
         cluster.addListener(responder::sendHeldResponses);
     }
 
@@ -115,7 +117,8 @@ public final class Controller {
                         HeartbeatResponse.newBuilder().setClusterId(clusterId).build());
             }
             var response = new CompletableFuture<HeartbeatResponse>();
-            loop.execute(() -> handleHeartbeat(request, response));
+            long receivedNanos = loop.getNanos();
+            loop.execute(() -> handleHeartbeat(request, receivedNanos, response));
             return response;
         });
         loop.execute(this::readPlan);
@@ -126,11 +129,13 @@ public final class Controller {
         return acting;
     }
 
-    private void handleHeartbeat(HeartbeatRequest request, CompletableFuture<HeartbeatResponse> response) {
+    private void handleHeartbeat(
+            HeartbeatRequest request, long receivedNanos, CompletableFuture<HeartbeatResponse> response) {
+        slowNodes.recordHeartbeat(request, receivedNanos);
         if (tracker != null) {
             tracker.recordHeartbeat(request, loop.getNanos());
         }
-        responder.answerHeartbeat(request, response);
+        responder.answerHeartbeat(request, receivedNanos, response);
     }
 
     private void readPlan() {
@@ -164,6 +169,11 @@ public final class Controller {
         acting = isNamed()
                 && liveness.isReliable()
                 && nowNanos - storeIdleAtNanos <= settings.failureTimeout().toNanos();
+        if (!isNamed() && nowNanos - plannedAtNanos >= REPLAN_INTERVAL.toNanos()) {
+            // Every controller follows the slow nodes, so that a takeover does not return their work.
+            plannedAtNanos = nowNanos;
+            slowNodes.findSlowNodes(liveness.listLiveNodes(), nowNanos);
+        }
         if (storeBusy || !liveness.isReliable()) {
             return;
         }
@@ -177,12 +187,15 @@ public final class Controller {
 
     private void updatePlan(Plan plan, LivenessTracker liveness, long nowNanos) {
         List<LiveNode> nodes = liveness.listLiveNodes();
+        Set<String> slowNames = slowNodes.findSlowNodes(nodes, nowNanos);
+        nodes.forEach(node -> node.setSlow(slowNames.contains(node.getName())));
         Set<String> reserved = plan.shares().stream()
                 .map(ServingShare::getReplica)
                 .filter(liveness::isExpectedBack)
                 .collect(Collectors.toSet());
         Set<String> quarantined = quarantine.updateQuarantines(plan.placement(), nodes, nowNanos);
-        Plan next = planner.get().computePlan(plan, new Observation(name, nodes, quarantined, reserved));
+        Plan next = planner.get()
+                .computePlan(plan, new Observation(selectController(nodes, slowNames), nodes, quarantined, reserved));
         next = capacityPlanner.addRowCapacity(plan, next, nodes, nowNanos);
         next = recorder.addRecord(plan.placement(), next, nodes, nowNanos);
         plannedAtNanos = nowNanos;
@@ -194,6 +207,16 @@ public final class Controller {
             writtenAtNanos = nowNanos;
             writePlan(plan, next.withVersion(plan.getVersion() + 1));
         }
+    }
+
+    /** A slow controller names another one, which acts as soon as it learns of that placement. */
+    private String selectController(List<LiveNode> nodes, Set<String> slowNames) {
+        return nodes.stream()
+                .filter(node ->
+                        slowNames.contains(name) && node.getMember().getRole() == Role.COORDINATOR && !node.isSlow())
+                .map(LiveNode::getName)
+                .findFirst()
+                .orElse(name);
     }
 
     private static boolean isUrgent(Placement previous, Placement next) {
@@ -223,8 +246,9 @@ public final class Controller {
     }
 
     private void logChanges(Placement previous, Placement next) {
-        if (!previous.getController().equals(name)) {
-            LOGGER.info("{} is the acting controller from placement version {}", name, next.getVersion());
+        if (!previous.getController().equals(next.getController())) {
+            LOGGER.info(
+                    "{} is the acting controller from placement version {}", next.getController(), next.getVersion());
         }
         if (previous.getCapacityError().isEmpty() && !next.getCapacityError().isEmpty()) {
             LOGGER.error("{}", next.getCapacityError());

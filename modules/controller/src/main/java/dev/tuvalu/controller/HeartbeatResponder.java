@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 
 /**
  * Answers heartbeats. The acting controller holds each response until the node's next heartbeat or the next placement,
@@ -17,23 +18,25 @@ final class HeartbeatResponder {
     static final RpcMethod<HeartbeatRequest, HeartbeatResponse> HEARTBEAT =
             new RpcMethod<>("Heartbeat", HeartbeatRequest.parser(), HeartbeatResponse.parser(), TrafficClass.CONTROL);
 
-    private record HeldResponse(long nodeVersion, CompletableFuture<HeartbeatResponse> future) {}
+    private record HeldResponse(long nodeVersion, long receivedNanos, CompletableFuture<HeartbeatResponse> future) {}
 
+    private final LongSupplier clockNanos;
     private final MembershipClient membership;
     private final BooleanSupplier isActing;
     private final Map<String, HeldResponse> heldResponses = new LinkedHashMap<>();
 
-    HeartbeatResponder(MembershipClient membership, BooleanSupplier isActing) {
+    HeartbeatResponder(LongSupplier clockNanos, MembershipClient membership, BooleanSupplier isActing) {
+        this.clockNanos = clockNanos;
         this.membership = membership;
         this.isActing = isActing;
     }
 
-    void answerHeartbeat(HeartbeatRequest request, CompletableFuture<HeartbeatResponse> future) {
+    void answerHeartbeat(HeartbeatRequest request, long receivedNanos, CompletableFuture<HeartbeatResponse> future) {
         HeldResponse previous = heldResponses.remove(request.getMember().getName());
         if (previous != null) {
             sendResponse(previous);
         }
-        var response = new HeldResponse(request.getPlacementVersion(), future);
+        var response = new HeldResponse(request.getPlacementVersion(), receivedNanos, future);
         if (isActing.getAsBoolean()
                 && request.getPlacementVersion() == membership.getPlan().getVersion()) {
             heldResponses.put(request.getMember().getName(), response);
@@ -52,7 +55,9 @@ final class HeartbeatResponder {
         HeartbeatResponse.Builder response = HeartbeatResponse.newBuilder()
                 .setClusterId(membership.getClusterId())
                 .setActing(isActing.getAsBoolean())
-                .setPlacementVersion(version);
+                .setPlacementVersion(version)
+                .setReceivedNanos(held.receivedNanos())
+                .setHeldNanos(clockNanos.getAsLong() - held.receivedNanos());
         if (version > held.nodeVersion()) {
             response.setStoredPlan(membership.getStoredPlan());
         }

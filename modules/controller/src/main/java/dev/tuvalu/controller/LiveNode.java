@@ -11,6 +11,7 @@ final class LiveNode {
     private final NodeReport report;
     private final Duration uptime;
     private final BitSet loadedShards = new BitSet();
+    private boolean slow;
 
     /** Creates a node that has sent heartbeats without a timeout or a restart for {@code uptime}. */
     LiveNode(Member member, NodeReport report, Duration uptime) {
@@ -30,6 +31,14 @@ final class LiveNode {
 
     String getName() {
         return member.getName();
+    }
+
+    boolean isSlow() {
+        return slow;
+    }
+
+    void setSlow(boolean slow) {
+        this.slow = slow;
     }
 
     boolean hasUptime(Duration minUptime) {

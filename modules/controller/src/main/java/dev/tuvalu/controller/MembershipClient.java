@@ -41,6 +41,7 @@ public final class MembershipClient {
     private final Supplier<NodeReport> reportSupplier;
     private final ControllerSettings settings;
     private final ForeignCoordinators foreignCoordinators;
+    private final DelayMeter delayMeter;
     private final HeartbeatRequest.Builder heartbeat = HeartbeatRequest.newBuilder();
     private final Map<String, String> ownSettings;
     private final Set<String> removedMembers = new ConcurrentSkipListSet<>();
@@ -67,6 +68,7 @@ public final class MembershipClient {
                 SharedSettings.listValues(context.liveConfig().getOwnConfig()), self.getRole());
         this.foreignCoordinators = new ForeignCoordinators(controllerAddresses.size());
         this.settings = ControllerSettings.fromConfig(context.config());
+        this.delayMeter = new DelayMeter(context, settings.getHeartbeatInterval(self.getRole()));
     }
 
     /** Heartbeats carry {@code clusterId} themselves, so the context's transport must reach the nodes of any cluster. */
@@ -81,6 +83,7 @@ public final class MembershipClient {
                     .description("Time since an acting controller last answered this node")
                     .baseUnit("seconds")
                     .register(context.metrics());
+            delayMeter.start();
             sendHeartbeats();
         });
     }
@@ -169,16 +172,18 @@ public final class MembershipClient {
                 .setReport(reportSupplier.get().toBuilder()
                         .putAllSettings(ownSettings)
                         .addAllRemovedMembers(removedMembers))
+                .setDelayNanos(delayMeter.measureDelayNanos())
                 .setSequence(heartbeat.getSequence() + 1)
                 .setPlacementVersion(getKnownVersion())
                 .setControllerSilent(silenceNanos
                         > VOTE_THRESHOLD * settings.failureTimeout().toNanos())
                 .build();
+        long sentNanos = loop.getNanos();
         for (String address : controllerAddresses) {
             loop.onComplete(
                     context.transport()
                             .call(address, HeartbeatResponder.HEARTBEAT, request, settings.getTimeout(self.getRole())),
-                    response -> handleResponse(address, response),
+                    response -> handleResponse(address, response, sentNanos),
                     error -> {
                         foreignCoordinators.removeCoordinator(address);
                         LOGGER.debug("A heartbeat to {} failed: {}", address, error.getMessage());
@@ -187,13 +192,18 @@ public final class MembershipClient {
         loop.schedule(settings.getHeartbeatInterval(self.getRole()), this::sendHeartbeats);
     }
 
-    private void handleResponse(String address, HeartbeatResponse response) {
+    private void handleResponse(String address, HeartbeatResponse response, long sentNanos) {
         if (!response.getClusterId().equals(heartbeat.getClusterId())) {
             foreignCoordinators.addCoordinator(address, response.getClusterId(), heartbeat.getClusterId());
             return;
         }
         foreignCoordinators.removeCoordinator(address);
+        long roundTripNanos = Math.max(0, loop.getNanos() - sentNanos - response.getHeldNanos());
+        if (!address.equals(self.getAddress())) {
+            delayMeter.recordRoundTrip(address, roundTripNanos);
+        }
         if (response.getActing() && response.getPlacementVersion() >= plan.getVersion()) {
+            cluster.getClock().recordSample(sentNanos, roundTripNanos, response.getReceivedNanos());
             controllerHeardAtNanos = loop.getNanos();
         }
         if (response.getPlacementVersion() > getKnownVersion()) {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param usable may keep their work for now
  * @param eligible may keep their work indefinitely: usable and not draining
  * @param targets receive work that has no node
- * @param stable receive work that is moved for balance: eligible, alive for the stable delay, and proved to reach storage
+ * @param stable receive work that is moved for balance: eligible, not slow, alive for the stable delay, and proved to reach storage
  */
 record NodePool(
         Map<String, LiveNode> usable, Map<String, LiveNode> eligible, List<LiveNode> targets, List<LiveNode> stable) {
@@ -32,7 +32,8 @@ record NodePool(
         }
         boolean hasWork = !assigned.isEmpty();
         List<LiveNode> stable = eligible.stream()
-                .filter(node -> node.hasUptime(settings.stableDelay())
+                .filter(node -> !node.isSlow()
+                        && node.hasUptime(settings.stableDelay())
                         && !node.getReport().getStorageProbePending()
                         && !node.isStorageStalled(settings.failureTimeout()))
                 .toList();
@@ -43,7 +44,7 @@ record NodePool(
         return new NodePool(
                 Maps.uniqueIndex(usable, LiveNode::getName),
                 Maps.uniqueIndex(eligible, LiveNode::getName),
-                hasWork && !stable.isEmpty() ? stable : eligible,
+                hasWork && !stable.isEmpty() ? stable : preferNodes(eligible, node -> !node.isSlow()),
                 stable);
     }
 
@@ -54,6 +55,12 @@ record NodePool(
 
     boolean isEligible(String name) {
         return eligible.containsKey(name);
+    }
+
+    /** Returns whether the node may keep work that needs no loading, which a slow node loses unless no other can take it. */
+    boolean canKeepWork(String name) {
+        LiveNode node = eligible.get(name);
+        return node != null && (!node.isSlow() || stable.isEmpty());
     }
 
     private static List<LiveNode> preferNodes(List<LiveNode> nodes, Predicate<LiveNode> isPreferred) {

@@ -23,7 +23,7 @@ final class PartitionPlanner {
         Multiset<String> partitionCounts = HashMultiset.create(previous);
         Comparator<String> byCount = Comparator.comparingInt(partitionCounts::count);
         for (int partition = 0; partition < assigned.size(); partition++) {
-            if (!pool.isEligible(assigned.get(partition))) {
+            if (!pool.canKeepWork(assigned.get(partition))) {
                 String target = Collections.min(Lists.transform(pool.targets(), LiveNode::getName), byCount);
                 assigned.set(partition, target);
                 partitionCounts.add(target);

@@ -58,6 +58,7 @@ record PlacementPlanner(ControllerSettings settings, int shardCount, int partiti
         for (LiveNode node : observation.nodes()) {
             placement.addMembers(node.getMember().toBuilder()
                     .setReady(node.getReport().getReady())
+                    .setSlow(node.isSlow())
                     .setServingGroup(replicas.getServingGroup(node.getName())));
         }
         leaders = PartitionPlanner.assignPartitions(leaders, createPool(observation, Role.INGEST, leaders));

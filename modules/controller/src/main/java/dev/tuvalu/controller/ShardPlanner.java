@@ -59,6 +59,7 @@ final class ShardPlanner {
         planner.shards.forEach(holders -> planner.removeExcessStandby(holders, false));
         planner.shards.forEach(holders -> planner.removeExcessStandby(holders, true));
         planner.shards.forEach(planner::finishMove);
+        planner.shards.forEach(planner::replaceSlowOwner);
         pool.stable().stream().sorted(planner.compareByCopies()).forEach(planner::startMove);
         // Each exchange interrupts a shard, and the remaining moves would undo some of them.
         if (planner.shards.stream().allMatch(holders -> holders.leaving.isEmpty())) {
@@ -108,6 +109,17 @@ final class ShardPlanner {
                     promoteStandby(holders, target);
                     removeStandby(holders, owner);
                 });
+    }
+
+    /** The slow trainer becomes a standby, so nothing is loaded now or when it has recovered. */
+    private void replaceSlowOwner(ShardHolders holders) {
+        if (holders.getOwner().isSlow()) {
+            holders.trainers.stream()
+                    .filter(trainer ->
+                            trainer.hasLoaded(holders.shard) && pool.stable().contains(trainer))
+                    .findFirst()
+                    .ifPresent(standby -> promoteStandby(holders, standby));
+        }
     }
 
     private void continueMove(ShardHolders holders) {

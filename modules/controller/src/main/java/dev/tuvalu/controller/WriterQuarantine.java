@@ -3,6 +3,7 @@ package dev.tuvalu.controller;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
+import dev.tuvalu.core.cluster.PeerHealth;
 import dev.tuvalu.core.proto.PartitionAssignment;
 import dev.tuvalu.core.proto.Placement;
 import dev.tuvalu.core.proto.Role;
@@ -12,6 +13,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,8 +22,8 @@ import org.slf4j.LoggerFactory;
  * Finds log writers that send heartbeats but cannot work: most ingest nodes or most trainers cannot reach them, or they
  * have waited for the storage for the failure timeout while at least half of the writers get much faster answers.
  *
- * <p>Without work such a node shows no symptom, so it is released after a time that doubles with each quarantine. One
- * node is quarantined at a time, and at most half of a role, because the two sides of a partition report each other.
+ * <p>{@link PeerHealth} releases such a node after a probation. Only one node is quarantined at a time, because the two
+ * sides of a partition report each other.
  */
 final class WriterQuarantine {
     private static final Logger LOGGER = LoggerFactory.getLogger(WriterQuarantine.class);
@@ -29,19 +31,11 @@ final class WriterQuarantine {
     /** Lets the reports that a quarantine or a restart has made obsolete disappear. */
     private static final Duration SETTLE_DELAY = Duration.ofSeconds(3);
 
-    private static final Duration MIN_DURATION = Duration.ofSeconds(15);
-    private static final Duration MAX_DURATION = Duration.ofMinutes(8);
-
     /** A stall below this multiple of the other writers' latency may be slow storage, which no move would cure. */
     private static final int MIN_STALL_TO_LATENCY_RATIO = 8;
 
-    private record Term(long startedAtNanos, long durationNanos) {
-        boolean isActive(long nowNanos) {
-            return nowNanos - startedAtNanos < durationNanos;
-        }
-    }
-
-    private final Map<String, Term> terms = new HashMap<>();
+    private final Map<Role, PeerHealth<String>> healthByRole =
+            Maps.toMap(List.of(Role.INGEST, Role.TRAINER), _ -> new PeerHealth<>(Duration.ZERO));
     private final Map<String, Long> suspectedAtNanos = new HashMap<>();
 
     /**
@@ -50,6 +44,7 @@ final class WriterQuarantine {
     private final Duration confirmationDelay;
 
     private final Duration failureTimeout;
+    private OptionalLong lastFailureNanos = OptionalLong.empty();
 
     WriterQuarantine(Duration failureTimeout) {
         this.failureTimeout = failureTimeout;
@@ -58,9 +53,6 @@ final class WriterQuarantine {
 
     /** Updates the quarantines from the reports of {@code nodes}, and returns the names of the quarantined nodes. */
     Set<String> updateQuarantines(Placement placement, List<LiveNode> nodes, long nowNanos) {
-        terms.values().removeIf(term -> nowNanos - term.startedAtNanos() > 2 * MAX_DURATION.toNanos());
-        Set<String> quarantined =
-                Maps.filterValues(terms, term -> term.isActive(nowNanos)).keySet();
         Multiset<String> reportCounts = HashMultiset.create();
         nodes.forEach(node -> reportCounts.addAll(node.getReport().getUnreachableNodesList()));
         List<LiveNode> writers = listWriters(placement, nodes);
@@ -72,13 +64,20 @@ final class WriterQuarantine {
         suspectedAtNanos
                 .keySet()
                 .retainAll(suspects.stream().map(LiveNode::getName).toList());
-        if (terms.values().stream().allMatch(term -> nowNanos - term.startedAtNanos() > SETTLE_DELAY.toNanos())) {
+        if (lastFailureNanos.isEmpty() || nowNanos - lastFailureNanos.getAsLong() > SETTLE_DELAY.toNanos()) {
             suspects.stream()
-                    .filter(suspect -> isConfirmed(suspect, nowNanos) && canQuarantine(suspect, nodes, quarantined))
+                    .filter(suspect -> isConfirmed(suspect, nowNanos))
                     .max(Comparator.comparingInt(suspect -> reportCounts.count(suspect.getName())))
-                    .ifPresent(suspect -> startTerm(suspect.getName(), nowNanos));
+                    .ifPresent(suspect -> recordFailure(suspect, nowNanos));
         }
-        return Set.copyOf(quarantined);
+        var quarantined = new HashSet<String>();
+        healthByRole.forEach((role, health) -> quarantined.addAll(health.updateQuarantines(
+                nodes.stream()
+                        .filter(node -> node.getMember().getRole() == role)
+                        .map(LiveNode::getName)
+                        .toList(),
+                nowNanos)));
+        return quarantined;
     }
 
     /** Omits a trainer that is restoring one of its shards: it refuses calls, and moving its work would not help. */
@@ -125,25 +124,15 @@ final class WriterQuarantine {
                 >= confirmationDelay.toNanos();
     }
 
-    private static boolean canQuarantine(LiveNode suspect, List<LiveNode> nodes, Set<String> quarantined) {
-        List<String> peers = nodes.stream()
-                .filter(node ->
-                        node.getMember().getRole() == suspect.getMember().getRole())
-                .map(LiveNode::getName)
-                .toList();
-        return 2 * (peers.stream().filter(quarantined::contains).count() + 1) <= peers.size();
-    }
-
-    private void startTerm(String name, long nowNanos) {
-        Term previous = terms.get(name);
-        long durationNanos = previous == null
-                ? MIN_DURATION.toNanos()
-                : Math.min(2 * previous.durationNanos(), MAX_DURATION.toNanos());
-        terms.put(name, new Term(nowNanos, durationNanos));
-        suspectedAtNanos.clear();
-        LOGGER.warn(
-                "Moving the work of {} for {} s: its peers or the storage nodes are cut off from it",
-                name,
-                Duration.ofNanos(durationNanos).toSeconds());
+    private void recordFailure(LiveNode writer, long nowNanos) {
+        PeerHealth<String> health = healthByRole.get(writer.getMember().getRole());
+        if (health != null) {
+            health.recordFailure(writer.getName());
+            lastFailureNanos = OptionalLong.of(nowNanos);
+            suspectedAtNanos.clear();
+            LOGGER.warn(
+                    "Node {} is cut off from its peers or from the storage nodes, and loses its work",
+                    writer.getName());
+        }
     }
 }

@@ -30,7 +30,15 @@ final class ControllerSimulationTest {
                     simulator, simulator.listProcesses(), Duration.ofMillis(500), Duration.ofSeconds(5));
             simulator.runFor(Duration.ofSeconds(30));
             faults.stopFaults();
-            simulator.runFor(Duration.ofSeconds(25));
+            simulator.runFor(Duration.ofSeconds(15));
+            // A node that was slow twice is on probation for 30 s.
+            for (int second = 0;
+                    second < 20
+                            && fixture.getPlacement().getMembersList().stream().anyMatch(Member::getSlow);
+                    second++) {
+                simulator.runFor(Duration.ofSeconds(1));
+            }
+            simulator.runFor(Duration.ofSeconds(10));
 
             // Verifying inside the simulator adds the seed to a failure.
             int copies = (int) (seed % 3);

@@ -26,7 +26,7 @@ record LoopbackNode(NodeContext context, Cluster cluster, Member member, ShardCo
         var context = new NodeContext(
                 name, new LiveConfig(config), loop, List.of(loop), transport, new SimpleMeterRegistry());
         var store = new ShardStore(context, new TableMemory(), hasOptimizerState);
-        StepServer.registerHandler(context, store);
+        StepServer.registerAcceptor(context.transport(), store::findCopy);
         SegmentDonor.registerHandler(context, store);
         Member member = Member.newBuilder()
                 .setName(name)

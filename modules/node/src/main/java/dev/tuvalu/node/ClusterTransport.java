@@ -79,6 +79,11 @@ final class ClusterTransport implements Transport {
         }
     }
 
+    @Override
+    public PacketCounts readPacketCounts() {
+        return transport.readPacketCounts();
+    }
+
     private <Q extends MessageLite, R extends MessageLite> RpcMethod<Q, R> qualifyMethod(RpcMethod<Q, R> method) {
         return new RpcMethod<>(
                 qualifiedNames.computeIfAbsent(method.name(), name -> name + "@" + clusterId),

@@ -1,5 +1,7 @@
 package dev.tuvalu.serving;
 
+import java.util.stream.IntStream;
+
 /**
  * One shard's relay tree over positions {@code 0..size-1}. The first {@code relayCount} positions follow the owner, and
  * the positions of each further level are dealt round-robin to those of the level above, at most {@code fanout} each.
@@ -33,6 +35,11 @@ record RelayTree(int relayCount, int fanout) {
             parentLevelSize *= fanout;
         }
         return parentLevelStart + (position - parentLevelStart) % parentLevelSize;
+    }
+
+    /** Returns the number of leading positions that have children in a tree of {@code size} positions. */
+    int countParents(int size) {
+        return IntStream.range(relayCount, size).map(this::findParent).max().orElse(-1) + 1;
     }
 
     private static int countLevels(int replicaCount, int relayCount, int fanout) {

@@ -12,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntPredicate;
 
 /** Derives from a placement where one replica gets steps, segments and rows. Every replica derives the same trees. */
 final class Routes {
@@ -37,7 +38,7 @@ final class Routes {
     }
 
     /**
-     * Lists the other replicas with a complete copy: ready ones first, and those of the nearest serving group first.
+     * Lists the other replicas with a complete copy: ready ones first, then those that are not slow, then those of the nearest serving group first.
      */
     List<String> listPeers(int shard) {
         Member member = view.findMember(self);
@@ -47,6 +48,7 @@ final class Routes {
                 .map(view::findMember)
                 .filter(Objects::nonNull)
                 .sorted(Comparator.comparing((Member peer) -> !peer.getReady())
+                        .thenComparing(Member::getSlow)
                         .thenComparingLong(peer -> Integer.toUnsignedLong(peer.getServingGroup() - ownGroup)))
                 .map(Member::getName)
                 .toList();
@@ -54,16 +56,14 @@ final class Routes {
 
     /**
      * Lists the parent in the shard's relay tree, and then the fallbacks. The owner is the last resort of all but its
-     * own children, because it could not serve every replica. Loading copies relay steps too, so they are the tree's
-     * last positions; this keeps the fanout when every replica starts at once.
+     * own children, because it could not serve every replica.
      */
     private List<String> listSources(int shard, ShardAssignment assignment, List<String> holders) {
-        var ordered = new LinkedHashSet<>(rotateForShard(holders, shard));
-        ordered.addAll(rotateForShard(assignment.getReplicasList(), shard));
-        List<String> positions = List.copyOf(ordered);
+        List<String> positions = rotateForShard(assignment.getReplicasList(), shard);
         String owner = assignment.getOwner();
         int fanout = relayFanout == 0 ? Math.max(1, positions.size()) : relayFanout;
         var tree = RelayTree.createTree(shard, countSparseShards(), positions.size(), fanout);
+        replaceUnfitRelays(positions, tree, Set.copyOf(holders));
         int position = positions.indexOf(self);
         var firstLevel = new ArrayList<>(positions.subList(0, Math.min(tree.relayCount(), positions.size())));
         Collections.rotate(firstLevel, -(position < 0 ? Math.floorMod(self.hashCode(), fanout) : position));
@@ -77,6 +77,27 @@ final class Routes {
         sources.add(owner);
         sources.remove(self);
         return List.copyOf(sources);
+    }
+
+    /**
+     * Exchanges each relay that is slow or loading with a leaf that is neither, which leaves all other streams as they are.
+     * Loading copies relay steps too, so the tree keeps its fanout when every replica starts at once.
+     */
+    private void replaceUnfitRelays(List<String> positions, RelayTree tree, Set<String> holders) {
+        IntPredicate isFit =
+                position -> holders.contains(positions.get(position)) && !view.isSlow(positions.get(position));
+        int parentCount = tree.countParents(positions.size());
+        int leaf = positions.size() - 1;
+        for (int parent = 0; parent < parentCount; parent++) {
+            if (!isFit.test(parent)) {
+                while (leaf >= parentCount && !isFit.test(leaf)) {
+                    leaf--;
+                }
+                if (leaf >= parentCount) {
+                    Collections.swap(positions, parent, leaf);
+                }
+            }
+        }
     }
 
     private List<String> rotateForShard(List<String> replicas, int shard) {

@@ -92,7 +92,9 @@ final class FreshnessMonitor {
     }
 
     private void requestBarrier() {
-        List<Member> ingestNodes = cluster.getView().listMembers(Role.INGEST);
+        List<Member> ingestNodes = cluster.getView().listMembers(Role.INGEST).stream()
+                .filter(member -> !member.getSlow())
+                .toList();
         if (ingestNodes.isEmpty()) {
             return;
         }

@@ -9,7 +9,6 @@ import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.api.v1.ScoreResponse;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.VersionVector;
-import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.core.storage.LedgerStore.LedgerLabel;
 import dev.tuvalu.simulation.history.CommittedBatch;
 import dev.tuvalu.simulation.history.CommittedStep;
@@ -62,7 +61,6 @@ final class Observer {
     void observeRows(SimulatedNode node, long requestNanos, RowsRequest request, RowsResponse response) {
         var read = new ObservedRead(
                 node.getName(),
-                node.getRole() == Role.REPLICA,
                 requestNanos,
                 convertVersions(response.getVersions()),
                 Token.parse(request.getMinToken(), "min_token"),
@@ -79,7 +77,6 @@ final class Observer {
         versions.put(history.getSchema().getDenseShard(), response.getDenseVersion());
         var read = new ObservedRead(
                 node.getName(),
-                true,
                 requestNanos,
                 versions,
                 Token.parse(request.getMinToken(), "min_token"),

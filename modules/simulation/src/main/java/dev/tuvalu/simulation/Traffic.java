@@ -111,7 +111,10 @@ public final class Traffic {
     private void sendUntilAcknowledged(SendEventsRequest request, CompletableFuture<Token> acknowledged, int attempt) {
         if (!acknowledged.isDone()) {
             List<SimulatedNode> nodes = cluster.listNodes(Role.INGEST);
-            var _ = client.sendEvents(nodes.get(attempt % nodes.size()), request)
+            // The routing client sends to partition leaders, which a slow node is not.
+            boolean isSlow =
+                    cluster.getView().isSlow(nodes.get(attempt % nodes.size()).getName());
+            var _ = client.sendEvents(nodes.get((attempt + (isSlow ? 1 : 0)) % nodes.size()), request)
                     .thenAccept(acknowledged::complete);
             simulator.schedule(RETRY_INTERVAL, () -> sendUntilAcknowledged(request, acknowledged, attempt + 1));
         }

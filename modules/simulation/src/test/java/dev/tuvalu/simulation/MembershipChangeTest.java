@@ -123,4 +123,30 @@ class MembershipChangeTest {
                 .as(phase)
                 .isLessThan(ofSeconds(1));
     }
+
+    @Test
+    void shardsThatMoveToAReplicaHaveAKnownAgeAtOnce() {
+        var scenario = Scenario.startWithTraffic(
+                ClusterSpec.DEFAULT.withReplicas(4).withOverrides("serving.copies=2", "controller.replica_grace=1s"));
+        SimulatedNode lost = scenario.cluster.getNode("replica-0");
+        List<SimulatedNode> others = scenario.listReplicasExcept(lost);
+        others.forEach(
+                replica -> scenario.delayMessages(scenario.cluster.listNodes(Role.INGEST), replica, ofMillis(700)));
+        var ages = new ArrayList<Long>();
+        scenario.traffic.repeatAction(
+                ofMillis(20),
+                () -> others.forEach(replica -> {
+                    var _ = scenario.cluster
+                            .getClient()
+                            .scoreCandidates(
+                                    replica,
+                                    scenario.requests.createFullScoreRequest().build())
+                            .thenAccept(response -> ages.add((long) response.getAgeMs()));
+                }));
+
+        lost.getProcess().crash();
+        scenario.simulator.runFor(ofSeconds(8));
+
+        assertThat(ages).isNotEmpty().allMatch(ageMillis -> ageMillis < 3000);
+    }
 }

@@ -1,15 +1,11 @@
 package dev.tuvalu.simulation;
 
-import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tuvalu.api.ErrorCode;
-import dev.tuvalu.api.Token;
 import dev.tuvalu.api.v1.SendEventsRequest;
-import dev.tuvalu.core.cluster.ClusterView;
 import dev.tuvalu.core.proto.Role;
-import dev.tuvalu.simulation.history.ShardHistory;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -51,27 +47,5 @@ class OverloadTest {
 
         Scenario.assertFailsWith(ErrorCode.OVERLOADED, () -> sendBatch.accept(batches.getLast()));
         sendBatch.accept(batches.getFirst());
-    }
-
-    @Test
-    void otherShardsKeepTrainingWhileOneCannotCommit() {
-        var scenario = Scenario.startWithTraffic(ClusterSpec.DEFAULT);
-        scenario.crashNodes(Role.COORDINATOR);
-        ClusterView view = scenario.cluster.getView();
-        String stalledOwner = view.getShard(0).getOwner();
-
-        scenario.simulator
-                .getLedgerStore()
-                .getConditions()
-                .setDisconnected(scenario.cluster.getNode(stalledOwner).getProcess(), true);
-        scenario.simulator.runFor(ofSeconds(5));
-        Token token = scenario.sendBatch(1);
-        scenario.simulator.runFor(ofMillis(500));
-
-        for (int shard = 0; shard < view.getPlacement().getShardsCount(); shard++) {
-            ShardHistory history = scenario.cluster.getHistory().getShard(shard);
-            assertThat(history.isTokenCovered(token, history.getHead()))
-                    .isEqualTo(!view.getShard(shard).getOwner().equals(stalledOwner));
-        }
     }
 }

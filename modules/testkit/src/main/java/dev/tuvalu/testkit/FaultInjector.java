@@ -13,6 +13,9 @@ public final class FaultInjector {
         ISOLATION,
         ONE_WAY_PARTITION,
         SLOW_LINK,
+        SLOW_CPU,
+        SLOW_NETWORK,
+        PACKET_LOSS,
         MESSAGE_LOSS,
         STORE_DISCONNECTION,
         STORE_OUTAGE,
@@ -51,6 +54,7 @@ public final class FaultInjector {
         simulator.getLedgerStore().getConditions().heal();
         for (SimulatedProcess process : targets) {
             process.resume();
+            process.throttleCpu(CpuThrottle.NONE);
             setCrashed(process, false);
         }
     }
@@ -81,6 +85,14 @@ public final class FaultInjector {
             case ONE_WAY_PARTITION -> active -> network.setBlocked(process, peer, active);
             case SLOW_LINK ->
                 active -> network.setExtraDelay(process, peer, active ? drawDuration(maxFaultDuration) : Duration.ZERO);
+            case SLOW_CPU ->
+                active -> process.throttleCpu(
+                        active
+                                ? new CpuThrottle(Duration.ofMillis(30), Duration.ofMillis(random.nextInt(60, 600)))
+                                : CpuThrottle.NONE);
+            case SLOW_NETWORK ->
+                active -> network.setSendDelay(process, Duration.ofMillis(active ? random.nextInt(20, 300) : 0));
+            case PACKET_LOSS -> active -> network.setPacketLoss(process, active ? 0.05 : 0);
             case MESSAGE_LOSS -> active -> network.setLossProbability(active ? 0.05 : 0);
             case STORE_DISCONNECTION -> active -> store.setDisconnected(process, active);
             case STORE_OUTAGE -> store::setUnavailable;

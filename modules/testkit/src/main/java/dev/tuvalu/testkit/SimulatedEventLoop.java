@@ -38,6 +38,7 @@ final class SimulatedEventLoop implements EventLoop {
     private final long clockOriginNanos;
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
     private final Runnable dispatcher = this::runNextTask;
+    private CpuThrottle throttle = CpuThrottle.NONE;
     private boolean dispatchScheduled;
     private boolean paused;
     private boolean stopped;
@@ -87,6 +88,10 @@ final class SimulatedEventLoop implements EventLoop {
         scheduleDispatch();
     }
 
+    void setThrottle(CpuThrottle newThrottle) {
+        throttle = newThrottle;
+    }
+
     void stop() {
         stopped = true;
         tasks.clear();
@@ -99,7 +104,11 @@ final class SimulatedEventLoop implements EventLoop {
     private void scheduleDispatch() {
         if (!dispatchScheduled && !paused && !tasks.isEmpty()) {
             dispatchScheduled = true;
-            simulator.scheduleNanos(1 + simulator.getRandom().nextInt(MAX_TASK_NANOS), dispatcher);
+            simulator.scheduleNanos(
+                    throttle.getWaitNanos(simulator.getNanos())
+                            + 1
+                            + simulator.getRandom().nextInt(MAX_TASK_NANOS),
+                    dispatcher);
         }
     }
 

@@ -1,6 +1,7 @@
 package dev.tuvalu.testkit;
 
 import com.google.protobuf.MessageLite;
+import dev.tuvalu.core.runtime.Transport;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -42,6 +43,9 @@ public final class SimulatedNetwork {
         final Link inbound = new Link();
         Predicate<MessageLite> isRequestDropped = _ -> false;
         boolean isolated;
+        double retransmissionProbability;
+        long sendDelayNanos;
+        long retransmittedMessages;
         long sentMessages;
         long sentBytes;
         long receivedMessages;
@@ -97,6 +101,16 @@ public final class SimulatedNetwork {
         getLink(source, target).extraDelayNanos = extraDelay.toNanos();
     }
 
+    /** Delays every message that {@code source} sends to another process. */
+    public void setSendDelay(SimulatedProcess source, Duration delay) {
+        getEndpoint(source.getName()).sendDelayNanos = delay.toNanos();
+    }
+
+    /** Loses packets of {@code source} below the transport, so that their messages arrive after a retransmission. */
+    public void setPacketLoss(SimulatedProcess source, double probability) {
+        getEndpoint(source.getName()).retransmissionProbability = probability;
+    }
+
     /** Limits a link's rate; its messages queue behind each other. */
     public void setBandwidth(SimulatedProcess source, SimulatedProcess target, long bytesPerSecond) {
         getLink(source, target).bytesPerSecond = bytesPerSecond;
@@ -117,6 +131,8 @@ public final class SimulatedNetwork {
         lossProbability = 0;
         for (Endpoint endpoint : endpoints.values()) {
             endpoint.isolated = false;
+            endpoint.sendDelayNanos = 0;
+            endpoint.retransmissionProbability = 0;
             endpoint.isRequestDropped = _ -> false;
             endpoint.inbound.bytesPerSecond = Long.MAX_VALUE;
             endpoint.links.clear();
@@ -141,6 +157,11 @@ public final class SimulatedNetwork {
 
     boolean isRequestDropped(String sourceAddress, MessageLite request) {
         return getEndpoint(sourceAddress).isRequestDropped.test(request);
+    }
+
+    Transport.PacketCounts getPacketCounts(String address) {
+        Endpoint endpoint = getEndpoint(address);
+        return new Transport.PacketCounts(endpoint.sentMessages, endpoint.retransmittedMessages);
     }
 
     Simulator getSimulator() {
@@ -177,6 +198,11 @@ public final class SimulatedNetwork {
             return;
         }
         long delayNanos = simulator.getRandom().nextLong(minDelayNanos, maxDelayNanos + 1);
+        delayNanos += source.sendDelayNanos;
+        if (source.retransmissionProbability > 0 && simulator.drawBoolean(source.retransmissionProbability)) {
+            source.retransmittedMessages++;
+            delayNanos += SimulatedStream.RETRANSMISSION_DELAY.toNanos();
+        }
         Link link = source.links.get(targetAddress);
         if (link != null) {
             delayNanos += link.enqueueMessage(simulator.getNanos(), sizeBytes);

@@ -107,6 +107,13 @@ public final class SimulatedProcess {
         setPaused(true);
     }
 
+    /** Applies until the next call or restart. */
+    public void throttleCpu(CpuThrottle throttle) {
+        if (incarnation != null) {
+            incarnation.loops().forEach(loop -> loop.setThrottle(throttle));
+        }
+    }
+
     public void resume() {
         setPaused(false);
     }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * end whose message stays undelivered closes without telling the other.
  */
 final class SimulatedStream<S extends MessageLite, R> implements MessageStream<S> {
-    private static final Duration RETRANSMISSION_DELAY = Duration.ofMillis(200);
+    static final Duration RETRANSMISSION_DELAY = Duration.ofMillis(200);
     private static final int MAX_ATTEMPTS = 10;
 
     /** What both ends of a stream share. While {@code isDropped}, every message is lost. */

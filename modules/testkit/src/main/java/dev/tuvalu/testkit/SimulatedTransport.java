@@ -138,6 +138,11 @@ final class SimulatedTransport implements Transport {
         }
     }
 
+    @Override
+    public PacketCounts readPacketCounts() {
+        return network.getPacketCounts(address);
+    }
+
     EventLoop getIoLoop() {
         return ioLoop;
     }

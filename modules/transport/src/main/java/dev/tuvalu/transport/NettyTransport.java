@@ -123,6 +123,11 @@ public final class NettyTransport implements Transport, MeterBinder, AutoCloseab
         methods.registerAcceptor(method, acceptor);
     }
 
+    @Override
+    public PacketCounts readPacketCounts() {
+        return TcpStatistics.readPacketCounts();
+    }
+
     /** Registers the counters {@code tuvalu.transport.sent}, {@code received} and {@code rejected}. */
     @Override
     public void bindTo(MeterRegistry registry) {

@@ -34,6 +34,11 @@ public final class ClusterView {
         return members.get(name);
     }
 
+    public boolean isSlow(String name) {
+        Member member = members.get(name);
+        return member != null && member.getSlow();
+    }
+
     public List<Member> listMembers(Role role) {
         return membersByRole.get(role);
     }

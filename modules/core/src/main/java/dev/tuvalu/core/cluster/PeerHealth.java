@@ -19,7 +19,8 @@ import java.util.concurrent.TimeUnit;
  *   <li>A peer's delay is the median, over the last 1.5 s, of its mean delay per 150 ms. A single stall therefore does
  *       not count, and lasting slowness counts after about 1 s.
  *   <li>A peer is an outlier if its delay exceeds both three times the median of the others, and that median plus
- *       {@code minExcessDelay}. When all peers are equally slow, none is an outlier.
+ *       {@code minExcessDelay}. The others count with their upper quartiles, so none is an outlier when all become
+ *       slow together.
  *   <li>An outlier is quarantined until it has not been one for a probation period. A peer without work may show no
  *       symptom, so the period doubles with each quarantine, and an intermittently slow peer stays out.
  *   <li>At most a third of the peers, but one of two, are quarantined. At that limit an outlier replaces a peer that
@@ -31,7 +32,7 @@ public final class PeerHealth<K> {
     private static final int BUCKET_COUNT = 10;
     private static final int MIN_BUCKET_COUNT = 3;
     private static final int MIN_DELAY_RATIO = 3;
-    private static final long MIN_PROBATION_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final long MIN_PROBATION_NANOS = TimeUnit.SECONDS.toNanos(15);
     private static final long MAX_PROBATION_NANOS = TimeUnit.MINUTES.toNanos(8);
 
     /** A peer that stays healthy for this many of its probation periods starts at the shortest one again. */
@@ -47,6 +48,7 @@ public final class PeerHealth<K> {
     private static final class Peer {
         final TreeMap<Long, Bucket> buckets = new TreeMap<>();
         long delayNanos = UNKNOWN;
+        long upperQuartileNanos = UNKNOWN;
         long outlierAtNanos;
         long probationNanos;
         boolean failed;
@@ -107,6 +109,7 @@ public final class PeerHealth<K> {
                 .sorted()
                 .toArray();
         peer.delayNanos = means.length < MIN_BUCKET_COUNT ? UNKNOWN : means[(means.length - 1) / 2];
+        peer.upperQuartileNanos = means.length < MIN_BUCKET_COUNT ? UNKNOWN : means[3 * means.length / 4];
         long healthyNanos = nowNanos - peer.outlierAtNanos;
         peer.quarantined &= healthyNanos < peer.probationNanos;
         if (healthyNanos > PROBATIONS_UNTIL_RESET * peer.probationNanos) {
@@ -116,7 +119,7 @@ public final class PeerHealth<K> {
 
     private void markOutliers(List<Peer> members, long nowNanos) {
         long[] delays = members.stream()
-                .mapToLong(peer -> peer.delayNanos)
+                .mapToLong(peer -> peer.upperQuartileNanos)
                 .filter(delay -> delay != UNKNOWN)
                 .sorted()
                 .toArray();

@@ -30,10 +30,10 @@ class PeerHealthTest {
     @Test
     void releasesPeerAfterProbationThatDoubles() {
         assertThat(runFor(30_000, 2, 100)).containsExactly(1);
-        assertThat(runFor(10_000, 2, 2)).containsExactly(1);
+        assertThat(runFor(15_000, 2, 2)).containsExactly(1);
         assertThat(runFor(2_000, 2, 2)).isEmpty();
         runFor(2_000, 2, 100);
-        assertThat(runFor(20_000, 2, 2)).containsExactly(1);
+        assertThat(runFor(30_000, 2, 2)).containsExactly(1);
         assertThat(runFor(2_000, 2, 2)).isEmpty();
     }
 

@@ -45,7 +45,7 @@ final class EqualVersionsEqualRows implements Invariant {
             RowValue expected = getExpectedRow(read, key);
             boolean isEqual = response.getPresent(index) == expected.isPresent()
                     && response.getBiases(index) == expected.getWeight(dimension) * RowBatch.WEIGHT_UNIT
-                    && (read.isReplica() || response.getEventCounts(index) == expected.eventCount());
+                    && (read.node().startsWith("replica") || response.getEventCounts(index) == expected.eventCount());
             for (int element = 0; element < dimension; element++) {
                 isEqual &= response.getEmbeddings(index * dimension + element)
                         == expected.getWeight(element) * RowBatch.WEIGHT_UNIT;

@@ -8,7 +8,7 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * A response reports only committed versions, and a replica's response reports none below what that replica reported
+ * A response reports only committed versions, and none below what its node reported
  * before the request, in any of its starts and from any copy.
  */
 final class MonotonicShardVersion implements Invariant {
@@ -26,7 +26,7 @@ final class MonotonicShardVersion implements Invariant {
         read.versions().forEach((shard, version) -> {
             Timeline reported =
                     reportedVersions.computeIfAbsent(new ReplicaShard(read.node(), shard), _ -> new Timeline());
-            long minVersion = read.isReplica() ? reported.getMaxBefore(read.requestNanos()) : 0;
+            long minVersion = reported.getMaxBefore(read.requestNanos());
             long head = history.getShard(shard).getHead();
             verify(
                     minVersion <= version && version <= head,

@@ -8,7 +8,7 @@ import dev.tuvalu.simulation.history.History;
 import java.time.Duration;
 
 /**
- * Measured from a request's arrival at a replica, its response reflects every event acknowledged more than
+ * Measured from a request's arrival at a replica or trainer, its response reflects every event acknowledged more than
  * {@code age_ms} earlier, and unless it is flagged stale, more than {@code serving.max_lag} earlier. Without
  * {@code allow_stale}, a shard that lacks such an event has at least the steps that were published by then.
  */
@@ -23,9 +23,7 @@ final class NoSilentStaleness implements Invariant {
 
     @Override
     public void checkRead(ObservedRead read) {
-        if (!read.isReplica()) {
-            return;
-        }
+
         for (int shard : read.versions().keySet()) {
             verify(
                     read.age().isEmpty() || isWithinAge(read, shard, read.age().get()),

@@ -15,7 +15,7 @@ import java.util.Optional;
  */
 public record ObservedRead(
         String node,
-        boolean isReplica,
+
         long requestNanos,
         Map<Integer, Long> versions,
         Token minToken,

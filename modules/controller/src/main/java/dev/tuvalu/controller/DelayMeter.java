@@ -1,0 +1,90 @@
+package dev.tuvalu.controller;
+
+import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.core.runtime.NodeContext;
+import dev.tuvalu.core.runtime.Transport.PacketCounts;
+import io.micrometer.core.instrument.Gauge;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Measures the delay that a node adds to the work that passes through it, as the sum of three parts. None depends on the
+ * amount of that work, so a busy node does not look slow and an idle one can show that it has recovered.
+ *
+ * <ul>
+ *   <li>CPU: the longest time for which a timer was late while its loop's thread was not running.
+ *   <li>Network: the latest round trip to the nearest other controller.
+ *   <li>Loss: the share of retransmitted packets, each of which stalls a connection.
+ * </ul>
+ *
+ * <p>Confined to the control loop, apart from the timers.
+ */
+final class DelayMeter {
+    /** A batch waits for dozens of packets, so a loss rate of 1% delays a typical one by about 20 ms. */
+    private static final long NANOS_PER_LOSS_RATIO = TimeUnit.SECONDS.toNanos(2);
+
+    /** The packet counts of earlier intervals keep this weight, since one interval has too few losses. */
+    private static final double PACKET_DECAY = 0.6;
+
+    /** With fewer packets than this, a single retransmission would look like a high loss rate. */
+    private static final int MIN_PACKET_COUNT = 300;
+
+    private final NodeContext context;
+    private final Duration interval;
+    private final AtomicLong maxCpuDelayNanos = new AtomicLong();
+    private final Map<String, Long> roundTripNanos = new HashMap<>();
+    private PacketCounts packets = new PacketCounts(0, 0);
+    private double recentSentCount;
+    private double recentRetransmittedCount;
+    private volatile long delayNanos;
+
+    /** Creates a meter that is read once per {@code interval}. */
+    DelayMeter(NodeContext context, Duration interval) {
+        this.context = context;
+        this.interval = interval;
+    }
+
+    void start() {
+        packets = context.transport().readPacketCounts();
+        context.dataLoops().forEach(loop -> loop.execute(() -> scheduleProbe(loop)));
+        Gauge.builder("tuvalu.node.delay", () -> delayNanos / 1e9)
+                .description(
+                        "Delay that this node's CPU and network add to its work, by which the controller finds slow nodes")
+                .baseUnit("seconds")
+                .register(context.metrics());
+    }
+
+    void recordRoundTrip(String controller, long nanos) {
+        roundTripNanos.put(controller, nanos);
+    }
+
+    /** Returns the delay since the previous call. */
+    long measureDelayNanos() {
+        PacketCounts previous = packets;
+        packets = context.transport().readPacketCounts();
+        recentSentCount = PACKET_DECAY * recentSentCount + (double) (packets.sentCount() - previous.sentCount());
+        recentRetransmittedCount = PACKET_DECAY * recentRetransmittedCount
+                + (double) (packets.retransmittedCount() - previous.retransmittedCount());
+        double lossRatio = recentRetransmittedCount / Math.max(MIN_PACKET_COUNT, recentSentCount);
+        long networkNanos =
+                roundTripNanos.values().stream().min(Comparator.naturalOrder()).orElse(0L);
+        roundTripNanos.clear();
+        delayNanos = maxCpuDelayNanos.getAndSet(0) + networkNanos + (long) (lossRatio * NANOS_PER_LOSS_RATIO);
+        return delayNanos;
+    }
+
+    /** The intervals are random, so that they cannot follow the period of a CPU quota. */
+    private void scheduleProbe(EventLoop loop) {
+        long dueNanos = loop.getNanos() + loop.getRandom().nextLong(interval.toNanos());
+        long startCpuNanos = loop.getCpuNanos();
+        loop.scheduleAt(dueNanos, () -> {
+            maxCpuDelayNanos.accumulateAndGet(
+                    loop.getNanos() - dueNanos - (loop.getCpuNanos() - startCpuNanos), Math::max);
+            scheduleProbe(loop);
+        });
+    }
+}
