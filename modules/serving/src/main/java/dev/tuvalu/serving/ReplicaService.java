@@ -9,12 +9,12 @@ import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.core.service.ScoringService;
 import dev.tuvalu.model.ModelSettings;
 import dev.tuvalu.model.Scorer;
-import dev.tuvalu.shard.FreshnessProof;
-import dev.tuvalu.shard.PublicRows;
-import dev.tuvalu.shard.ReadOptions;
-import dev.tuvalu.shard.RowRead;
-import dev.tuvalu.shard.RowReadPool;
-import dev.tuvalu.shard.ShardReader;
+import dev.tuvalu.shard.read.FreshnessProof;
+import dev.tuvalu.shard.read.PublicRows;
+import dev.tuvalu.shard.read.ReadOptions;
+import dev.tuvalu.shard.read.RowRead;
+import dev.tuvalu.shard.read.RowReadPool;
+import dev.tuvalu.shard.read.ShardReader;
 import io.micrometer.core.instrument.Counter;
 import java.util.concurrent.CompletableFuture;
 

@@ -3,7 +3,7 @@ package dev.tuvalu.serving;
 import dev.tuvalu.core.cluster.ClusterView;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.ShardAssignment;
-import dev.tuvalu.shard.FollowRoute;
+import dev.tuvalu.shard.replication.FollowRoute;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

@@ -30,15 +30,15 @@ public final class ShardCopy {
     private static final int MAX_WINDOW_STEPS = 4096;
 
     /** A step and the estimated time of its commit on this node's clock, which only metrics use. */
-    record TimedStep(Step step, long commitNanos) {}
+    public record TimedStep(Step step, long commitNanos) {}
 
     /** The steps that a chunk in transit may lack: the window's at the time of its request, and all later ones. */
-    final class Transfer {
+    public final class Transfer {
         private final long startVersion = window.getStartOffset();
         private final List<TimedStep> steps = new ArrayList<>(window.readEntries(startVersion, Integer.MAX_VALUE));
 
         /** Installs the chunk and brings it to the stream's version; returns false when it is too old for that. */
-        boolean importChunk(SegmentChunk chunk) {
+        public boolean importChunk(SegmentChunk chunk) {
             long oldestVersion = installSegments(chunk);
             if (oldestVersion < startVersion) {
                 return false;
@@ -51,7 +51,7 @@ public final class ShardCopy {
         }
 
         /** Stops collecting steps. */
-        void close() {
+        public void close() {
             transfers.remove(this);
         }
     }
@@ -153,7 +153,7 @@ public final class ShardCopy {
         addStep(step, loop.getNanos());
     }
 
-    void addStep(Step step, long commitNanos) {
+    public void addStep(Step step, long commitNanos) {
         ShardFormat.checkStepVersion(step);
         checkState(
                 step.getVersion() == getVersion() + 1,
@@ -214,12 +214,12 @@ public final class ShardCopy {
     }
 
     /** Starts collecting steps for a chunk that is about to be requested. The request's timeout bounds their size. */
-    Transfer beginTransfer() {
+    public Transfer beginTransfer() {
         transfers.add(new Transfer());
         return transfers.getLast();
     }
 
-    StepPublisher getPublisher() {
+    public StepPublisher getPublisher() {
         return publisher;
     }
 
@@ -228,7 +228,7 @@ public final class ShardCopy {
         return digestJobs.stream().anyMatch(DigestJob::isRunning);
     }
 
-    EntryWindow<TimedStep> getWindow() {
+    public EntryWindow<TimedStep> getWindow() {
         return window;
     }
 

@@ -156,7 +156,7 @@ public final class ShardStore {
     }
 
     /** Runs {@code operation} on the loop of the shard's copy; fails with {@code UNAVAILABLE} when there is none. */
-    <T> CompletableFuture<T> runOnCopy(int shard, BiConsumer<ShardCopy, CompletableFuture<T>> operation) {
+    public <T> CompletableFuture<T> runOnCopy(int shard, BiConsumer<ShardCopy, CompletableFuture<T>> operation) {
         ShardCopy copy = findCopy(shard);
         if (copy == null) {
             return failedFuture(new TuvaluException(

@@ -14,15 +14,15 @@ import java.util.concurrent.TimeUnit;
  * Streams the steps of one copy's window to its followers. Each follower grants its own credit, so a slow one holds no
  * memory here and delays no other. Confined to the copy's loop.
  */
-final class StepPublisher {
+public final class StepPublisher {
     /** If every replica could fall back to the owner, they would starve its children, and with them the whole tree. */
     private static final int MAX_FALLBACK_FOLLOWERS = 2;
 
-    static final StepMessage NOT_IN_MEMORY =
+    public static final StepMessage NOT_IN_MEMORY =
             StepMessage.newBuilder().setNotInMemory(true).build();
 
     /** One follower's stream. */
-    static final class Subscriber {
+    public static final class Subscriber {
         private final FollowRequest request;
         private final MessageStream<StepMessage> stream;
 
@@ -34,7 +34,7 @@ final class StepPublisher {
         /** The follower's clock minus this node's, apart from the transit time; empty once it has been echoed. */
         private OptionalLong echoOffsetNanos = OptionalLong.empty();
 
-        Subscriber(FollowRequest request, MessageStream<StepMessage> stream) {
+        public Subscriber(FollowRequest request, MessageStream<StepMessage> stream) {
             this.request = request;
             this.stream = stream;
             this.version =
@@ -49,7 +49,7 @@ final class StepPublisher {
         this.copy = copy;
     }
 
-    void addSubscriber(Subscriber subscriber) {
+    public void addSubscriber(Subscriber subscriber) {
         long fallbackCount = subscribers.stream()
                 .filter(other -> other.request.getIsFallback())
                 .count();
@@ -62,11 +62,11 @@ final class StepPublisher {
         }
     }
 
-    void removeSubscriber(Subscriber subscriber) {
+    public void removeSubscriber(Subscriber subscriber) {
         subscribers.remove(subscriber);
     }
 
-    void addCredit(Subscriber subscriber, FollowRequest request) {
+    public void addCredit(Subscriber subscriber, FollowRequest request) {
         subscriber.creditBytes += request.getCreditBytes();
         subscriber.echoOffsetNanos =
                 OptionalLong.of(request.getSentNanos() - copy.getLoop().getNanos());

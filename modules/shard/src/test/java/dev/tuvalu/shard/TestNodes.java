@@ -6,13 +6,13 @@ import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.testkit.Simulator;
 
 /** Starts simulated processes that have the default configuration and small tables. */
-final class TestNodes {
+public final class TestNodes {
     static final Config CONFIG = ConfigFactory.parseString("cluster.shards=2, table.segments=2, catch_up.window_size=1")
             .withFallback(ConfigFactory.defaultReference());
 
     private TestNodes() {}
 
-    static NodeContext startNode(Simulator simulator, String name) {
+    public static NodeContext startNode(Simulator simulator, String name) {
         return simulator.startProcess(name, CONFIG, 2, _ -> {}).getContext();
     }
 }

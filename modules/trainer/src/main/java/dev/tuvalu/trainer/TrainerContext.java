@@ -8,21 +8,34 @@ import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.core.proto.ShardAssignment;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.NodeContext;
+import dev.tuvalu.core.runtime.RpcMethod;
 import dev.tuvalu.core.storage.Storage;
 import dev.tuvalu.model.ModelSettings;
-import dev.tuvalu.shard.PeerRowReader;
+import dev.tuvalu.shard.read.PeerRowReader;
+import dev.tuvalu.trainer.proto.Push;
+import dev.tuvalu.trainer.proto.PushProgress;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
 
 /** What the workers and shards of one trainer share. */
-record TrainerContext(
+public record TrainerContext(
         NodeContext node,
         Cluster cluster,
         Storage storage,
         TrainerSettings settings,
         Supplier<ModelSettings> modelSettingsSupplier) {
+    /** The stream from a worker to an owner. */
+    public static final RpcMethod<Push, PushProgress> PUSH =
+            new RpcMethod<>("Push", Push.parser(), PushProgress.parser(), RpcMethod.TrafficClass.STREAM);
+
+    /**
+     * A step takes no further push at this size, and a batch of several entries is no larger. With the largest entry, a step
+     * therefore stays well within a ledger entry.
+     */
+    public static final int TARGET_STEP_BYTES = 4 << 20;
+
     /** Lengthens the tick of a large cluster, so that no node handles over 2,500 pulls and as many pushes per second. */
     private static final Duration TICK_PER_PEER = Duration.ofNanos(400_000);
 
@@ -30,20 +43,20 @@ record TrainerContext(
     private static final int HEAP_PER_STALL_BUFFER = 4;
 
     /** Returns the settings in effect now. */
-    ModelSettings modelSettings() {
+    public ModelSettings modelSettings() {
         return modelSettingsSupplier.get();
     }
 
-    Schema getSchema() {
+    public Schema getSchema() {
         return node.schema();
     }
 
-    MeterRegistry getMetrics() {
+    public MeterRegistry getMetrics() {
         return node.metrics();
     }
 
     /** Returns the length of the common tick, which is equal on all nodes with one placement. */
-    Duration getTickInterval() {
+    public Duration getTickInterval() {
         int peerCount = Math.max(
                 getSchema().partitionCount(),
                 cluster.getView().listMembers(Role.TRAINER).size());
@@ -51,7 +64,7 @@ record TrainerContext(
     }
 
     /** Returns the heap that each of this node's workers may fill with the gradients of stalled shards. */
-    long computeStallBufferBytes() {
+    public long computeStallBufferBytes() {
         long workerCount = cluster.getView().getPlacement().getPartitionsList().stream()
                 .filter(partition -> partition.getWorker().equals(node.name()))
                 .count();
@@ -68,7 +81,7 @@ record TrainerContext(
     }
 
     /** Every batch needs rows of every shard, so a pull that takes longer than a tick is repeated at the standby. */
-    PeerRowReader createRowReader(EventLoop loop) {
+    public PeerRowReader createRowReader(EventLoop loop) {
         return new PeerRowReader(loop, cluster, this::listHolders, getTickInterval(), PULL_TIMEOUT);
     }
 }

@@ -1,0 +1,181 @@
+package dev.tuvalu.shard.read;
+
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.Token;
+import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.core.runtime.NodeContext;
+import dev.tuvalu.shard.ShardCopy;
+import dev.tuvalu.shard.ShardSnapshot;
+import dev.tuvalu.shard.ShardStore;
+import dev.tuvalu.table.RowReader;
+import dev.tuvalu.table.ShardTable;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the pending shards of a {@link RowRead} from this node's copies, where they qualify. Thread-safe. */
+public final class LocalRowReader {
+    /**
+     * A fresh copy that is just below a minimum version is about to reach it; waiting is cheaper than asking a peer.
+     */
+    private static final Duration MAX_VERSION_WAIT = Duration.ofMillis(15);
+
+    private static final int MAX_WAITING_READS = 4096;
+
+    /** One thread's reusable buffers. */
+    private static final class Scratch {
+        final RowReader reader = new RowReader();
+        final @Nullable ShardTable[] tables;
+        final long[] versions;
+        final long[] ageNanos;
+        final boolean[] reflectsToken;
+
+        Scratch(int shardCount) {
+            tables = new ShardTable[shardCount];
+            versions = new long[shardCount];
+            ageNanos = new long[shardCount];
+            reflectsToken = new boolean[shardCount];
+        }
+    }
+
+    private final NodeContext context;
+    private final ShardStore store;
+    private final IntFunction<FreshnessProof> proofs;
+    private final Supplier<Duration> maxLag;
+    private final AtomicInteger waitingReadCount = new AtomicInteger();
+
+    @SuppressWarnings("ThreadLocalUsage") // The buffers depend on this node's schema.
+    private final ThreadLocal<Scratch> scratches;
+
+    public LocalRowReader(
+            NodeContext context, ShardStore store, IntFunction<FreshnessProof> proofs, Supplier<Duration> maxLag) {
+        this.context = context;
+        this.store = store;
+        this.proofs = proofs;
+        this.maxLag = maxLag;
+        this.scratches =
+                ThreadLocal.withInitial(() -> new Scratch(context.schema().shardCount()));
+    }
+
+    /**
+     * Runs {@code continuation} once the fresh local copies have reached the read's token and minimum versions or the
+     * wait has expired: on the calling thread when there is nothing to wait for, and on {@code loop} otherwise. When
+     * too many reads are waiting already, it fails {@code result} with {@code OVERLOADED} instead.
+     */
+    public void awaitCopies(RowRead read, EventLoop loop, CompletableFuture<?> result, Runnable continuation) {
+        CompletableFuture<Boolean> wait = findWait(read);
+        if (wait == null) {
+            continuation.run();
+        } else if (waitingReadCount.incrementAndGet() > MAX_WAITING_READS) {
+            waitingReadCount.decrementAndGet();
+            result.completeExceptionally(new TuvaluException(
+                    ErrorCode.OVERLOADED,
+                    "More than %d requests are waiting for min_token".formatted(MAX_WAITING_READS)));
+        } else {
+            continueAfter(wait, read, loop, continuation);
+        }
+    }
+
+    /** Reads each pending shard whose copy is complete, at its minimum version and, unless {@code allowLag}, fresh. */
+    public void readShards(RowRead read, boolean allowLag) {
+        Scratch scratch = scratches.get();
+        long nowNanos = context.getNanos();
+        BitSet pending = read.getPendingShards();
+        boolean hasTables = false;
+        for (int shard = pending.nextSetBit(0); shard >= 0; shard = pending.nextSetBit(shard + 1)) {
+            FreshnessProof proof = proofs.apply(shard);
+            ShardSnapshot snapshot = store.findSnapshot(shard);
+            if (snapshot == null
+                    || snapshot.version() < Math.max(proof.version(), read.getMinVersion(shard))
+                    || (!allowLag && isLagging(proof, nowNanos))) {
+                continue;
+            }
+            long ageNanos = nowNanos - proof.ageProvedNanos();
+            boolean reflectsToken = read.getOptions().minToken().isCoveredBy(snapshot.watermarks());
+            if (snapshot.table() == null) {
+                read.setNetwork(snapshot.network(), snapshot.encodedNetwork());
+                read.resolveShard(shard, snapshot.version(), ageNanos, reflectsToken);
+            } else {
+                scratch.tables[shard] = snapshot.table();
+                scratch.ageNanos[shard] = ageNanos;
+                scratch.reflectsToken[shard] = reflectsToken;
+                hasTables = true;
+            }
+        }
+        if (hasTables) {
+            readTables(read, scratch);
+        }
+    }
+
+    /** Returns whether the node has a complete copy of the shard that is not used because of its lag. */
+    public boolean hasLaggingCopy(int shard) {
+        return store.findSnapshot(shard) != null && isLagging(proofs.apply(shard), context.getNanos());
+    }
+
+    private static void readTables(RowRead read, Scratch scratch) {
+        scratch.reader.readRows(
+                scratch.tables,
+                read.getKeys(),
+                read.getRows(),
+                scratch.versions,
+                read.getOptions().withEventCounts());
+        for (int shard = 0; shard < scratch.tables.length; shard++) {
+            // A negative version means that the table was closed during the read; the shard stays pending.
+            if (scratch.tables[shard] != null && scratch.versions[shard] >= 0) {
+                read.resolveShard(
+                        shard, scratch.versions[shard], scratch.ageNanos[shard], scratch.reflectsToken[shard]);
+            }
+            scratch.tables[shard] = null;
+        }
+    }
+
+    private void continueAfter(CompletableFuture<Boolean> wait, RowRead read, EventLoop loop, Runnable continuation) {
+        Runnable checkAgain = () -> {
+            CompletableFuture<Boolean> next = findWait(read);
+            if (next == null) {
+                waitingReadCount.decrementAndGet();
+                continuation.run();
+            } else {
+                continueAfter(next, read, loop, continuation);
+            }
+        };
+        loop.onComplete(wait, reached -> checkAgain.run(), error -> checkAgain.run());
+    }
+
+    /** Starts waiting for the first fresh copy that is behind the read; returns null when no wait is left. */
+    private @Nullable CompletableFuture<Boolean> findWait(RowRead read) {
+        long nowNanos = context.getNanos();
+        Token token = read.getOptions().minToken();
+        BitSet pending = read.getPendingShards();
+        for (int shard = pending.nextSetBit(0); shard >= 0; shard = pending.nextSetBit(shard + 1)) {
+            ShardCopy copy = store.findCopy(shard);
+            ShardSnapshot snapshot = copy == null ? null : copy.getSnapshot();
+            if (copy == null || snapshot == null) {
+                continue;
+            }
+            long minVersion = read.getMinVersion(shard);
+            boolean reflectsToken = token.isCoveredBy(snapshot.watermarks());
+            if ((reflectsToken && snapshot.version() >= minVersion) || isLagging(proofs.apply(shard), nowNanos)) {
+                continue;
+            }
+            Duration tokenWait = read.getRemainingWait(read.getOptions().maxWait(), nowNanos);
+            if (!reflectsToken && tokenWait.isPositive()) {
+                return copy.awaitSnapshot(next -> token.isCoveredBy(next.watermarks()), tokenWait);
+            }
+            Duration versionWait = read.getRemainingWait(MAX_VERSION_WAIT, nowNanos);
+            if (snapshot.version() < minVersion && versionWait.isPositive()) {
+                return copy.awaitSnapshot(next -> next.version() >= minVersion, versionWait);
+            }
+        }
+        return null;
+    }
+
+    private boolean isLagging(FreshnessProof proof, long nowNanos) {
+        return nowNanos - proof.lagProvedNanos() > maxLag.get().toNanos();
+    }
+}

@@ -1,0 +1,182 @@
+package dev.tuvalu.shard.read;
+
+import com.google.common.collect.Comparators;
+import com.google.common.collect.ImmutableList;
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.RetryBudget;
+import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.core.cluster.Cluster;
+import dev.tuvalu.core.proto.Member;
+import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.shard.PeerPenalties;
+import dev.tuvalu.shard.ShardMethods;
+import dev.tuvalu.shard.proto.ReadRowsRequest;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the pending shards of a {@link RowRead} from other nodes, with one call per peer.
+ *
+ * <p>When a call fails or outlasts the hedge delay within the {@link RetryBudget}, its shards are requested from their next peers as well, and the
+ * first response supplies each shard. Peers that failed recently or have a late call are tried last. Confined to its loop.
+ */
+public final class PeerRowReader {
+    private static final int MAX_ATTEMPTS_PER_SHARD = 4;
+    private static final int MAX_HEDGE_BURST = 20;
+    private static final int MIN_HEDGES_PER_SECOND = 20;
+
+    /** A paused peer looks like one that waits for a token, but a token is normally reflected within this time. */
+    private static final Duration MAX_UNHEDGED_WAIT = Duration.ofMillis(500);
+
+    /** Whom a read may ask, and for what. */
+    public enum Mode {
+        /** Fresh copies, on any peer. */
+        FRESH,
+        /** Fresh copies, on ready peers that have not failed recently; for a read that has a fallback. */
+        FRESH_IF_HEALTHY,
+        /** Lagging copies too. */
+        ANY
+    }
+
+    private final EventLoop loop;
+    private final Cluster cluster;
+    private final IntFunction<List<String>> peersByShard;
+    private final Duration hedgeDelay;
+    private final Duration callTimeout;
+    private final PeerPenalties penalties;
+    private final RetryBudget hedgeBudget;
+
+    /** Creates a reader; {@code peersByShard} lists the holders of a shard, the preferred one first. */
+    public PeerRowReader(
+            EventLoop loop,
+            Cluster cluster,
+            IntFunction<List<String>> peersByShard,
+            Duration hedgeDelay,
+            Duration callTimeout) {
+        this.loop = loop;
+        this.cluster = cluster;
+        this.peersByShard = peersByShard;
+        this.hedgeDelay = hedgeDelay;
+        this.callTimeout = callTimeout;
+        this.penalties = new PeerPenalties(loop::getNanos, Duration.ofSeconds(1));
+        this.hedgeBudget = new RetryBudget(MAX_HEDGE_BURST, MIN_HEDGES_PER_SECOND, loop::getNanos);
+    }
+
+    /**
+     * Calls {@code onFinished} once, when no shard is pending or no peer is left to ask. Its argument tells whether a
+     * peer refused because its copy lags. The read is not touched afterwards.
+     */
+    public void readShards(RowRead read, Mode mode, Consumer<Boolean> onFinished) {
+        var operation = new Operation(read, mode, onFinished);
+        operation.requestShards(read.getPendingShards(), List.of());
+        operation.finishIfDone();
+    }
+
+    private final class Operation {
+        private final RowRead read;
+        private final Mode mode;
+        private final Consumer<Boolean> onFinished;
+        private int openCallCount;
+        private boolean sawLaggingCopy;
+        private boolean finished;
+
+        Operation(RowRead read, Mode mode, Consumer<Boolean> onFinished) {
+            this.read = read;
+            this.mode = mode;
+            this.onFinished = onFinished;
+        }
+
+        void requestShards(BitSet shards, List<String> askedPeers) {
+            if (finished || askedPeers.size() == MAX_ATTEMPTS_PER_SHARD) {
+                return;
+            }
+            var shardsByPeer = new LinkedHashMap<String, BitSet>();
+            for (int shard = shards.nextSetBit(0); shard >= 0; shard = shards.nextSetBit(shard + 1)) {
+                String peer = read.getPendingShards().get(shard) ? selectPeer(shard, askedPeers) : null;
+                if (peer != null) {
+                    shardsByPeer.computeIfAbsent(peer, name -> new BitSet()).set(shard);
+                }
+            }
+            shardsByPeer.forEach((peer, peerShards) -> callPeer(peer, peerShards, askedPeers));
+        }
+
+        void finishIfDone() {
+            if (!finished && (openCallCount == 0 || read.isComplete())) {
+                finished = true;
+                onFinished.accept(sawLaggingCopy);
+            }
+        }
+
+        private void callPeer(String peer, BitSet shards, List<String> askedPeers) {
+            Duration wait = read.getRemainingWait(read.getOptions().maxWait(), loop.getNanos());
+            int[] keyIndexes = ReadRowsCodec.selectKeys(read, shards);
+            ReadRowsRequest request = ReadRowsCodec.encodeRequest(read, shards, keyIndexes, wait, mode == Mode.ANY);
+            var hasNextAttempt = new AtomicBoolean();
+            Runnable askNextPeers = () -> {
+                if (!hasNextAttempt.getAndSet(true)) {
+                    requestShards(
+                            shards,
+                            ImmutableList.<String>builder()
+                                    .addAll(askedPeers)
+                                    .add(peer)
+                                    .build());
+                }
+            };
+            Duration unhedgedWait = Comparators.min(wait, MAX_UNHEDGED_WAIT);
+            EventLoop.Timer hedgeTimer = loop.schedule(unhedgedWait.plus(hedgeDelay), () -> {
+                if (!finished && hedgeBudget.tryAcquireAttempt()) {
+                    if (unhedgedWait.equals(wait)) {
+                        // The peer is overdue. Later reads avoid it until it answers, so a paused peer needs few
+                        // hedges.
+                        penalties.penalizePeer(peer);
+                    }
+                    askNextPeers.run();
+                }
+            });
+            hedgeBudget.recordCall();
+            openCallCount++;
+            loop.onComplete(
+                    cluster.call(peer, ShardMethods.READ_ROWS, request, wait.plus(callTimeout)),
+                    response -> {
+                        hedgeTimer.cancel();
+                        openCallCount--;
+                        penalties.clearPenalty(peer);
+                        if (!finished) {
+                            ReadRowsCodec.decodeResponse(response, read, shards, keyIndexes);
+                        }
+                        finishIfDone();
+                    },
+                    error -> {
+                        hedgeTimer.cancel();
+                        openCallCount--;
+                        penalties.penalizePeer(peer);
+                        sawLaggingCopy |=
+                                error instanceof TuvaluException failure && failure.getCode() == ErrorCode.STALE;
+                        askNextPeers.run();
+                        finishIfDone();
+                    });
+        }
+
+        private @Nullable String selectPeer(int shard, List<String> askedPeers) {
+            List<String> peers = peersByShard.apply(shard);
+            if (!askedPeers.isEmpty() || mode == Mode.FRESH_IF_HEALTHY) {
+                peers = peers.stream()
+                        .filter(peer ->
+                                !askedPeers.contains(peer) && (mode != Mode.FRESH_IF_HEALTHY || isHealthy(peer)))
+                        .toList();
+            }
+            return penalties.selectPeer(peers);
+        }
+
+        private boolean isHealthy(String peer) {
+            Member member = cluster.getView().findMember(peer);
+            return member != null && member.getReady() && !penalties.isPenalized(peer);
+        }
+    }
+}

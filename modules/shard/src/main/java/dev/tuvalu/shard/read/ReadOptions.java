@@ -1,0 +1,31 @@
+package dev.tuvalu.shard.read;
+
+import dev.tuvalu.api.Limits;
+import dev.tuvalu.api.Token;
+import dev.tuvalu.core.data.Schema;
+import java.time.Duration;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a read treats copies that are behind.
+ *
+ * @param maxWait how long to wait for the copies to reflect {@code minToken}
+ * @param allowStale whether a lagging copy may be read when no fresh one is available
+ */
+public record ReadOptions(Token minToken, Duration maxWait, boolean allowStale, boolean withEventCounts) {
+    public static final ReadOptions DEFAULT = new ReadOptions(Token.EMPTY, Duration.ZERO, false, false);
+
+    /** Returns the options of a public request, whose {@code max_wait_ms} is null when it is not set. */
+    public static ReadOptions parseOptions(
+            Schema schema,
+            String minToken,
+            @Nullable Integer maxWaitMillis,
+            boolean allowStale,
+            boolean withEventCounts) {
+        Token token = Token.parse(minToken, "min_token");
+        token.validatePartitions(schema.partitionCount(), "min_token");
+        int waitMillis = token.isEmpty() ? 0 : Objects.requireNonNullElse(maxWaitMillis, Limits.DEFAULT_WAIT_MILLIS);
+        return new ReadOptions(token, Duration.ofMillis(waitMillis), allowStale, withEventCounts);
+    }
+}

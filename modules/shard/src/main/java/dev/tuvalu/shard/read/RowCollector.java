@@ -1,0 +1,146 @@
+package dev.tuvalu.shard.read;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.core.cluster.Cluster;
+import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.core.runtime.NodeContext;
+import dev.tuvalu.core.runtime.Timing;
+import dev.tuvalu.shard.read.PeerRowReader.Mode;
+import io.micrometer.core.instrument.Counter;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+
+/**
+ * Completes a node's public reads. Each shard comes from the first of these that can supply it at or above its version
+ * floor: the fresh local copy, a fresh peer and, only with {@code allow_stale}, the lagging local copy or a lagging
+ * peer. A read that is entirely local and does not wait finishes on the calling thread. Thread-safe.
+ */
+final class RowCollector {
+    private static final Duration PEER_TIMEOUT = Duration.ofMillis(500);
+
+    /** Beyond this, a read would only wait for the loop, and the waiting reads would exhaust the heap. */
+    private static final int MAX_PEER_READS_PER_LOOP = 64;
+
+    /** Reads that may wait for a token are open for longer without using the loop. */
+    private static final int MAX_WAITING_PEER_READS = 1024;
+
+    private record PeerLoop(EventLoop loop, PeerRowReader reader) {}
+
+    private final NodeContext context;
+    private final LocalRowReader localReader;
+    private final VersionFloors floors;
+    private final Supplier<Duration> maxLag;
+    private final List<PeerLoop> peerLoops;
+    private final Counter peerReads;
+    private final Semaphore peerReadPermits;
+    private final Semaphore waitingPeerReadPermits = new Semaphore(MAX_WAITING_PEER_READS);
+
+    RowCollector(
+            NodeContext context,
+            Cluster cluster,
+            LocalRowReader localReader,
+            VersionFloors floors,
+            IntFunction<List<String>> peersByShard) {
+        this.context = context;
+        this.localReader = localReader;
+        this.floors = floors;
+        this.maxLag = context.liveConfig().followConfig(Timing::getMaxLag);
+        Duration hedgeDelay = context.config().getDuration("serving.hedge_delay");
+        this.peerLoops = context.getModelLoops().stream()
+                .map(loop ->
+                        new PeerLoop(loop, new PeerRowReader(loop, cluster, peersByShard, hedgeDelay, PEER_TIMEOUT)))
+                .toList();
+        this.peerReadPermits = new Semaphore(MAX_PEER_READS_PER_LOOP * peerLoops.size());
+        this.peerReads = Counter.builder("tuvalu.serving.peer.reads")
+                .description("Requests that needed rows from other nodes")
+                .register(context.metrics());
+    }
+
+    /** Performs a read that has begun, and returns the response that {@code buildResponse} makes of it. */
+    <T> CompletableFuture<T> readRows(RowRead read, Supplier<T> buildResponse) {
+        BitSet shards = read.getSelectedShards();
+        for (int shard = shards.nextSetBit(0); shard >= 0; shard = shards.nextSetBit(shard + 1)) {
+            long floor = floors.getFloor(shard);
+            if (floor == VersionFloors.UNKNOWN) {
+                return failedFuture(new TuvaluException(
+                        ErrorCode.UNAVAILABLE,
+                        "Node %s is starting and has not read the head of shard %d".formatted(context.name(), shard)));
+            }
+            read.setMinVersion(shard, floor);
+        }
+        var result = new CompletableFuture<T>();
+        Runnable respond = () -> {
+            for (int shard = shards.nextSetBit(0); shard >= 0; shard = shards.nextSetBit(shard + 1)) {
+                floors.raiseFloor(shard, read.getVersion(shard));
+            }
+            result.complete(buildResponse.get());
+        };
+        PeerLoop peers = peerLoops.get(Math.floorMod(read.getStartNanos() >> 10, peerLoops.size()));
+        localReader.awaitCopies(read, peers.loop(), result, () -> {
+            localReader.readShards(read, false);
+            if (read.isComplete()) {
+                respond.run();
+            } else {
+                admitPeerRead(peers, read, respond, result);
+            }
+        });
+        return result;
+    }
+
+    boolean isStale(RowRead read) {
+        return read.getAgeNanos() > maxLag.get().toNanos();
+    }
+
+    private void admitPeerRead(PeerLoop peers, RowRead read, Runnable respond, CompletableFuture<?> result) {
+        Semaphore permits = read.getOptions().maxWait().isZero() ? peerReadPermits : waitingPeerReadPermits;
+        if (!permits.tryAcquire()) {
+            result.completeExceptionally(new TuvaluException(
+                    ErrorCode.OVERLOADED,
+                    "Node %s has too many requests waiting for its peers".formatted(context.name())));
+            return;
+        }
+        peerReads.increment();
+        peers.loop()
+                .execute(() -> readFromPeers(peers.reader(), read, sawLaggingCopy -> {
+                    permits.release();
+                    if (read.isComplete()) {
+                        respond.run();
+                    } else {
+                        result.completeExceptionally(createFailure(read, sawLaggingCopy));
+                    }
+                }));
+    }
+
+    private void readFromPeers(PeerRowReader peers, RowRead read, Consumer<Boolean> finishRead) {
+        if (!read.getOptions().allowStale()) {
+            peers.readShards(read, Mode.FRESH, finishRead);
+            return;
+        }
+        peers.readShards(read, Mode.FRESH_IF_HEALTHY, sawLaggingCopy -> {
+            localReader.readShards(read, true);
+            peers.readShards(read, Mode.ANY, finishRead);
+        });
+    }
+
+    private TuvaluException createFailure(RowRead read, boolean sawLaggingCopy) {
+        int shard = read.getPendingShards().nextSetBit(0);
+        if (!read.getOptions().allowStale() && (sawLaggingCopy || localReader.hasLaggingCopy(shard))) {
+            return new TuvaluException(
+                    ErrorCode.STALE,
+                    "No reachable copy of shard %d is proved to be within serving.max_lag (%d ms); set allow_stale to read a lagging one"
+                            .formatted(shard, maxLag.get().toMillis()));
+        }
+        return new TuvaluException(
+                ErrorCode.UNAVAILABLE,
+                "No reachable copy has shard %d at version %d or later".formatted(shard, floors.getFloor(shard)));
+    }
+}

@@ -1,0 +1,166 @@
+package dev.tuvalu.shard.read;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.protobuf.ByteString;
+import dev.tuvalu.core.data.KeyBatch;
+import dev.tuvalu.core.data.RowBatch;
+import dev.tuvalu.core.data.Schema;
+import dev.tuvalu.model.DenseNetwork;
+import dev.tuvalu.model.ModelSettings;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One read of rows from several shards, each at one version: the query, its progress and its result. A shard is pending
+ * until one copy, local or remote, has supplied all of its rows. Reusable; used by one thread at a time.
+ */
+public final class RowRead {
+    private final Schema schema;
+    private final int shardCount;
+    private final KeyBatch keys;
+    private final RowBatch rows;
+    private final BitSet selectedShards = new BitSet();
+    private final BitSet pendingShards = new BitSet();
+    private final long[] minVersions;
+    private final long[] versions;
+    private int[] keyShards = new int[0];
+    private ReadOptions options = ReadOptions.DEFAULT;
+    private long startNanos;
+    private long ageNanos;
+    private boolean tokenReflected;
+    private @Nullable DenseNetwork network;
+    private ByteString encodedNetwork = ByteString.EMPTY;
+
+    public RowRead(Schema schema) {
+        this(schema, new KeyBatch(), new RowBatch(schema.dimension()));
+    }
+
+    public RowRead(Schema schema, KeyBatch keys, RowBatch rows) {
+        this.schema = schema;
+        this.shardCount = schema.shardCount();
+        this.keys = keys;
+        this.rows = rows;
+        this.minVersions = new long[shardCount + 1];
+        this.versions = new long[shardCount + 1];
+    }
+
+    /** Starts a read of the current keys: each of their shards becomes pending, with no minimum version. */
+    public void begin(ReadOptions newOptions, boolean withDenseNetwork, long nowNanos) {
+        int keyCount = keys.getSize();
+        rows.reserveRows(keyCount);
+        if (keyShards.length < keyCount) {
+            keyShards = new int[Math.max(keyCount, keyShards.length * 2)];
+        }
+        Arrays.fill(minVersions, 0);
+        Arrays.fill(versions, 0);
+        for (int index = 0; index < keyCount; index++) {
+            int shard = keys.getShard(index, shardCount);
+            keyShards[index] = shard;
+            versions[shard] = 1;
+        }
+        selectedShards.clear();
+        for (int shard = 0; shard < shardCount; shard++) {
+            selectedShards.set(shard, versions[shard] != 0);
+        }
+        selectedShards.set(shardCount, withDenseNetwork);
+        pendingShards.clear();
+        pendingShards.or(selectedShards);
+        options = newOptions;
+        startNanos = nowNanos;
+        ageNanos = 0;
+        tokenReflected = true;
+        network = null;
+    }
+
+    public KeyBatch getKeys() {
+        return keys;
+    }
+
+    public RowBatch getRows() {
+        return rows;
+    }
+
+    public ReadOptions getOptions() {
+        return options;
+    }
+
+    /** Returns the shards of this read. The caller must not modify the set. */
+    public BitSet getSelectedShards() {
+        return selectedShards;
+    }
+
+    /** Returns the shards that have not been read. The caller must not modify the set. */
+    public BitSet getPendingShards() {
+        return pendingShards;
+    }
+
+    public boolean isComplete() {
+        return pendingShards.isEmpty();
+    }
+
+    public long getStartNanos() {
+        return startNanos;
+    }
+
+    public int getKeyShard(int index) {
+        return keyShards[index];
+    }
+
+    public void setMinVersion(int shard, long version) {
+        minVersions[shard] = version;
+    }
+
+    public long getVersion(int shard) {
+        return versions[shard];
+    }
+
+    /** Returns the highest age of any copy that was read. */
+    public long getAgeNanos() {
+        return ageNanos;
+    }
+
+    public boolean isTokenReflected() {
+        return tokenReflected;
+    }
+
+    public DenseNetwork getNetwork(ModelSettings settings) {
+        if (network == null) {
+            network = DenseNetwork.decode(schema, settings, encodedNetwork);
+        }
+        return network;
+    }
+
+    ByteString getEncodedNetwork() {
+        return encodedNetwork;
+    }
+
+    void setNetwork(@Nullable DenseNetwork decoded, ByteString encoded) {
+        network = decoded;
+        encodedNetwork = encoded;
+    }
+
+    long getMinVersion(int shard) {
+        return minVersions[shard];
+    }
+
+    /** Returns what is left of {@code limit}, counted from the start of the read. */
+    Duration getRemainingWait(Duration limit, long nowNanos) {
+        return Duration.ofNanos(Math.max(0, limit.toNanos() - (nowNanos - startNanos)));
+    }
+
+    void resolveShard(int shard, long version, long shardAgeNanos, boolean reflectsToken) {
+        checkState(
+                version >= minVersions[shard],
+                "Version regression: shard=%s, version=%s, minVersion=%s",
+                shard,
+                version,
+                minVersions[shard]);
+        pendingShards.clear(shard);
+        versions[shard] = version;
+        ageNanos = Math.max(ageNanos, shardAgeNanos);
+        tokenReflected &= reflectsToken;
+    }
+}

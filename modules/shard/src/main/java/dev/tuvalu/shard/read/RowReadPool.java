@@ -1,0 +1,37 @@
+package dev.tuvalu.shard.read;
+
+import dev.tuvalu.core.data.Schema;
+import java.util.Deque;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Reuses the buffers of finished reads, most recently used first so that they are still cached. Thread-safe. */
+public final class RowReadPool {
+    private static final int MAX_IDLE_READS = 64;
+
+    private final Schema schema;
+    private final Deque<RowRead> idleReads = new ConcurrentLinkedDeque<>();
+    private final AtomicInteger idleCount = new AtomicInteger();
+
+    public RowReadPool(Schema schema) {
+        this.schema = schema;
+    }
+
+    /** Returns a read without keys. */
+    public RowRead acquireRead() {
+        RowRead read = idleReads.pollFirst();
+        if (read == null) {
+            return new RowRead(schema);
+        }
+        idleCount.decrementAndGet();
+        read.getKeys().clear();
+        return read;
+    }
+
+    public void releaseRead(RowRead read) {
+        if (idleCount.get() < MAX_IDLE_READS) {
+            idleCount.incrementAndGet();
+            idleReads.addFirst(read);
+        }
+    }
+}

@@ -1,0 +1,50 @@
+package dev.tuvalu.shard.read;
+
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.core.runtime.NodeContext;
+import dev.tuvalu.shard.ShardMethods;
+import dev.tuvalu.shard.proto.ReadRowsRequest;
+import dev.tuvalu.shard.proto.ReadRowsResponse;
+import java.util.concurrent.CompletableFuture;
+
+/** Answers other nodes' reads from this node's copies: all of the requested shards, or none. */
+public final class RowServer {
+    private final NodeContext context;
+    private final LocalRowReader reader;
+    private final EventLoop loop;
+    private final RowReadPool pool;
+
+    private RowServer(NodeContext context, LocalRowReader reader, EventLoop loop) {
+        this.context = context;
+        this.reader = reader;
+        this.loop = loop;
+        this.pool = new RowReadPool(context.schema());
+    }
+
+    /** Registers the handler. Reads that had to wait continue on {@code loop}. */
+    public static void registerHandler(NodeContext context, LocalRowReader reader, EventLoop loop) {
+        context.transport().register(ShardMethods.READ_ROWS, new RowServer(context, reader, loop)::readRows);
+    }
+
+    private CompletableFuture<ReadRowsResponse> readRows(ReadRowsRequest request) {
+        int denseShard = context.schema().getDenseShard();
+        RowRead read = pool.acquireRead();
+        ReadRowsCodec.decodeRequest(request, read, denseShard, context.getNanos());
+        var result = new CompletableFuture<ReadRowsResponse>();
+        reader.awaitCopies(read, loop, result, () -> {
+            reader.readShards(read, request.getAllowStale());
+            int missingShard = read.getPendingShards().nextSetBit(0);
+            if (missingShard < 0) {
+                result.complete(ReadRowsCodec.encodeResponse(read, denseShard));
+            } else {
+                result.completeExceptionally(new TuvaluException(
+                        reader.hasLaggingCopy(missingShard) ? ErrorCode.STALE : ErrorCode.UNAVAILABLE,
+                        "Node %s has no current copy of shard %d".formatted(context.name(), missingShard)));
+            }
+            pool.releaseRead(read);
+        });
+        return result;
+    }
+}

@@ -1,0 +1,80 @@
+package dev.tuvalu.shard.replication;
+
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.core.runtime.NodeContext;
+import dev.tuvalu.shard.ShardMethods;
+import dev.tuvalu.shard.ShardSettings;
+import dev.tuvalu.shard.ShardStore;
+import dev.tuvalu.shard.proto.FetchSegmentsRequest;
+import dev.tuvalu.shard.proto.SegmentChunk;
+import io.micrometer.core.instrument.Counter;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Serves snapshot segments at a limited rate. A shard admits few receivers at a time, so a mass restart proceeds in
+ * waves in which each finished receiver becomes a donor.
+ */
+public final class SegmentDonor {
+    private static final int MAX_RECEIVERS_PER_SHARD = 2;
+
+    /** A longer queue could outlast the receivers' timeout, whose retries would lengthen it further. Standbys get twice this. */
+    private static final long MAX_QUEUE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private final ShardStore store;
+    private final long bytesPerSecond;
+    private final Counter sentBytes;
+    private final ShardLeases leases = new ShardLeases(MAX_RECEIVERS_PER_SHARD);
+    private final AtomicLong nextSendNanos;
+
+    private SegmentDonor(NodeContext context, ShardStore store) {
+        this.store = store;
+        this.bytesPerSecond = ShardSettings.fromConfig(context.config()).donorBytesPerSecond();
+        this.sentBytes = Counter.builder("tuvalu.catch.up.sent")
+                .description("Size of the snapshot segments sent to loading peers")
+                .baseUnit("bytes")
+                .register(context.metrics());
+        this.nextSendNanos = new AtomicLong(context.getNanos());
+    }
+
+    public static void registerHandler(NodeContext context, ShardStore store) {
+        var donor = new SegmentDonor(context, store);
+        context.transport().register(ShardMethods.FETCH_SEGMENTS, donor::fetchSegments);
+    }
+
+    private CompletableFuture<SegmentChunk> fetchSegments(FetchSegmentsRequest request) {
+        return store.runOnCopy(request.getShard(), (copy, result) -> {
+            long nowNanos = copy.getLoop().getNanos();
+            if (!copy.isComplete() || (request.getWithOptimizer() && !copy.hasOptimizerState())) {
+                result.completeExceptionally(
+                        new TuvaluException(ErrorCode.UNAVAILABLE, "No complete copy: shard=" + request.getShard()));
+            } else if (nextSendNanos.get() - nowNanos > (request.getWithOptimizer() ? 2 : 1) * MAX_QUEUE_NANOS) {
+                result.completeExceptionally(
+                        new TuvaluException(ErrorCode.OVERLOADED, "Earlier requests use all of catch_up.donor_rate"));
+            } else if (!leases.tryAcquireLease(request.getShard(), request.getReceiver(), nowNanos)
+                    // A standby has no other donor, and it protects the shard's availability.
+                    && !request.getWithOptimizer()) {
+                result.completeExceptionally(leases.createRefusal(request.getShard()));
+            } else {
+                SegmentChunk chunk = copy.exportChunk(
+                        request.getFirstSegment(),
+                        Math.min(request.getEndSegment(), request.getFirstSegment() + request.getMaxSegments()),
+                        request.getWithOptimizer());
+                long sendNanos = reserveSendTime(nowNanos, chunk.getSerializedSize());
+                if (chunk.getSegmentsCount() == request.getEndSegment() - request.getFirstSegment()) {
+                    leases.releaseLease(request.getShard(), request.getReceiver());
+                }
+                sentBytes.increment(chunk.getSerializedSize());
+                copy.getLoop().scheduleAt(sendNanos, () -> result.complete(chunk));
+            }
+        });
+    }
+
+    private long reserveSendTime(long nowNanos, int sizeBytes) {
+        long durationNanos = TimeUnit.SECONDS.toNanos(sizeBytes) / bytesPerSecond;
+        return nextSendNanos.updateAndGet(next -> (next - nowNanos > 0 ? next : nowNanos) + durationNanos)
+                - durationNanos;
+    }
+}

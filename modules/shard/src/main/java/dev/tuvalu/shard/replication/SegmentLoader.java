@@ -1,0 +1,115 @@
+package dev.tuvalu.shard.replication;
+
+import dev.tuvalu.core.cluster.Cluster;
+import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.shard.PeerPenalties;
+import dev.tuvalu.shard.ShardCopy;
+import dev.tuvalu.shard.ShardMethods;
+import dev.tuvalu.shard.proto.FetchSegmentsRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Fills a loading copy from donors while its follower applies live steps, so no backlog builds up however long the
+ * transfer takes. The segments are split into ranges; each range has one request in flight and keeps its donor until
+ * that donor fails. Chunks shrink while they are slow, so that they do not queue in front of the live steps. Confined to the copy's loop.
+ */
+final class SegmentLoader {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SegmentLoader.class);
+    private static final int RANGE_COUNT = 3;
+    private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+
+    private static final Duration TARGET_CHUNK_LATENCY = Duration.ofMillis(250);
+
+    private final ShardCopy copy;
+    private final EventLoop scope;
+    private final Cluster cluster;
+    private final String receiver;
+    private final Supplier<FollowRoute> route;
+    private final PeerPenalties penalties;
+    private int maxChunkSegments = 1;
+
+    /** Creates a loader that runs until the copy is complete or {@code scope} is cancelled. */
+    SegmentLoader(ShardCopy copy, EventLoop scope, Cluster cluster, String receiver, Supplier<FollowRoute> route) {
+        this.copy = copy;
+        this.scope = scope;
+        this.cluster = cluster;
+        this.receiver = receiver;
+        this.route = route;
+        this.penalties = new PeerPenalties(copy.getLoop()::getNanos, Duration.ofSeconds(1));
+    }
+
+    void start() {
+        LOGGER.info("Loading a snapshot: shard={}, version={}", copy.getShard(), copy.getVersion());
+        int segmentCount = copy.getState().getSegmentCount();
+        for (int range = 0; range < RANGE_COUNT; range++) {
+            fetchSegments(segmentCount * range / RANGE_COUNT, segmentCount * (range + 1) / RANGE_COUNT, selectDonor());
+        }
+    }
+
+    private void fetchSegments(int firstSegment, int endSegment, String donor) {
+        if (!isLoading() || firstSegment == endSegment) {
+            return;
+        }
+        if (!copy.getMemoryGuard().permitsCopy()) {
+            // The follower discards the copy at its next step, unless memory has been freed by then.
+            scope.schedule(RETRY_DELAY, () -> fetchSegments(firstSegment, endSegment, donor));
+            return;
+        }
+        var request = FetchSegmentsRequest.newBuilder()
+                .setShard(copy.getShard())
+                .setFirstSegment(firstSegment)
+                .setEndSegment(endSegment)
+                .setMaxSegments(maxChunkSegments)
+                .setWithOptimizer(copy.hasOptimizerState())
+                .setReceiver(receiver)
+                .build();
+        Runnable retry = () -> {
+            penalties.penalizePeer(donor);
+            scope.schedule(RETRY_DELAY, () -> fetchSegments(firstSegment, endSegment, selectDonor()));
+        };
+        long sentNanos = scope.getNanos();
+        ShardCopy.Transfer transfer = copy.beginTransfer();
+        scope.onComplete(
+                cluster.call(donor, ShardMethods.FETCH_SEGMENTS, request, FETCH_TIMEOUT),
+                chunk -> {
+                    transfer.close();
+                    boolean isSlow = scope.getNanos() - sentNanos > TARGET_CHUNK_LATENCY.toNanos();
+                    maxChunkSegments = isSlow
+                            ? Math.max(1, maxChunkSegments / 2)
+                            : Math.max(maxChunkSegments, 2 * chunk.getSegmentsCount());
+                    if (isLoading() && transfer.importChunk(chunk)) {
+                        fetchSegments(firstSegment + chunk.getSegmentsCount(), endSegment, donor);
+                    } else {
+                        retry.run();
+                    }
+                },
+                error -> {
+                    transfer.close();
+                    retry.run();
+                });
+    }
+
+    /** The steps of one range's transfer can also bring forward a chunk that another range has rejected as too old. */
+    private boolean isLoading() {
+        return !copy.isComplete();
+    }
+
+    /** Picks at random within the best tier that has a donor without a penalty; the empty name when none exists. */
+    private String selectDonor() {
+        var ordered = new ArrayList<String>();
+        for (List<String> tier : route.get().donors()) {
+            var shuffled = new ArrayList<>(tier);
+            Collections.shuffle(shuffled, copy.getLoop().getRandom());
+            ordered.addAll(shuffled);
+        }
+        return Objects.requireNonNullElse(penalties.selectPeer(ordered), "");
+    }
+}

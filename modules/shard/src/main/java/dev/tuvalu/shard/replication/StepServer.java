@@ -1,0 +1,33 @@
+package dev.tuvalu.shard.replication;
+
+import dev.tuvalu.core.runtime.ClosedStream;
+import dev.tuvalu.core.runtime.StreamListener;
+import dev.tuvalu.core.runtime.Transport;
+import dev.tuvalu.shard.ShardCopy;
+import dev.tuvalu.shard.ShardMethods;
+import dev.tuvalu.shard.StepPublisher;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Connects the streams of followers to the {@link StepPublisher} of each copy. */
+public final class StepServer {
+    private StepServer() {}
+
+    /** Registers the acceptor. A follower of a shard without a copy here turns to another source or to the delta log. */
+    public static void registerAcceptor(Transport transport, IntFunction<@Nullable ShardCopy> findCopy) {
+        transport.registerStream(ShardMethods.FOLLOW_STEPS, (request, stream) -> {
+            ShardCopy copy = findCopy.apply(request.getShard());
+            if (copy == null) {
+                stream.send(StepPublisher.NOT_IN_MEMORY);
+                return new ClosedStream<>();
+            }
+            StepPublisher publisher = copy.getPublisher();
+            var subscriber = new StepPublisher.Subscriber(request, stream);
+            copy.getLoop().execute(() -> publisher.addSubscriber(subscriber));
+            return StreamListener.runOnLoop(
+                    copy.getLoop(),
+                    credit -> publisher.addCredit(subscriber, credit),
+                    _ -> publisher.removeSubscriber(subscriber));
+        });
+    }
+}

@@ -1,0 +1,41 @@
+package dev.tuvalu.shard.replication;
+
+import dev.tuvalu.core.runtime.FreshnessStage;
+import dev.tuvalu.shard.ShardCopy;
+import dev.tuvalu.shard.proto.Step;
+import dev.tuvalu.shard.proto.StepMessage;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Times the relaying and applying of one follower's steps. A step's age is a sum of durations on single clocks, with half
+ * of the latest round trip for each hop, so the offsets between machines' clocks do not affect it.
+ */
+final class StepTimers {
+    private final Timer relayTimer;
+    private final Timer applyTimer;
+    private long transitNanos;
+
+    StepTimers(MeterRegistry metrics) {
+        this.relayTimer = FreshnessStage.RELAY.createTimer(metrics);
+        this.applyTimer = FreshnessStage.APPLY.createTimer(metrics);
+    }
+
+    /** Adds the message's steps to the copy. */
+    void addSteps(StepMessage message, ShardCopy copy) {
+        long arrivalNanos = copy.getLoop().getNanos();
+        if (message.hasEchoNanos()) {
+            transitNanos = Math.max(0, arrivalNanos - message.getEchoNanos()) / 2;
+        }
+        for (int index = 0; index < message.getStepsCount(); index++) {
+            Step step = message.getSteps(index);
+            long ageNanos = transitNanos + TimeUnit.MICROSECONDS.toNanos(message.getStepAgeMicros(index));
+            copy.addStep(step, arrivalNanos - ageNanos);
+            if (copy.isComplete() && !step.getRows().isEmpty()) {
+                relayTimer.record(ageNanos, TimeUnit.NANOSECONDS);
+                applyTimer.record(copy.getLoop().getNanos() - arrivalNanos, TimeUnit.NANOSECONDS);
+            }
+        }
+    }
+}

@@ -1,0 +1,124 @@
+package dev.tuvalu.shard.read;
+
+import static java.time.Duration.ofMillis;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.core.cluster.Cluster;
+import dev.tuvalu.core.cluster.ClusterView;
+import dev.tuvalu.core.proto.Member;
+import dev.tuvalu.core.runtime.NodeContext;
+import dev.tuvalu.shard.ShardMethods;
+import dev.tuvalu.shard.TestNodes;
+import dev.tuvalu.shard.proto.ReadRowsRequest;
+import dev.tuvalu.shard.proto.ReadRowsResponse;
+import dev.tuvalu.shard.read.PeerRowReader.Mode;
+import dev.tuvalu.testkit.Simulator;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class PeerRowReaderTest {
+    private static final Duration HEDGE_DELAY = ofMillis(10);
+
+    private final Simulator simulator = new Simulator(1);
+    private final NodeContext context = TestNodes.startNode(simulator, "reader");
+    private final Cluster cluster = new Cluster(context.transport());
+    private final List<String> peers = new ArrayList<>();
+    private final List<String> calledPeers = new ArrayList<>();
+    private final List<Boolean> outcomes = new ArrayList<>();
+    private final PeerRowReader reader =
+            new PeerRowReader(context.controlLoop(), cluster, _ -> peers, HEDGE_DELAY, ofMillis(500));
+
+    @Test
+    void readsEveryShardOfOnePeerInOneCall() {
+        addPeer("first", Duration.ZERO, 7);
+        addPeer("second", Duration.ZERO, 8);
+
+        RowRead read = readShards(Mode.FRESH);
+
+        assertThat(List.of(read.getVersion(0), read.getVersion(1))).containsExactly(7L, 7L);
+        assertThat(calledPeers).containsExactly("first");
+    }
+
+    @Test
+    void hedgesASlowPeerAndIgnoresItsLateResponse() {
+        addPeer("slow", ofMillis(100), 7);
+        addPeer("fast", Duration.ZERO, 8);
+
+        RowRead read = readShards(Mode.FRESH);
+
+        assertThat(read.getVersion(0)).isEqualTo(8);
+        assertThat(outcomes).containsExactly(false);
+    }
+
+    @Test
+    void asksAPeerLastAfterItHasFailed() {
+        addPeer("failing", _ -> failedFuture(new TuvaluException(ErrorCode.UNAVAILABLE, "No copy")));
+        addPeer("healthy", Duration.ZERO, 8);
+
+        readShards(Mode.FRESH);
+        readShards(Mode.FRESH);
+
+        assertThat(calledPeers).containsExactly("failing", "healthy", "healthy");
+    }
+
+    @Test
+    void reportsALaggingCopyWhenNoPeerIsLeft() {
+        addPeer("lagging", _ -> failedFuture(new TuvaluException(ErrorCode.STALE, "Lagging")));
+
+        assertThat(readShards(Mode.FRESH).isComplete()).isFalse();
+        assertThat(outcomes).containsExactly(true);
+    }
+
+    @Test
+    void readWithAFallbackSkipsPeersThatAreNotReady() {
+        addPeer("starting", Duration.ZERO, 7);
+
+        assertThat(readShards(Mode.FRESH_IF_HEALTHY).isComplete()).isFalse();
+        assertThat(calledPeers).isEmpty();
+    }
+
+    private RowRead readShards(Mode mode) {
+        var read = new RowRead(context.schema());
+        LongStream.range(0, 16).forEach(id -> read.getKeys().add(0, id));
+        read.begin(ReadOptions.DEFAULT, false, context.getNanos());
+        reader.readShards(read, mode, outcomes::add);
+        simulator.runFor(ofMillis(200));
+        return read;
+    }
+
+    /** Adds a peer at which every row is absent. */
+    private void addPeer(String name, Duration delay, long version) {
+        addPeer(name, request -> {
+            var response = new CompletableFuture<ReadRowsResponse>();
+            simulator.schedule(
+                    delay,
+                    () -> response.complete(ReadRowsResponse.newBuilder()
+                            .addAllVersions(Collections.nCopies(request.getShardsCount(), version))
+                            .setPresence(ByteString.copyFrom(
+                                    new byte[request.getFeatures().size()]))
+                            .build()));
+            return response;
+        });
+    }
+
+    private void addPeer(String name, Function<ReadRowsRequest, CompletableFuture<ReadRowsResponse>> handler) {
+        TestNodes.startNode(simulator, name).transport().register(ShardMethods.READ_ROWS, request -> {
+            calledPeers.add(name);
+            return handler.apply(request);
+        });
+        peers.add(name);
+        Member member = Member.newBuilder().setName(name).setAddress(name).build();
+        cluster.updateView(new ClusterView(
+                cluster.getView().getPlacement().toBuilder().addMembers(member).build()));
+    }
+}

@@ -1,0 +1,111 @@
+package dev.tuvalu.shard.replication;
+
+import static java.time.Duration.ofMillis;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.tuvalu.core.cluster.Cluster;
+import dev.tuvalu.core.cluster.ClusterView;
+import dev.tuvalu.core.proto.Member;
+import dev.tuvalu.core.proto.Placement;
+import dev.tuvalu.core.runtime.ClosedStream;
+import dev.tuvalu.core.runtime.MessageStream;
+import dev.tuvalu.core.runtime.NodeContext;
+import dev.tuvalu.shard.ShardCopy;
+import dev.tuvalu.shard.ShardFormat;
+import dev.tuvalu.shard.ShardMethods;
+import dev.tuvalu.shard.ShardStore;
+import dev.tuvalu.shard.TestNodes;
+import dev.tuvalu.shard.proto.SegmentChunk;
+import dev.tuvalu.shard.proto.Step;
+import dev.tuvalu.shard.proto.StepMessage;
+import dev.tuvalu.table.TableMemory;
+import dev.tuvalu.testkit.Simulator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class ShardFollowerTest {
+    private static final Step FIRST_STEP = Step.newBuilder()
+            .setFormatVersion(ShardFormat.VERSION)
+            .setVersion(1)
+            .addWatermarks(0)
+            .build();
+
+    private final Simulator simulator = new Simulator(1);
+    private final NodeContext owner = TestNodes.startNode(simulator, "owner");
+    private final NodeContext replica = TestNodes.startNode(simulator, "replica");
+
+    @Test
+    void ignoresSegmentsThatArriveAfterItsCompleteCopyWasRemoved() {
+        ShardCopy ownerCopy = new ShardStore(owner, new TableMemory(), false).addCopy(0);
+        ownerCopy.beginEmpty();
+        ownerCopy.addStep(FIRST_STEP);
+        SegmentChunk chunk = ownerCopy.exportChunk(0, 2, false);
+        var lateResponse = new CompletableFuture<SegmentChunk>();
+        owner.transport().register(ShardMethods.FETCH_SEGMENTS, _ -> lateResponse);
+        ShardCopy copy = new ShardStore(replica, new TableMemory(), false).addCopy(0);
+        ShardFollower follower = startFollower(copy);
+        assertThat(copy.beginTransfer().importChunk(chunk)).isTrue();
+        assertThat(copy.isComplete()).isTrue();
+
+        follower.stop();
+        copy.discardState();
+        lateResponse.complete(chunk);
+        simulator.runFor(ofMillis(500));
+
+        assertThat(copy.isUnset()).isTrue();
+    }
+
+    @Test
+    void stepAgeIsItsAgeAtTheSourcePlusHalfOfTheRoundTrip() {
+        ShardCopy copy = new ShardStore(replica, new TableMemory(), false).addCopy(0);
+        copy.beginEmpty();
+        CompletableFuture<MessageStream<StepMessage>> stream = acceptFollower();
+        long requestNanos = replica.getNanos();
+        followOwner(copy);
+
+        long responseNanos = replica.getNanos();
+        stream.join()
+                .send(StepMessage.newBuilder()
+                        .addSteps(FIRST_STEP)
+                        .addStepAgeMicros(7_000)
+                        .setEchoNanos(requestNanos + 60_000_000)
+                        .build());
+        simulator.runFor(ofMillis(50));
+
+        long commitNanos = copy.getWindow().readEntries(0, 1).getFirst().commitNanos();
+        assertThat((responseNanos - commitNanos) / 1e6).isCloseTo(7 + (100 - 60) / 2.0, within(2.0));
+    }
+
+    /** Follows an owner that has one step, until the follower has requested its segments. */
+    private ShardFollower startFollower(ShardCopy copy) {
+        var _ = acceptFollower()
+                .thenAccept(stream -> stream.send(StepMessage.newBuilder()
+                        .addSteps(FIRST_STEP)
+                        .addStepAgeMicros(0)
+                        .build()));
+        return followOwner(copy);
+    }
+
+    private CompletableFuture<MessageStream<StepMessage>> acceptFollower() {
+        var accepted = new CompletableFuture<MessageStream<StepMessage>>();
+        owner.transport().registerStream(ShardMethods.FOLLOW_STEPS, (_, stream) -> {
+            accepted.complete(stream);
+            return new ClosedStream<>();
+        });
+        return accepted;
+    }
+
+    /** Starts a follower and runs it for 100 ms. */
+    private ShardFollower followOwner(ShardCopy copy) {
+        var cluster = new Cluster(replica.transport());
+        cluster.updateView(new ClusterView(Placement.newBuilder()
+                .addMembers(Member.newBuilder().setName("owner").setAddress("owner"))
+                .build()));
+        var follower = new ShardFollower(replica, cluster, copy);
+        follower.updateRoute(new FollowRoute("owner", List.of("owner"), List.of(List.of("owner"))));
+        simulator.runFor(ofMillis(100));
+        return follower;
+    }
+}

@@ -1,0 +1,58 @@
+package dev.tuvalu.shard.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class SourceSelectorTest {
+    private long nowNanos;
+    private final SourceSelector selector = new SourceSelector(() -> nowNanos, new SplittableRandom(1));
+
+    @BeforeEach
+    void setRoute() {
+        selector.updateRoute(new FollowRoute("owner", List.of("parent", "relay", "owner"), List.of()));
+        selector.selectSource();
+    }
+
+    @Test
+    void returnsToThePreferredSourceAfterItsPenalty() {
+        selector.penalizeSource();
+        selector.selectSource();
+        assertThat(selector.getSource()).isEqualTo("relay");
+
+        nowNanos += Duration.ofSeconds(3).toNanos();
+        selector.selectSource();
+
+        assertThat(selector.getSource()).isEqualTo("parent");
+    }
+
+    @Test
+    void leavesASourceThatStaysSlowAtDoublingIntervals() {
+        var changeSeconds = new ArrayList<Integer>();
+        for (int second = 0; second < 30; second++) {
+            nowNanos = Duration.ofSeconds(second).toNanos();
+            if (selector.recordLateStep()) {
+                changeSeconds.add(second);
+            }
+        }
+
+        assertThat(changeSeconds).startsWith(0, 1, 2, 3).hasSizeBetween(8, 12);
+        assertThat(changeSeconds.getLast() - changeSeconds.get(changeSeconds.size() - 2))
+                .isBetween(4, 8);
+    }
+
+    @Test
+    void timelyStepAllowsTheNextChangeAtOnce() {
+        assertThat(selector.recordLateStep()).isTrue();
+        assertThat(selector.recordLateStep()).isFalse();
+
+        selector.recordTimelyStep();
+
+        assertThat(selector.recordLateStep()).isTrue();
+    }
+}

@@ -1,0 +1,56 @@
+package dev.tuvalu.trainer.owner;
+
+import com.google.protobuf.ByteString;
+import dev.tuvalu.model.DenseNetwork;
+import dev.tuvalu.model.DenseOptimizer;
+import dev.tuvalu.shard.DenseState;
+import dev.tuvalu.shard.proto.DenseTrainingState;
+import dev.tuvalu.shard.proto.Step;
+import dev.tuvalu.trainer.TrainerContext;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Builds the steps of the dense shard, each of which is a whole network or a heartbeat. */
+final class DenseStepBuilder implements StepBuilder {
+    private static final int MAX_GRADIENTS = 1024;
+
+    private final TrainerContext context;
+    private final DenseState state;
+    private final DenseOptimizer optimizer;
+    private final List<ByteString> gradients = new ArrayList<>();
+
+    DenseStepBuilder(TrainerContext context, DenseState state) {
+        this.context = context;
+        this.state = state;
+        this.optimizer = new DenseOptimizer(context.getSchema(), context.modelSettings());
+    }
+
+    @Override
+    public void addGradients(ByteString gradient) {
+        gradients.add(gradient);
+    }
+
+    @Override
+    public boolean isFull() {
+        return gradients.size() >= MAX_GRADIENTS;
+    }
+
+    @Override
+    public void buildStep(Step.Builder step) {
+        DenseNetwork network = state.getNetwork();
+        if (network == null) {
+            network = DenseNetwork.createInitial(context.getSchema(), context.modelSettings());
+        } else if (gradients.isEmpty()) {
+            return;
+        }
+        DenseTrainingState previous = state.getTrainingState();
+        DenseOptimizer.Result result = optimizer.applyGradients(network, previous.getOptimizerState(), gradients);
+        gradients.clear();
+        step.setRows(result.network().encode())
+                .setOptimizer(DenseTrainingState.newBuilder()
+                        .setOptimizerState(result.state())
+                        .setEventCount(previous.getEventCount() + result.eventCount())
+                        .build()
+                        .toByteString());
+    }
+}

@@ -1,0 +1,239 @@
+package dev.tuvalu.trainer.owner;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.primitives.Longs;
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.core.runtime.FreshnessStage;
+import dev.tuvalu.core.runtime.Scope;
+import dev.tuvalu.core.runtime.Timing;
+import dev.tuvalu.log.LogWriter;
+import dev.tuvalu.shard.ShardCopy;
+import dev.tuvalu.shard.ShardFormat;
+import dev.tuvalu.shard.proto.LagReport;
+import dev.tuvalu.shard.proto.Step;
+import dev.tuvalu.trainer.TrainerContext;
+import dev.tuvalu.trainer.owner.GradientInbox.Position;
+import dev.tuvalu.trainer.proto.Push;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Timer;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * The writer of one shard's delta log, from a takeover until its first failed append.
+ *
+ * <p>Invariants:
+ *
+ * <ul>
+ *   <li>The watermarks of the {@link GradientInbox} are committed in the same entry as the rows. Each event therefore
+ *       changes the shard once.
+ *   <li>At most one append is in flight, and the copy changes only after the commit, so every step is computed from
+ *       committed state and nothing is ever rolled back.
+ *   <li>Accepted pushes live only in this object, which is never used again after a failure.
+ * </ul>
+ */
+final class ShardOwner {
+    private record HeadRead(long version, CompletableFuture<Long> result) {
+        void fail() {
+            result.completeExceptionally(new TuvaluException(
+                    ErrorCode.UNAVAILABLE, "The owner stopped before it confirmed version " + version));
+        }
+    }
+
+    /** A digest advances with each version, so an idle owner steps this often until it has finished. */
+    private static final Duration DIGEST_STEP_INTERVAL = Duration.ofMillis(20);
+
+    private final TrainerContext context;
+    private final ShardCopy copy;
+    private final Scope scope;
+    private final LogWriter writer;
+    private final Consumer<Throwable> onFailure;
+    private final Supplier<StepBuilder> currentBuilder;
+    private final GradientInbox inbox;
+    private final StepTrigger trigger;
+    private final ShardClock clock;
+    private final Checkpointer checkpointer;
+    private final FanOutThrottle throttle;
+    private final Supplier<Duration> heartbeatInterval;
+    private final Counter throttledPushes;
+    private final Timer stepStage;
+    private final Timer commitStage;
+    private final List<Long> eventPushNanos = new ArrayList<>();
+    private final Deque<HeadRead> headReads = new ArrayDeque<>();
+    private EventLoop.Timer stepTimer = () -> {};
+    private StepBuilder builder;
+    private long stepDueNanos;
+    private long lastStepNanos;
+    private boolean appending;
+
+    /** Creates the owner of a copy that is at the end of the writer's log. */
+    ShardOwner(TrainerContext context, ShardCopy copy, LogWriter writer, Consumer<Throwable> onFailure) {
+        checkState(
+                copy.getVersion() == writer.getNextOffset(),
+                "The copy is not at the log's end: shard=%s, version=%s, nextOffset=%s",
+                copy.getShard(),
+                copy.getVersion(),
+                writer.getNextOffset());
+        this.context = context;
+        this.copy = copy;
+        this.scope = new Scope(copy.getLoop());
+        this.writer = writer;
+        this.onFailure = onFailure;
+        this.currentBuilder = context.node().liveConfig().followConfig(_ -> StepBuilder.createBuilder(context, copy));
+        this.builder = currentBuilder.get();
+        Step lastStep = copy.getLastStep();
+        int partitionCount = context.getSchema().partitionCount();
+        long[] watermarks = Arrays.copyOf(Longs.toArray(lastStep.getWatermarksList()), partitionCount);
+        this.inbox = new GradientInbox(
+                scope, watermarks, copy.getVersion(), context.settings().resendBufferBytes());
+        this.trigger = new StepTrigger(partitionCount, context.settings().stepInterval());
+        this.clock = new ShardClock(lastStep.getClockMillis(), watermarks, scope.getNanos());
+        this.checkpointer = new Checkpointer(context, copy, writer, scope);
+        this.throttle = new FanOutThrottle(copy.getWindowBytes());
+        this.heartbeatInterval = context.node().liveConfig().followConfig(Timing::getHeartbeatInterval);
+        this.throttledPushes = Counter.builder("tuvalu.owner.throttled.pushes")
+                .description("Pushes deferred by a full step or lagging replicas")
+                .register(context.getMetrics());
+        this.stepStage = FreshnessStage.STEP.createTimer(context.getMetrics());
+        this.commitStage = FreshnessStage.COMMIT.createTimer(context.getMetrics());
+    }
+
+    void start() {
+        appendStep();
+    }
+
+    void stop() {
+        scope.cancel();
+        inbox.closeSessions();
+        checkpointer.abortCheckpoint();
+        headReads.forEach(HeadRead::fail);
+    }
+
+    GradientInbox getInbox() {
+        return inbox;
+    }
+
+    void acceptPush(PushSession session, Push push) {
+        if (inbox.acceptPush(session, push)) {
+            if (builder.isFull() || inbox.isThrottled()) {
+                throttledPushes.increment();
+            }
+            trigger.recordPush(session.getPartition(), push, scope.getNanos());
+            drainInbox();
+            scheduleStep();
+        }
+    }
+
+    void recordLag(LagReport report) {
+        throttle.recordReport(report.getReplica(), report.getVersion(), scope.getNanos());
+        updateThrottle();
+        scheduleStep();
+    }
+
+    long getCommittedVersion() {
+        return copy.getVersion();
+    }
+
+    /**
+     * Returns the current version once an append that starts after this call has succeeded. Memory alone proves
+     * nothing, because another owner may have fenced this one and committed more steps.
+     */
+    CompletableFuture<Long> readHead() {
+        var read = new HeadRead(copy.getVersion(), new CompletableFuture<>());
+        headReads.add(read);
+        return read.result();
+    }
+
+    private void updateThrottle() {
+        int replicaCount = context.cluster().getView().getShard(copy.getShard()).getReplicasCount();
+        inbox.setThrottled(throttle.isThrottling(replicaCount, scope.getNanos()));
+        drainInbox();
+    }
+
+    private void drainInbox() {
+        eventPushNanos.addAll(Collections.nCopies(inbox.drainInto(builder), scope.getNanos()));
+    }
+
+    private void scheduleStep() {
+        if (appending) {
+            return;
+        }
+        long dueNanos = computeDueNanos();
+        if (dueNanos != stepDueNanos) {
+            stepDueNanos = dueNanos;
+            stepTimer.cancel();
+            stepTimer = scope.scheduleAt(dueNanos, this::appendStep);
+        }
+    }
+
+    private long computeDueNanos() {
+        if (!eventPushNanos.isEmpty()) {
+            return trigger.getDueNanos(context.getTickInterval(), builder.isFull());
+        }
+        if (copy.isComputingDigest()) {
+            return lastStepNanos + DIGEST_STEP_INTERVAL.toNanos();
+        }
+        // All idle logs append at the same tick, so that each storage node syncs its journal once for them.
+        return context.cluster()
+                .getClock()
+                .getNextTickNanos(lastStepNanos + heartbeatInterval.get().toNanos() / 4, heartbeatInterval.get());
+    }
+
+    private void appendStep() {
+        appending = true;
+        lastStepNanos = scope.getNanos();
+        stepDueNanos = lastStepNanos - 1;
+        trigger.recordStep(lastStepNanos);
+        Position position = inbox.getAddedPosition();
+        Step.Builder next = Step.newBuilder()
+                .setFormatVersion(ShardFormat.VERSION)
+                .setVersion(copy.getVersion() + 1)
+                .setClockMillis(clock.advanceClock(position.watermarks(), lastStepNanos))
+                .addAllWatermarks(Longs.asList(position.watermarks()));
+        builder.buildStep(next);
+        // New settings apply from the next step, because a builder is empty only now.
+        builder = currentBuilder.get();
+        Step step = next.build();
+        int headReadCount = headReads.size();
+        boolean hasEvents = !eventPushNanos.isEmpty();
+        long appendNanos = scope.getNanos();
+        scope.onComplete(
+                writer.append(step.toByteString()),
+                _ -> {
+                    if (hasEvents) {
+                        commitStage.record(scope.getNanos() - appendNanos, TimeUnit.NANOSECONDS);
+                    }
+                    commitStep(step, position, headReadCount);
+                },
+                onFailure);
+        eventPushNanos.forEach(pushNanos -> stepStage.record(appendNanos - pushNanos, TimeUnit.NANOSECONDS));
+        eventPushNanos.clear();
+        drainInbox();
+    }
+
+    private void commitStep(Step step, Position position, int headReadCount) {
+        appending = false;
+        copy.addStep(step);
+        for (int index = 0; index < headReadCount; index++) {
+            HeadRead read = headReads.remove();
+            read.result().complete(read.version());
+        }
+        inbox.recordCommit(position, step.getVersion());
+        throttle.recordStep(step.getVersion(), step.getRows().size());
+        checkpointer.recordStep(step.getSerializedSize());
+        updateThrottle();
+        scheduleStep();
+    }
+}

@@ -1,0 +1,76 @@
+package dev.tuvalu.trainer.owner;
+
+import com.google.protobuf.ByteString;
+import dev.tuvalu.core.cluster.Cluster;
+import dev.tuvalu.core.data.RequestLimits;
+import dev.tuvalu.model.learning.GradientAccumulator;
+import dev.tuvalu.shard.CapacityReporter;
+import dev.tuvalu.shard.SparseState;
+import dev.tuvalu.shard.proto.Step;
+import dev.tuvalu.table.EncodedStep;
+import dev.tuvalu.table.StepEncoder;
+import dev.tuvalu.table.TableSettings;
+import dev.tuvalu.trainer.TrainerContext;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Meter.MeterProvider;
+import java.util.random.RandomGenerator;
+
+/** Builds the steps of a sparse shard: one optimizer update per changed row, and the tombstones that are due. */
+final class SparseStepBuilder implements StepBuilder {
+
+    private final Cluster cluster;
+    private final long maxRowCount;
+    private final SparseState state;
+    private final RandomGenerator random;
+    private final GradientAccumulator accumulator;
+    private final StepEncoder encoder;
+    private final MeterProvider<Counter> changedRows;
+    private final Counter rowBytes;
+
+    SparseStepBuilder(TrainerContext context, SparseState state, RandomGenerator random) {
+        this.cluster = context.cluster();
+        this.maxRowCount = (long) TrainerContext.TARGET_STEP_BYTES
+                * context.getSchema().getFeatureCount()
+                / RequestLimits.computeMaxStepBytes(context.getSchema(), 1);
+        this.state = state;
+        this.random = random;
+        this.accumulator = new GradientAccumulator(context.getSchema(), context.modelSettings());
+        this.encoder = new StepEncoder(
+                context.getSchema(), TableSettings.fromConfig(context.node().config()));
+        this.changedRows = Counter.builder(CapacityReporter.STEP_ROWS_METER)
+                .description("Row changes in the steps that this node built")
+                .withRegistry(context.getMetrics());
+        this.rowBytes = Counter.builder("tuvalu.step.row")
+                .description("Encoded size of the row changes that each replica receives")
+                .baseUnit("bytes")
+                .register(context.getMetrics());
+    }
+
+    @Override
+    public void addGradients(ByteString gradients) {
+        accumulator.addGradients(gradients);
+    }
+
+    @Override
+    public boolean isFull() {
+        return accumulator.getRowCount() >= maxRowCount;
+    }
+
+    @Override
+    public void buildStep(Step.Builder step) {
+        encoder.setRowCapacity(
+                CapacityReporter.getMemoryCapacity(cluster.getView().getPlacement()));
+        EncodedStep encoded = encoder.encodeStep(state.table(), accumulator, step.getClockMillis(), random);
+        accumulator.clear();
+        step.setRows(encoded.rows()).setOptimizer(encoded.optimizer());
+        countRows("inserted", encoded.insertedCount());
+        countRows("updated", encoded.updatedCount());
+        countRows("expired", encoded.expiredCount());
+        countRows("evicted", encoded.evictedCount());
+        rowBytes.increment(encoded.rows().size());
+    }
+
+    private void countRows(String change, int rowCount) {
+        changedRows.withTag("change", change).increment(rowCount);
+    }
+}

@@ -1,0 +1,28 @@
+package dev.tuvalu.trainer.owner;
+
+import com.google.protobuf.ByteString;
+import dev.tuvalu.shard.DenseState;
+import dev.tuvalu.shard.ShardCopy;
+import dev.tuvalu.shard.SparseState;
+import dev.tuvalu.shard.proto.Step;
+import dev.tuvalu.trainer.TrainerContext;
+
+/** Collects the accepted gradients of one shard and computes its next step from the committed state. */
+interface StepBuilder {
+
+    void addGradients(ByteString gradients);
+
+    /** Returns whether the next step has no capacity for more gradients. */
+    boolean isFull();
+
+    /** Sets the step's row and optimizer columns and forgets the gradients. The state is not changed. */
+    void buildStep(Step.Builder step);
+
+    static StepBuilder createBuilder(TrainerContext context, ShardCopy copy) {
+        return switch (copy.getState()) {
+            case SparseState sparse ->
+                new SparseStepBuilder(context, sparse, copy.getLoop().getRandom());
+            case DenseState dense -> new DenseStepBuilder(context, dense);
+        };
+    }
+}

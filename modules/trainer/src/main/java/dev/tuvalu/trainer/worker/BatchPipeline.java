@@ -1,0 +1,198 @@
+package dev.tuvalu.trainer.worker;
+
+import dev.tuvalu.api.Backoff;
+import dev.tuvalu.core.cluster.ClusterClock;
+import dev.tuvalu.core.data.EventBatch;
+import dev.tuvalu.core.data.RequestLimits;
+import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.core.runtime.FreshnessStage;
+import dev.tuvalu.model.learning.QualityMonitor;
+import dev.tuvalu.model.learning.TrainingBatch;
+import dev.tuvalu.shard.read.PeerRowReader;
+import dev.tuvalu.shard.read.ReadOptions;
+import dev.tuvalu.shard.read.RowRead;
+import dev.tuvalu.trainer.TrainerContext;
+import dev.tuvalu.trainer.worker.BatchTicker.Queued;
+import dev.tuvalu.trainer.worker.EventFeed.QueuedEntry;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Timer;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns the entries of one {@link EventFeed} into ranges: cut a batch, pull its rows, compute, and wait for the commit.
+ *
+ * <p>A few batches overlap. Their entries may be provisional, so a range goes to the pusher only once its last entry is
+ * committed, and in log order. Whatever is still here when the feed ends is discarded with it. Confined to its scope.
+ */
+final class BatchPipeline {
+    private static final int MAX_BATCHES_IN_FLIGHT = 4;
+    private static final int MAX_BATCH_EVENTS = 8192;
+    private static final Duration MIN_PULL_RETRY_DELAY = Duration.ofMillis(4);
+    private static final Duration MAX_PULL_RETRY_DELAY = Duration.ofMillis(100);
+
+    /** The reusable buffers of one batch, and its result. */
+    private final class Batch {
+        final TrainingBatch training = new TrainingBatch(context.getSchema(), context.modelSettings());
+        final RowRead read = new RowRead(context.getSchema(), training.getKeys(), training.getRows());
+
+        @Nullable
+        ComputedRange range;
+    }
+
+    private final TrainerContext context;
+    private final EventLoop scope;
+    private final EventFeed feed;
+    private final GradientPusher pusher;
+    private final QualityMonitor quality;
+    private final PeerRowReader rowReader;
+    private final BatchTicker ticker = new BatchTicker();
+    private final Backoff pullRetryDelays;
+    private final EventBatch events;
+    private final long maxBatchEvents;
+    private final Deque<Batch> batchesInFlight = new ArrayDeque<>();
+    private final Deque<Batch> idleBatches = new ArrayDeque<>();
+    private final Timer workerStage;
+    private final Timer pullStage;
+    private final Timer computeStage;
+    private final Counter computedEvents;
+    private long nextOffset;
+    private boolean tickScheduled;
+
+    /** Creates a pipeline whose feed starts at the pusher's end offset. */
+    BatchPipeline(
+            TrainerContext context, EventLoop scope, EventFeed feed, GradientPusher pusher, QualityMonitor quality) {
+        this.context = context;
+        this.scope = scope;
+        this.feed = feed;
+        this.pusher = pusher;
+        this.quality = quality;
+        this.nextOffset = pusher.getEndOffset().orElseThrow();
+        this.rowReader = context.createRowReader(scope);
+        this.pullRetryDelays = new Backoff(MIN_PULL_RETRY_DELAY, MAX_PULL_RETRY_DELAY, scope.getRandom());
+        this.events = new EventBatch(context.getSchema().getFeatureCount());
+        this.maxBatchEvents = Math.clamp(
+                TrainerContext.TARGET_STEP_BYTES / RequestLimits.computeMaxStepBytes(context.getSchema(), 1),
+                1,
+                MAX_BATCH_EVENTS);
+        this.workerStage = FreshnessStage.WORKER.createTimer(context.getMetrics());
+        this.pullStage = FreshnessStage.PULL.createTimer(context.getMetrics());
+        this.computeStage = FreshnessStage.COMPUTE.createTimer(context.getMetrics());
+        this.computedEvents = Counter.builder("tuvalu.worker.events")
+                .description("Events whose gradients were computed, recomputations included")
+                .register(context.getMetrics());
+    }
+
+    EventFeed getFeed() {
+        return feed;
+    }
+
+    /** Releases and cuts every batch that is due. Called after each change of the feed or the pusher. */
+    void advanceBatches() {
+        ClusterClock clock = context.cluster().getClock();
+        Duration interval = context.getTickInterval();
+        releaseBatches();
+        while (batchesInFlight.size() < MAX_BATCHES_IN_FLIGHT
+                && !pusher.isFull()
+                && ticker.tryCutBatch(clock.getTick(scope.getNanos(), interval), classifyQueue())) {
+            cutBatch();
+            releaseBatches();
+        }
+        // A full pusher is checked at each tick too, because a stalled shard stops counting after a time.
+        if (!tickScheduled && (ticker.getTick().isPresent() || feed.peekEntry() != null)) {
+            tickScheduled = true;
+            scope.scheduleAt(clock.getNextTickNanos(scope.getNanos(), interval), () -> {
+                tickScheduled = false;
+                advanceBatches();
+            });
+        }
+    }
+
+    private Queued classifyQueue() {
+        long eventCount = feed.getQueuedEventCount();
+        if (eventCount == 0) {
+            return feed.peekEntry() == null ? Queued.NOTHING : Queued.HEARTBEATS;
+        }
+        return eventCount < maxBatchEvents ? Queued.EVENTS : Queued.FULL_BATCH;
+    }
+
+    /** A batch exceeds {@code maxBatchEvents} only if one entry does. */
+    private void cutBatch() {
+        long startNanos = scope.getNanos();
+        long fromOffset = nextOffset;
+        long endOffset = pusher.findNextWatermark(fromOffset);
+        events.clear();
+        for (QueuedEntry queued = feed.peekEntry();
+                queued != null && nextOffset < endOffset;
+                queued = feed.peekEntry()) {
+            if (events.getSize() > 0 && events.getSize() + queued.eventCount() > maxBatchEvents) {
+                break;
+            }
+            feed.removeEntry();
+            nextOffset++;
+            queued.batches().forEach(events::addAll);
+            if (queued.eventCount() > 0) {
+                workerStage.record(startNanos - queued.arrivalNanos(), TimeUnit.NANOSECONDS);
+            }
+        }
+        Batch batch = idleBatches.isEmpty() ? new Batch() : idleBatches.pop();
+        batch.training.prepareEvents(events);
+        batchesInFlight.add(batch);
+        var range = new ComputedRange(fromOffset, nextOffset, new ArrayList<>(), ticker.getTick());
+        if (events.getSize() == 0) {
+            batch.range = range;
+        } else {
+            batch.read.begin(ReadOptions.DEFAULT, true, startNanos);
+            pullRows(batch, range);
+        }
+    }
+
+    /**
+     * Reads until every shard has responded: a row that cannot be read is never replaced by the default. The minimum
+     * versions exclude a copy that is replaying or that has fallen behind its owner.
+     */
+    private void pullRows(Batch batch, ComputedRange range) {
+        pusher.setMinVersions(batch.read);
+        rowReader.readShards(batch.read, PeerRowReader.Mode.ANY, _ -> {
+            if (batch.read.isComplete()) {
+                pullRetryDelays.reset();
+                pullStage.record(scope.getNanos() - batch.read.getStartNanos(), TimeUnit.NANOSECONDS);
+                computeGradients(batch, range);
+                advanceBatches();
+            } else {
+                scope.schedule(pullRetryDelays.nextDelay(), () -> pullRows(batch, range));
+            }
+        });
+    }
+
+    private void computeGradients(Batch batch, ComputedRange range) {
+        long startNanos = scope.getNanos();
+        TrainingBatch training = batch.training;
+        training.computeGradients(batch.read.getNetwork(context.modelSettings()));
+        for (int shard = 0; shard < context.getSchema().shardCount(); shard++) {
+            range.gradients().add(training.encodeGradients(shard));
+        }
+        range.gradients().add(training.encodeDenseGradient());
+        batch.range = range;
+        computeStage.record(scope.getNanos() - startNanos, TimeUnit.NANOSECONDS);
+        computedEvents.increment(training.getEventCount());
+    }
+
+    private void releaseBatches() {
+        while (!batchesInFlight.isEmpty()) {
+            Batch batch = batchesInFlight.element();
+            ComputedRange range = batch.range;
+            if (range == null || range.toOffset() > feed.getCommittedOffset()) {
+                return;
+            }
+            pusher.addRange(range);
+            batch.training.recordPredictions(quality);
+            batch.range = null;
+            idleBatches.push(batchesInFlight.remove());
+        }
+    }
+}

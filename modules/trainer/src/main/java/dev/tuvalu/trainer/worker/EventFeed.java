@@ -1,0 +1,98 @@
+package dev.tuvalu.trainer.worker;
+
+import com.google.protobuf.ByteString;
+import dev.tuvalu.core.cluster.StreamClient;
+import dev.tuvalu.core.proto.EventMessage;
+import dev.tuvalu.core.proto.EventRequest;
+import dev.tuvalu.core.proto.StoredBatch;
+import dev.tuvalu.core.storage.EventEntryCodec;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One stream of a partition's entries, as a queue that the stream's credit bounds. The entries from {@link
+ * #getCommittedOffset} on are provisional, and void if the stream ends. Confined to its loop.
+ */
+final class EventFeed {
+    private static final int WINDOW_BYTES = 4 << 20;
+    private static final int CREDITS_PER_WINDOW = 4;
+
+    record QueuedEntry(List<StoredBatch> batches, int eventCount, int sizeBytes, long arrivalNanos) {}
+
+    private final StreamClient<EventRequest, EventMessage> stream;
+    private final Deque<QueuedEntry> queue = new ArrayDeque<>();
+    private long committedOffset;
+    private long queuedEventCount;
+    private int consumedBytes;
+    private long trainedOffset;
+
+    EventFeed(
+            StreamClient<EventRequest, EventMessage> stream,
+            String leader,
+            int partition,
+            long fromOffset,
+            long trainedOffset) {
+        this.stream = stream;
+        this.trainedOffset = trainedOffset;
+        stream.open(
+                leader,
+                EventRequest.newBuilder()
+                        .setPartition(partition)
+                        .setFromOffset(fromOffset)
+                        .setCreditBytes(WINDOW_BYTES)
+                        .setTrainedOffset(trainedOffset)
+                        .build());
+    }
+
+    void addMessage(EventMessage message, long nowNanos) {
+        committedOffset = message.getCommittedOffset();
+        for (ByteString entry : message.getEntriesList()) {
+            List<StoredBatch> batches = EventEntryCodec.decodeEntry(entry);
+            int eventCount =
+                    batches.stream().mapToInt(batch -> batch.getLabels().size()).sum();
+            queue.add(new QueuedEntry(batches, eventCount, entry.size(), nowNanos));
+            queuedEventCount += eventCount;
+            stream.resetBackoff();
+        }
+    }
+
+    long getCommittedOffset() {
+        return committedOffset;
+    }
+
+    long getQueuedEventCount() {
+        return queuedEventCount;
+    }
+
+    @Nullable
+    QueuedEntry peekEntry() {
+        return queue.peek();
+    }
+
+    void removeEntry() {
+        QueuedEntry queued = queue.remove();
+        queuedEventCount -= queued.eventCount();
+        consumedBytes += queued.sizeBytes();
+        if (consumedBytes >= WINDOW_BYTES / CREDITS_PER_WINDOW) {
+            sendRequest();
+        }
+    }
+
+    /** Tells the leader that every shard has committed the events below {@code offset}. */
+    void reportTrainedOffset(long offset) {
+        if (offset > trainedOffset) {
+            trainedOffset = offset;
+            sendRequest();
+        }
+    }
+
+    private void sendRequest() {
+        stream.send(EventRequest.newBuilder()
+                .setCreditBytes(consumedBytes)
+                .setTrainedOffset(trainedOffset)
+                .build());
+        consumedBytes = 0;
+    }
+}

@@ -1,0 +1,143 @@
+package dev.tuvalu.trainer.worker;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.protobuf.ByteString;
+import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.core.runtime.Timing;
+import dev.tuvalu.shard.read.RowRead;
+import dev.tuvalu.trainer.TrainerContext;
+import dev.tuvalu.trainer.proto.Push;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+
+/**
+ * Delivers one partition's ranges to every shard, and limits how far the worker runs ahead of their commits.
+ *
+ * <p>Gradients that are applied long after they were computed make hot rows oscillate, so the worker normally pauses
+ * while any shard has {@code trainer.resend_buffer_size} of batches to commit. A <em>stalled</em> shard, which commits
+ * nothing while another does, is exempt: its gradients are kept, within a share of the heap and twice {@code
+ * serving.max_lag}. When it resumes, its excess must shrink by half of what it commits, so the other shards continue at
+ * no less than half of its speed. Confined to its loop.
+ */
+final class GradientPusher {
+    private static final Duration MIN_STALL = Duration.ofMillis(500);
+
+    private final TrainerContext context;
+    private final Runnable onProgress;
+
+    private final List<PushChannel> channels = new ArrayList<>();
+
+    /** For each shard, the kept bytes that do not count, and its kept bytes after its latest change. */
+    private final long[] exemptBytes;
+
+    private final long[] previousKeptBytes;
+    private long endOffset = PushChannel.UNKNOWN;
+
+    GradientPusher(TrainerContext context, int partition, EventLoop loop, Runnable onProgress, Runnable onMismatch) {
+        this.context = context;
+        this.onProgress = onProgress;
+
+        IntStream.rangeClosed(0, context.getSchema().getDenseShard())
+                .forEach(shard -> channels.add(
+                        new PushChannel(context, shard, partition, loop, () -> handleProgress(shard), onMismatch)));
+        this.exemptBytes = new long[channels.size()];
+        this.previousKeptBytes = new long[channels.size()];
+    }
+
+    void applyPlacement() {
+        channels.forEach(PushChannel::applyPlacement);
+    }
+
+    void stop() {
+        channels.forEach(PushChannel::stop);
+    }
+
+    /** Returns the offset at which the next range must start; empty until every shard has reported its watermark. */
+    OptionalLong getEndOffset() {
+        return endOffset == PushChannel.UNKNOWN ? OptionalLong.empty() : OptionalLong.of(endOffset);
+    }
+
+    long getTrainedOffset() {
+        return findMinimum(channel -> channel.getProgress().getCommittedOffset());
+    }
+
+    /** Returns the lowest watermark above {@code offset}, at which a range must end for its shard to continue. */
+    long findNextWatermark(long offset) {
+        return findMinimum(channel -> channel.getNextOffset() > offset ? channel.getNextOffset() : Long.MAX_VALUE);
+    }
+
+    /** Requires each shard of {@code read} at the latest version that its owner has reported. */
+    void setMinVersions(RowRead read) {
+        for (int shard = 0; shard < channels.size(); shard++) {
+            read.setMinVersion(shard, channels.get(shard).getProgress().getVersion());
+        }
+    }
+
+    boolean isFull() {
+        long limitBytes = context.settings().resendBufferBytes();
+        for (int shard = 0; shard < channels.size(); shard++) {
+            PushChannel channel = channels.get(shard);
+            if (channel.getKeptBytes() - exemptBytes[shard] >= limitBytes) {
+                if (!isExempt(channel)) {
+                    return true;
+                }
+                exemptBytes[shard] = channel.getKeptBytes();
+            }
+        }
+        return findMinimum(PushChannel::getKeptBytes) >= limitBytes;
+    }
+
+    void addRange(ComputedRange range) {
+        checkState(
+                range.fromOffset() == endOffset,
+                "Gap between ranges: fromOffset=%s, endOffset=%s",
+                range.fromOffset(),
+                endOffset);
+        endOffset = range.toOffset();
+        Push.Builder push = Push.newBuilder()
+                .setFromOffset(range.fromOffset())
+                .setToOffset(range.toOffset())
+                .setBatchBytes(
+                        range.gradients().stream().mapToLong(ByteString::size).sum());
+        range.tick().ifPresent(push::setTick);
+        for (int shard = 0; shard < channels.size(); shard++) {
+            push.setGradients(
+                    range.gradients().isEmpty()
+                            ? ByteString.EMPTY
+                            : range.gradients().get(shard));
+            channels.get(shard).addPush(push.build());
+            previousKeptBytes[shard] = channels.get(shard).getKeptBytes();
+        }
+    }
+
+    private boolean isExempt(PushChannel channel) {
+        long stallNanos = channel.getStallNanos();
+        return stallNanos >= MIN_STALL.toNanos()
+                && stallNanos < 2 * Timing.getMaxLag(context.node().config()).toNanos()
+                && findMinimum(PushChannel::getKeptBytes) < context.settings().resendBufferBytes()
+                && channels.stream().mapToLong(PushChannel::getHeapBytes).sum() < context.computeStallBufferBytes();
+    }
+
+    private void handleProgress(int shard) {
+        long keptBytes = channels.get(shard).getKeptBytes();
+        exemptBytes[shard] = Math.clamp(exemptBytes[shard] - (previousKeptBytes[shard] - keptBytes) / 2, 0, keptBytes);
+        previousKeptBytes[shard] = keptBytes;
+        if (endOffset == PushChannel.UNKNOWN) {
+            endOffset = findMinimum(PushChannel::getNextOffset);
+        }
+        onProgress.run();
+    }
+
+    private long findMinimum(ToLongFunction<PushChannel> getValue) {
+        long minimum = Long.MAX_VALUE;
+        for (PushChannel channel : channels) {
+            minimum = Math.min(minimum, getValue.applyAsLong(channel));
+        }
+        return minimum;
+    }
+}

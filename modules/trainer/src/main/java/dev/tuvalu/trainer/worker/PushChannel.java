@@ -1,0 +1,177 @@
+package dev.tuvalu.trainer.worker;
+
+import dev.tuvalu.core.cluster.StreamClient;
+import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.trainer.TrainerContext;
+import dev.tuvalu.trainer.proto.Push;
+import dev.tuvalu.trainer.proto.PushProgress;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * Delivers one partition's gradients to one shard.
+ *
+ * <p>Acceptance is not commit, so a push is kept until the owner reports its commit. Each new stream starts at the
+ * watermark that its owner reports. If no kept push starts there, another worker has cut the log differently, and this
+ * worker must start again. Sizes are those of whole batches, so that they are equal for all shards. Confined to its loop.
+ */
+final class PushChannel {
+
+    static final long UNKNOWN = -1;
+
+    /** The memory of a kept push apart from its gradients. */
+    private static final long PUSH_OVERHEAD_BYTES = 96;
+
+    private final TrainerContext context;
+    private final int shard;
+    private final Push firstMessage;
+    private final EventLoop loop;
+    private final Runnable onProgress;
+    private final Runnable onMismatch;
+    private final StreamClient<Push, PushProgress> stream;
+    private final Deque<Push> sent = new ArrayDeque<>();
+    private final Deque<Push> unsent = new ArrayDeque<>();
+    private PushProgress progress = PushProgress.getDefaultInstance();
+
+    /** The offset that the owner accepts after the sent pushes; unknown until the stream's first message. */
+    private long nextOffset = UNKNOWN;
+
+    private long sentBytes;
+    private long keptBytes;
+    private long heapBytes;
+    private long waitingSinceNanos;
+
+    PushChannel(
+            TrainerContext context,
+            int shard,
+            int partition,
+            EventLoop loop,
+            Runnable onProgress,
+            Runnable onMismatch) {
+        this.context = context;
+        this.shard = shard;
+        this.firstMessage =
+                Push.newBuilder().setShard(shard).setPartition(partition).build();
+        this.loop = loop;
+        this.onProgress = onProgress;
+        this.onMismatch = onMismatch;
+        this.stream = new StreamClient<>(
+                loop, context.cluster(), TrainerContext.PUSH, this::handleProgress, this::retryStream);
+    }
+
+    /** Opens a stream unless one to the placement's owner is open. */
+    void applyPlacement() {
+        String owner = context.cluster().getView().getShard(shard).getOwner();
+        if (!stream.getNode().equals(owner)) {
+            rewindPushes();
+            stream.open(owner, firstMessage);
+        }
+    }
+
+    void stop() {
+        stream.close();
+    }
+
+    long getNextOffset() {
+        return nextOffset;
+    }
+
+    /** Returns the latest progress that any owner has reported. */
+    PushProgress getProgress() {
+        return progress;
+    }
+
+    /** Returns the size of the batches that the shard has not committed. */
+    long getKeptBytes() {
+        return keptBytes;
+    }
+
+    long getHeapBytes() {
+        return heapBytes;
+    }
+
+    /** Returns for how long the kept pushes have seen no commit, apart from the owner's throttling. */
+    long getStallNanos() {
+        return keptBytes == 0 || progress.getThrottled() ? 0 : loop.getNanos() - waitingSinceNanos;
+    }
+
+    void addPush(Push push) {
+        if (push.getFromOffset() == push.getToOffset()) {
+            if (unsent.isEmpty() && push.getFromOffset() == nextOffset) {
+                stream.send(push);
+            }
+            return;
+        }
+        if (keptBytes == 0) {
+            waitingSinceNanos = loop.getNanos();
+        }
+        unsent.add(push);
+        keptBytes += push.getBatchBytes();
+        heapBytes += countHeapBytes(push);
+        sendPushes();
+    }
+
+    private void retryStream() {
+        rewindPushes();
+        stream.scheduleRetry(this::applyPlacement);
+    }
+
+    private void rewindPushes() {
+        nextOffset = UNKNOWN;
+        sentBytes = 0;
+        while (!sent.isEmpty()) {
+            unsent.addFirst(sent.removeLast());
+        }
+    }
+
+    private void handleProgress(PushProgress reported) {
+        if (nextOffset == UNKNOWN) {
+            nextOffset = reported.getAcceptedOffset();
+        }
+        if (reported.getCommittedOffset() > progress.getCommittedOffset() || progress.getThrottled()) {
+            waitingSinceNanos = loop.getNanos();
+            stream.resetBackoff();
+        }
+        // A deposed owner can report an earlier version than its successor has.
+        if (reported.getVersion() >= progress.getVersion()) {
+            progress = reported;
+        }
+        sentBytes -= removeCommitted(sent);
+        removeCommitted(unsent);
+        sendPushes();
+        onProgress.run();
+    }
+
+    private long removeCommitted(Deque<Push> pushes) {
+        long removedBytes = 0;
+        while (!pushes.isEmpty() && pushes.element().getToOffset() <= progress.getCommittedOffset()) {
+            Push push = pushes.remove();
+            removedBytes += push.getBatchBytes();
+            heapBytes -= countHeapBytes(push);
+        }
+        keptBytes -= removedBytes;
+        return removedBytes;
+    }
+
+    /** The window bounds what the owner holds for this partition. */
+    private void sendPushes() {
+        while (nextOffset != UNKNOWN
+                && !unsent.isEmpty()
+                && sentBytes < context.settings().resendBufferBytes()) {
+            Push push = unsent.element();
+            if (push.getFromOffset() == nextOffset) {
+                stream.send(push);
+                nextOffset = push.getToOffset();
+            } else if (push.getToOffset() > nextOffset) {
+                onMismatch.run();
+                return;
+            }
+            sent.add(unsent.remove());
+            sentBytes += push.getBatchBytes();
+        }
+    }
+
+    private static long countHeapBytes(Push push) {
+        return PUSH_OVERHEAD_BYTES + push.getGradients().size();
+    }
+}
