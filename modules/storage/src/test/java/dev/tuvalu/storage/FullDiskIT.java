@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.google.protobuf.ByteString;
 import dev.tuvalu.core.storage.LedgerStore;
 import dev.tuvalu.core.storage.LedgerStore.LedgerWriter;
 import java.io.IOException;
@@ -21,6 +22,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Another program takes every free block of the nodes' file system. Skipped where the user may not mount one. */
 class FullDiskIT {
+    private static final ByteString ONE_MIB = ByteString.copyFrom(new byte[1 << 20]);
+
     @Test
     void nodesResumeWithTheirEntriesOnceSpaceReturns(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
             throws Exception {
@@ -41,9 +44,12 @@ class FullDiskIT {
 
             Path filler = disk.resolve("filler");
             waitUntil(() -> {
-                var _ = failingWriter.append(createEntry(0));
+                // A node fails only if it has accepted an entry that needs new blocks before it turns read-only.
+                var _ = failingWriter.append(ONE_MIB);
                 assertThatIOException().isThrownBy(() -> fillDisk(filler));
-                assertThat(cluster.getStorageNodes().getFirst().readLog()).contains("Restarting once");
+                var _ = failingWriter.append(ONE_MIB);
+                assertThat(cluster.getStorageNodes())
+                        .anySatisfy(node -> assertThat(node.readLog()).contains("Restarting once"));
                 assertThat(cluster.getCoordinators())
                         .anySatisfy(node -> assertThat(node.readLog()).contains("Restarting once"));
             });
