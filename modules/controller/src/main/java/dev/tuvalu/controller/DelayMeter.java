@@ -16,7 +16,8 @@ import java.util.concurrent.atomic.AtomicLong;
  * amount of that work, so a busy node does not look slow and an idle one can show that it has recovered.
  *
  * <ul>
- *   <li>CPU: the longest time for which a timer was late while its loop's thread was not running.
+ *   <li>CPU: the longest time for which a timer was late while its loop's thread was not running. A busy
+ *       loop counts at most the delay of a fixed amount of work at its share of a core, whatever its queue.
  *   <li>Network: the latest round trip to the nearest other controller.
  *   <li>Loss: the share of retransmitted packets, each of which stalls a connection.
  * </ul>
@@ -32,6 +33,9 @@ final class DelayMeter {
 
     /** With fewer packets than this, a single retransmission would look like a high loss rate. */
     private static final int MIN_PACKET_COUNT = 300;
+
+    /** About the CPU time of one tick on a busy loop. */
+    private static final long REFERENCE_WORK_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
 
     private final NodeContext context;
     private final Duration interval;
@@ -79,11 +83,15 @@ final class DelayMeter {
 
     /** The intervals are random, so that they cannot follow the period of a CPU quota. */
     private void scheduleProbe(EventLoop loop) {
-        long dueNanos = loop.getNanos() + loop.getRandom().nextLong(interval.toNanos());
+        long startNanos = loop.getNanos();
+        long dueNanos = startNanos + loop.getRandom().nextLong(interval.toNanos());
         long startCpuNanos = loop.getCpuNanos();
         loop.scheduleAt(dueNanos, () -> {
+            long cpuNanos = Math.max(1, loop.getCpuNanos() - startCpuNanos);
+            double waitPerCpuTime = (double) (loop.getNanos() - startNanos - cpuNanos) / (double) cpuNanos;
             maxCpuDelayNanos.accumulateAndGet(
-                    loop.getNanos() - dueNanos - (loop.getCpuNanos() - startCpuNanos), Math::max);
+                    Math.min(loop.getNanos() - dueNanos - cpuNanos, (long) (waitPerCpuTime * REFERENCE_WORK_NANOS)),
+                    Math::max);
             scheduleProbe(loop);
         });
     }

@@ -11,6 +11,7 @@ import dev.tuvalu.core.storage.Storage;
 import dev.tuvalu.frontend.FrontendSettings;
 import dev.tuvalu.frontend.NodeServices;
 import dev.tuvalu.frontend.PublicServer;
+import dev.tuvalu.node.warmup.ThreadPriorities;
 import dev.tuvalu.node.warmup.WarmUp;
 import dev.tuvalu.storage.CoordinatorServer;
 import dev.tuvalu.storage.StorageClient;
@@ -97,6 +98,9 @@ public final class Nodes implements AutoCloseable {
             return assembler.getStarted();
         }
         kernels.join();
+        if (settings.role() == Role.REPLICA) {
+            ThreadPriorities.lowerShardLoopPriority(context.getShardLoops());
+        }
         NodeServices services = switch (settings.role()) {
             case INGEST -> assembler.startIngest(connectStorage(metrics));
             case TRAINER -> assembler.startTrainer(connectStorage(metrics), new TableMemory());

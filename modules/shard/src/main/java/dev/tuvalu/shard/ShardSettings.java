@@ -9,8 +9,7 @@ public record ShardSettings(long windowBytes, int maxReplaySteps, long donorByte
     public ShardSettings {
         checkArgument(windowBytes > 0, "catch_up.window_size is %s; expected a positive size", windowBytes);
         checkArgument(maxReplaySteps > 0, "catch_up.max_replay_steps is %s; expected at least 1", maxReplaySteps);
-        checkArgument(
-                donorBytesPerSecond > 0, "catch_up.donor_rate is %s; expected a positive size", donorBytesPerSecond);
+        checkArgument(donorBytesPerSecond >= 0, "catch_up.donor_rate is %s; expected 0 or more", donorBytesPerSecond);
     }
 
     public static ShardSettings fromConfig(Config config) {

@@ -26,6 +26,10 @@ public final class ClusterClock {
         }
     }
 
+    public long convertNanos(long localNanos) {
+        return localNanos + offsetNanos;
+    }
+
     /** Returns the number of the tick that contains a time of the local clock. */
     public long getTick(long localNanos, Duration interval) {
         return Math.floorDiv(localNanos + offsetNanos, interval.toNanos());

@@ -20,7 +20,7 @@ import java.util.concurrent.TimeUnit;
  *       not count, and lasting slowness counts after about 1 s.
  *   <li>A peer is an outlier if its delay exceeds both three times the median of the others, and that median plus
  *       {@code minExcessDelay}. The others count with their upper quartiles, so none is an outlier when all become
- *       slow together.
+ *       slow together. Quarantined peers do not count, because they have no work.
  *   <li>An outlier is quarantined until it has not been one for a probation period. A peer without work may show no
  *       symptom, so the period doubles with each quarantine, and an intermittently slow peer stays out.
  *   <li>At most a third of the peers, but one of two, are quarantined. At that limit an outlier replaces a peer that
@@ -119,22 +119,29 @@ public final class PeerHealth<K> {
 
     private void markOutliers(List<Peer> members, long nowNanos) {
         long[] delays = members.stream()
+                .filter(peer -> !peer.quarantined)
                 .mapToLong(peer -> peer.upperQuartileNanos)
                 .filter(delay -> delay != UNKNOWN)
                 .sorted()
                 .toArray();
         // Only a peer in the upper half can be an outlier, and for each of those the others have the same median.
-        double medianNanos = delays.length < 2
-                ? Double.POSITIVE_INFINITY
-                : Quantiles.median().compute(Arrays.copyOf(delays, delays.length - 1));
-        double limitNanos = Math.max(MIN_DELAY_RATIO * medianNanos, medianNanos + minExcessNanos);
+        double activeLimitNanos = computeLimitNanos(Arrays.copyOf(delays, Math.max(0, delays.length - 1)));
+        double quarantinedLimitNanos = computeLimitNanos(delays);
         for (Peer peer : members) {
+            double limitNanos = peer.quarantined ? quarantinedLimitNanos : activeLimitNanos;
             peer.outlier = peer.failed || (double) peer.delayNanos > limitNanos;
             peer.failed = false;
             if (peer.outlier && peer.quarantined) {
                 peer.outlierAtNanos = nowNanos;
             }
         }
+    }
+
+    private double computeLimitNanos(long[] otherDelays) {
+        double medianNanos = otherDelays.length == 0
+                ? Double.POSITIVE_INFINITY
+                : Quantiles.median().compute(otherDelays);
+        return Math.max(MIN_DELAY_RATIO * medianNanos, medianNanos + minExcessNanos);
     }
 
     private static void quarantinePeer(Peer peer, List<Peer> members, long nowNanos) {

@@ -4,17 +4,17 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.util.Locale;
 
-/** The consecutive stages between the arrival of an event and its effect on a replica. */
+/** The stages between the arrival of an event and its effect on a replica. */
 public enum FreshnessStage {
     /** From the arrival at the partition's leader to the commit in the event log, which is the acknowledgement. */
     LOG,
-    /** From the arrival at the worker to the start of the event's training batch. */
+    /** From the arrival at the worker to the start of the training batch. This stage and the next two overlap with {@link #LOG}. */
     WORKER,
     /** Deduplicating the batch's keys and reading its rows. */
     PULL,
     /** The forward and backward passes, and encoding the gradients. */
     COMPUTE,
-    /** From the computed gradients to the response of an owner that accepted them. */
+    /** From the computed gradients of committed events to their acceptance by an owner. */
     PUSH,
     /** From the acceptance to the append of the step. */
     STEP,

@@ -70,4 +70,10 @@ class PeerHealthTest {
         }
         return quarantined;
     }
+
+    @Test
+    void busyPeerIsNotComparedWithTheIdleOneThatItReplaced() {
+        runFor(2_000, 100, 2);
+        assertThat(runFor(10_000, 2, 100)).containsExactly(0);
+    }
 }

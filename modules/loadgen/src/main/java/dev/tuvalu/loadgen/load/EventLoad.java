@@ -28,6 +28,7 @@ final class EventLoad {
     private final BenchSettings settings;
     private final AuditLedger ledger;
     private final FreshnessProbe freshness;
+    private final NextSwipeProbe nextSwipe;
     private final QualitySampler quality;
     private final LatencyRecorder latencies;
     private final PendingCalls pendingCalls = new PendingCalls();
@@ -35,7 +36,13 @@ final class EventLoad {
     private final double batchRate;
     private final double probeShare;
 
-    EventLoad(LoadContext context, AuditLedger ledger, FreshnessProbe freshness, QualitySampler quality) {
+    EventLoad(
+            LoadContext context,
+            AuditLedger ledger,
+            FreshnessProbe freshness,
+            NextSwipeProbe nextSwipe,
+            QualitySampler quality) {
+        this.nextSwipe = nextSwipe;
         this.context = context;
         this.settings = context.settings();
         this.ledger = ledger;
@@ -76,6 +83,7 @@ final class EventLoad {
             generator.addUniqueEvent(events);
             long probeUserId = events.getColumn(Population.USER)[0];
             tokenConsumer = token -> freshness.measureBatch(token, probeUserId);
+            tokenConsumer = tokenConsumer.andThen(nextSwipe.prepareSwipe(generator, probeUserId, dueNanos));
         }
         quality.addScoredEvents(events, settings.batchSize());
         generator.addEvents(events, settings.batchSize() - events.getSize());

@@ -12,8 +12,9 @@ public final class OpenLoop {
     /** Returns when every operation has an outcome, and every batch is acknowledged or has failed the audit. */
     public static Measurements runLoads(LoadContext context, AuditLedger ledger) {
         var freshness = new FreshnessProbe(context, ledger);
+        var nextSwipe = new NextSwipeProbe(context);
         var quality = new QualitySampler(context);
-        var events = new EventLoad(context, ledger, freshness, quality);
+        var events = new EventLoad(context, ledger, freshness, nextSwipe, quality);
         var scores = new ScoreLoad(context);
         var pacer = new Pacer(context);
         CompletableFuture<Double> busyCores = UsageMonitor.measureOwnCores(context.interval());
@@ -27,6 +28,7 @@ public final class OpenLoop {
                 events.collectLatencies(),
                 freshness.collectLatencies(),
                 freshness.getFanOut(),
+                nextSwipe.collectLatencies(),
                 scores.collectLatencies(),
                 scores.getCountsByReplica(),
                 lateness,

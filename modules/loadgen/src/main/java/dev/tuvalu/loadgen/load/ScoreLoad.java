@@ -125,11 +125,11 @@ final class ScoreLoad {
                 });
     }
 
-    private static long[][] allocateColumns(int candidateCount) {
+    static long[][] allocateColumns(int candidateCount) {
         return new long[][] {new long[1], new long[candidateCount], new long[candidateCount], new long[candidateCount]};
     }
 
-    private static void fillColumns(TrafficGenerator generator, long[][] columns) {
+    static void fillColumns(TrafficGenerator generator, long[][] columns) {
         columns[USER][0] = generator.selectUserId();
         generator.fillCandidates(columns[CLIP], columns[AUTHOR], columns[CATEGORY]);
     }

@@ -32,6 +32,7 @@ public record BenchReport(
             double residentCandidateShare,
             PredictionLog.Summary quality,
             LatencySummary freshnessMs,
+            LatencySummary nextSwipeMs,
             LatencySummary ackMs,
             LatencySummary scoreMs,
             LatencySummary generatorLatenessMs,
@@ -113,6 +114,7 @@ public record BenchReport(
                                         .mapToLong(Measurements::warmupEventCount)
                                         .sum()),
                 mergeLatencies(generators, Measurements::freshness),
+                mergeLatencies(generators, Measurements::nextSwipe),
                 mergeLatencies(generators, Measurements::acknowledgements),
                 mergeLatencies(generators, Measurements::scores),
                 mergeLatencies(generators, Measurements::lateness),

@@ -16,6 +16,7 @@ public record Measurements(
         LatencySeries acknowledgements,
         LatencySeries freshness,
         FanOutRecorder.Series fanOut,
+        LatencySeries nextSwipe,
         LatencySeries scores,
         Map<String, Long> scoreCountsByReplica,
         LatencySeries lateness,

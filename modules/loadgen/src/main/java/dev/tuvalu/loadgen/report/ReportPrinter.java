@@ -38,10 +38,16 @@ public final class ReportPrinter {
                 100 * figures.residentCandidateShare());
         output.printf(LATENCY_ROW, "ms", "count", "p50", "p99", "p99.9", "max", "worst 10 s p99", "errors", "refusals");
         var latencies = ImmutableMap.of(
-                "freshness", figures.freshnessMs(),
-                "acknowledgement", figures.ackMs(),
-                "scoring", figures.scoreMs(),
-                "generator lateness", figures.generatorLatenessMs());
+                "freshness",
+                figures.freshnessMs(),
+                "next swipe",
+                figures.nextSwipeMs(),
+                "acknowledgement",
+                figures.ackMs(),
+                "scoring",
+                figures.scoreMs(),
+                "generator lateness",
+                figures.generatorLatenessMs());
         latencies.forEach((name, summary) -> printLatencies(name, summary, output));
         output.println();
         latencies.forEach((name, summary) -> printFailures(name, summary.outcomes(), output));

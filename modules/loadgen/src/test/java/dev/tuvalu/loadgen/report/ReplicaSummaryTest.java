@@ -39,6 +39,6 @@ class ReplicaSummaryTest {
     private static Measurements createMeasurements(FanOutRecorder fanOut, Map<String, Long> scoreCounts) {
         LatencySeries empty = new LatencyRecorder(new TimedInterval(0, 1)).createSeries();
         return new Measurements(
-                NAMES.size(), empty, empty, fanOut.createSeries(), empty, scoreCounts, empty, 0, "", 1, 0);
+                NAMES.size(), empty, empty, fanOut.createSeries(), empty, empty, scoreCounts, empty, 0, "", 1, 0);
     }
 }

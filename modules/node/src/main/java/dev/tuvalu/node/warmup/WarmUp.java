@@ -80,7 +80,7 @@ public final class WarmUp {
                 ? startPhase("request path", () -> callLoopbackServer(admin, metrics))
                 : completedFuture(null);
         return Runtime.getRuntime().availableProcessors() == 1
-                ? compiled.thenRun(CompilerPriority::lowerPriority)
+                ? compiled.thenRun(ThreadPriorities::lowerCompilerPriority)
                 : compiled;
     }
 

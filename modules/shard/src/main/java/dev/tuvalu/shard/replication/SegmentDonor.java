@@ -23,6 +23,9 @@ public final class SegmentDonor {
     /** A longer queue could outlast the receivers' timeout, whose retries would lengthen it further. Standbys get twice this. */
     private static final long MAX_QUEUE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** Costs a few percent of each core, the kernel included. A node has one data loop per core. */
+    private static final long BYTES_PER_SECOND_PER_LOOP = 24 << 20;
+
     private final ShardStore store;
     private final long bytesPerSecond;
     private final Counter sentBytes;
@@ -31,7 +34,10 @@ public final class SegmentDonor {
 
     private SegmentDonor(NodeContext context, ShardStore store) {
         this.store = store;
-        this.bytesPerSecond = ShardSettings.fromConfig(context.config()).donorBytesPerSecond();
+        long configured = ShardSettings.fromConfig(context.config()).donorBytesPerSecond();
+        this.bytesPerSecond = configured > 0
+                ? configured
+                : BYTES_PER_SECOND_PER_LOOP * context.dataLoops().size();
         this.sentBytes = Counter.builder("tuvalu.catch.up.sent")
                 .description("Size of the snapshot segments sent to loading peers")
                 .baseUnit("bytes")

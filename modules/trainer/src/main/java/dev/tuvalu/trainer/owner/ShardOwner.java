@@ -68,6 +68,7 @@ final class ShardOwner {
     private final FanOutThrottle throttle;
     private final Supplier<Duration> heartbeatInterval;
     private final Counter throttledPushes;
+    private final Timer pushStage;
     private final Timer stepStage;
     private final Timer commitStage;
     private final List<Long> eventPushNanos = new ArrayList<>();
@@ -106,6 +107,7 @@ final class ShardOwner {
         this.throttledPushes = Counter.builder("tuvalu.owner.throttled.pushes")
                 .description("Pushes deferred by a full step or lagging replicas")
                 .register(context.getMetrics());
+        this.pushStage = FreshnessStage.PUSH.createTimer(context.getMetrics());
         this.stepStage = FreshnessStage.STEP.createTimer(context.getMetrics());
         this.commitStage = FreshnessStage.COMMIT.createTimer(context.getMetrics());
     }
@@ -129,6 +131,13 @@ final class ShardOwner {
         if (inbox.acceptPush(session, push)) {
             if (builder.isFull() || inbox.isThrottled()) {
                 throttledPushes.increment();
+            }
+            if (push.getBatchBytes() > 0) {
+                // Outside these bounds, the worker's estimate of the cluster's clock differs from this node's.
+                long transitNanos =
+                        context.cluster().getClock().convertNanos(scope.getNanos()) - push.getReleasedNanos();
+                pushStage.record(
+                        Math.clamp(transitNanos, 0, Timing.MIN_STREAM_TIMEOUT.toNanos()), TimeUnit.NANOSECONDS);
             }
             trigger.recordPush(session.getPartition(), push, scope.getNanos());
             drainInbox();

@@ -102,6 +102,8 @@ final class GradientPusher {
         Push.Builder push = Push.newBuilder()
                 .setFromOffset(range.fromOffset())
                 .setToOffset(range.toOffset())
+                .setReleasedNanos(
+                        context.cluster().getClock().convertNanos(context.node().getNanos()))
                 .setBatchBytes(
                         range.gradients().stream().mapToLong(ByteString::size).sum());
         range.tick().ifPresent(push::setTick);
