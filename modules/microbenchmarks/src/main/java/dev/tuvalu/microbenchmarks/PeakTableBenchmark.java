@@ -140,24 +140,38 @@ public final class PeakTableBenchmark {
         rows.reserveRows(requests.stream().mapToInt(KeyBatch::getSize).max().orElseThrow());
         var versions = new long[replicas.length];
         CompletableFuture<Long> applyNanos = CompletableFuture.supplyAsync(() -> measurePacedCalls(
-                steps.size(), index -> TableFixture.applyStep(replicas[index % replicas.length], steps.get(index))));
+                steps.size(),
+                _ -> {},
+                index -> TableFixture.applyStep(replicas[index % replicas.length], steps.get(index))));
+        var keys = new KeyBatch();
         long lookupNanos = measurePacedCalls(
-                requests.size(), index -> reader.readRows(replicas, requests.get(index), rows, versions, false));
+                requests.size(),
+                index -> copyKeys(requests.get(index), keys),
+                _ -> reader.readRows(replicas, keys, rows, versions, false));
         double keyCount = requests.stream().mapToInt(KeyBatch::getSize).sum();
         return new double[] {applyNanos.join() / countRows(steps), lookupNanos / keyCount};
     }
 
-    /** Spreads the calls evenly over a round, and returns their CPU time. */
-    private static long measurePacedCalls(int callCount, IntConsumer call) {
+    /** Spreads the calls evenly over a round, and returns their CPU time without that of {@code prepare}. */
+    private static long measurePacedCalls(int callCount, IntConsumer prepare, IntConsumer call) {
         long roundStartNanos = System.nanoTime();
         long cpuNanos = 0;
         for (int index = 0; index < callCount; index++) {
             LockSupport.parkNanos(roundStartNanos + ROUND_NANOS * index / callCount - System.nanoTime());
+            prepare.accept(index);
             long startNanos = THREADS.getCurrentThreadCpuTime();
             call.accept(index);
             cpuNanos += THREADS.getCurrentThreadCpuTime() - startNanos;
         }
         return cpuNanos;
+    }
+
+    /** A replica has just parsed the keys that it looks up, so they are in its cache. */
+    private static void copyKeys(KeyBatch source, KeyBatch target) {
+        target.clear();
+        for (int index = 0; index < source.getSize(); index++) {
+            target.add(source.getFeature(index), source.getId(index));
+        }
     }
 
     private static double countRows(List<EncodedStep> steps) {
