@@ -82,9 +82,10 @@ public final class PeakTableBenchmark {
                         .toArray()[roundCount / 2])
                 .toArray();
         System.out.printf(
-                "Memory per row: trainer %.1f B, replica %.1f B%n",
+                "Memory per row: trainer %.1f B, replica %.1f B, of which in huge pages %.1f B%n",
                 (double) benchmark.ownerMemory.getUsedBytes() / rowCount,
-                (double) benchmark.replicaMemory.getUsedBytes() / rowCount);
+                (double) benchmark.replicaMemory.getUsedBytes() / rowCount,
+                (double) benchmark.replicaMemory.getHugePageBytes() / rowCount);
         System.out.printf(
                 "Median per row: encode %.1f ns, owner apply %.1f ns, step %.2f B, replica apply %.1f ns, lookup %.1f ns%n",
                 medians);

@@ -61,6 +61,10 @@ public final class ShardStore {
                 .description("The value of table.max_memory, or the one derived from the machine")
                 .baseUnit("bytes")
                 .register(context.metrics());
+        Gauge.builder("tuvalu.table.huge.page", memory, TableMemory::getHugePageBytes)
+                .description("Table memory that the kernel has confirmed to be in huge pages")
+                .baseUnit("bytes")
+                .register(context.metrics());
         Gauge.builder("tuvalu.table.rows", this, ShardStore::countRows)
                 .description("Rows in this node's complete shard copies")
                 .register(context.metrics());

@@ -3,19 +3,25 @@ package dev.tuvalu.table;
 import java.util.Arrays;
 
 /**
- * Maps row positions to addresses. Rows live in fixed-size pages that belong to one segment each and never move. One
- * thread writes; {@link #getAddress} is safe on any thread and for any position.
+ * Maps row positions to addresses. A <i>run</i> is {@link #ROWS_PER_RUN} consecutive rows of one segment, and a
+ * <i>page</i> holds the same run of each segment of a group. Rows never move. One thread writes; {@link #getAddress} is
+ * safe on any thread and for any position.
+ *
+ * <p>Larger groups make the page table small enough to stay in the cache, but every segment then takes the memory of the
+ * largest in its group. See journal/table-layout.md.
  */
 final class RowPages {
-    private static final int ROWS_PER_PAGE_BITS = 7;
-    static final int ROWS_PER_PAGE = 1 << ROWS_PER_PAGE_BITS;
+    private static final int RUN_BITS = 7;
+    static final int ROWS_PER_RUN = 1 << RUN_BITS;
     static final long[] NO_PAGES = {};
 
     private final TableAllocator allocator;
     private final int rowBytes;
     private final int segmentBits;
     private final int segmentMask;
-    /** Page addresses at {@code pageIndex * segmentCount + segment}; 0 where a segment has no such page. */
+    private final int groupBits;
+    private final int groupMask;
+    /** Page addresses at {@code runIndex * groupCount + group}; 0 where a group has no such page. */
     private volatile long[] pages = NO_PAGES;
 
     RowPages(TableLayout layout, TableAllocator allocator) {
@@ -23,6 +29,8 @@ final class RowPages {
         this.rowBytes = layout.getRowBytes();
         this.segmentBits = Integer.numberOfTrailingZeros(layout.segmentCount());
         this.segmentMask = layout.segmentCount() - 1;
+        this.groupBits = Integer.numberOfTrailingZeros(layout.getSegmentsPerPage());
+        this.groupMask = layout.getSegmentsPerPage() - 1;
     }
 
     int getPosition(int segment, int rowIndex) {
@@ -54,7 +62,7 @@ final class RowPages {
 
     /** Returns the index of a position's page in the page table. */
     int getEntry(int position) {
-        return getEntry(getSegment(position), getRowIndex(position));
+        return getPosition(getSegment(position), getRowIndex(position) >>> RUN_BITS) >>> groupBits;
     }
 
     /** Returns a page's address, or 0 if it is not allocated. */
@@ -63,37 +71,38 @@ final class RowPages {
     }
 
     long getAddressInPage(long page, int position) {
-        return page == 0
-                ? RowFormat.ABSENT_ROW
-                : page + (long) (getRowIndex(position) & (ROWS_PER_PAGE - 1)) * rowBytes;
+        int rowInPage = (position & groupMask) << RUN_BITS | (getRowIndex(position) & (ROWS_PER_RUN - 1));
+        return page == 0 ? RowFormat.ABSENT_ROW : page + (long) rowInPage * rowBytes;
     }
 
-    /** Allocates the page that starts at {@code rowIndex} and returns its address. */
-    long addPage(int segment, int rowIndex) {
-        int entry = getEntry(segment, rowIndex);
+    /** Returns the address of the run that starts at {@code rowIndex}, after allocating its page if that is absent. */
+    long reserveRun(int segment, int rowIndex) {
+        int position = getPosition(segment, rowIndex);
+        int entry = getEntry(position);
         if (entry >= pages.length) {
-            pages = Arrays.copyOf(pages, Math.max((entry | segmentMask) + 1, pages.length + pages.length / 4));
+            pages = Arrays.copyOf(
+                    pages, Math.max((entry | segmentMask >>> groupBits) + 1, pages.length + pages.length / 4));
         }
-        long page = allocator.allocateBlock(getPageBytes());
-        pages[entry] = page;
-        return page;
+        if (pages[entry] == 0) {
+            pages[entry] = allocator.allocateBlock(getPageBytes());
+        }
+        return getAddress(position);
     }
 
-    void freePages(int segment) {
-        long[] currentPages = pages;
-        for (int entry = segment; entry < currentPages.length; entry += segmentMask + 1) {
-            if (currentPages[entry] != 0) {
-                allocator.freeBlock(currentPages[entry], getPageBytes());
-                currentPages[entry] = 0;
-            }
+    /** Sets a segment's rows below {@code rowIndexLimit} to zero. Their pages stay allocated. */
+    void clearRuns(int segment, int rowIndexLimit) {
+        for (int rowIndex = 0; rowIndex < rowIndexLimit; rowIndex += ROWS_PER_RUN) {
+            NativeMemory.clearBytes(getAddress(getPosition(segment, rowIndex)), (long) ROWS_PER_RUN * rowBytes);
         }
     }
 
-    private int getPageBytes() {
-        return ROWS_PER_PAGE * rowBytes;
+    void freePages() {
+        long[] freedPages = pages;
+        pages = NO_PAGES;
+        Arrays.stream(freedPages).filter(page -> page != 0).forEach(page -> allocator.freeBlock(page, getPageBytes()));
     }
 
-    private int getEntry(int segment, int rowIndex) {
-        return getPosition(segment, rowIndex >>> ROWS_PER_PAGE_BITS);
+    private long getPageBytes() {
+        return (long) (ROWS_PER_RUN << groupBits) * rowBytes;
     }
 }

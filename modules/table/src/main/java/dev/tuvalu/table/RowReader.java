@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * Reads batches of rows from the tables of several shards, each at exactly one version. Reusable; one per thread.
  *
  * <p>A read notes each table's read view, copies the rows without synchronization, and then checks the undo logs. If a
- * writer has changed a table meanwhile, the reader looks that shard's keys up again and overwrites the changed ones
- * with their logged values. It takes a newer read view only when the log no longer reaches back to its own, which
+ * writer has changed a table meanwhile, the reader overwrites the changed rows with their logged values, after looking
+ * that shard's keys up again if rows were inserted or removed. It takes a newer read view only when the log no longer reaches back to its own, which
  * requires the writer to have made progress. Neither side ever waits for the other.
  */
 public final class RowReader {
@@ -125,6 +125,12 @@ public final class RowReader {
             return view.version();
         }
         indexShardKeys(shard, keys);
+        // While only weights change, the first pass has found the right rows.
+        if (view != null
+                && !view.undoLog().hasKeyChanges(view.startSequence())
+                && undoChanges(view, keys, rows, withEventCounts)) {
+            return view.version();
+        }
         for (int attempt = 0; ; attempt++) {
             view = table.getReadView();
             if (view == null) {

@@ -17,13 +17,13 @@ final class RowStore {
     private final AtomicLongArray indexDescriptors;
     private final long[] eventCountsByFeature;
     private long rowCount;
-    private int maxRowIndexLimit;
+    private volatile int maxRowIndexLimit;
 
     RowStore(TableLayout layout, TableMemory memory) {
         this.layout = layout;
         this.format = RowFormat.fromLayout(layout);
-        this.pageAllocator = new TableAllocator(memory);
-        this.indexAllocator = new TableAllocator(memory);
+        this.pageAllocator = new TableAllocator(memory, TableMemory.BlockKind.PAGE);
+        this.indexAllocator = new TableAllocator(memory, TableMemory.BlockKind.INDEX);
         this.pages = new RowPages(layout, pageAllocator);
         this.segments = new Segment[layout.segmentCount()];
         this.indexDescriptors = new AtomicLongArray(layout.segmentCount());
@@ -55,9 +55,19 @@ final class RowStore {
         return rowCount;
     }
 
-    /** Returns the memory of the pages and indexes if each row had {@code rowBytes}. Safe on any thread. */
-    long getSizeBytes(int rowBytes) {
-        return pageAllocator.getAllocatedBytes() / format.rowBytes() * rowBytes + indexAllocator.getAllocatedBytes();
+    /** Returns the memory of the pages and indexes. Safe on any thread. */
+    long getSizeBytes() {
+        return pageAllocator.getAllocatedBytes() + getIndexBytes();
+    }
+
+    /** Safe on any thread. */
+    long getIndexBytes() {
+        return indexAllocator.getAllocatedBytes();
+    }
+
+    /** Returns the memory of the pages if every segment had as many rows of {@code rowBytes} as the largest. Safe on any thread. */
+    long computeMaxPageBytes(int rowBytes) {
+        return TableLayout.computeRunBytes(maxRowIndexLimit, rowBytes) * segments.length;
     }
 
     long getEventCount(int feature) {
@@ -126,7 +136,7 @@ final class RowStore {
         Segment segment = selectSegment(hash);
         long row = segment.insertRow(hash, feature, id);
         rowCount++;
-        maxRowIndexLimit = Math.max(maxRowIndexLimit, segment.getRowIndexLimit());
+        raiseMaxRowIndexLimit(segment.getRowIndexLimit());
         return row;
     }
 
@@ -145,21 +155,30 @@ final class RowStore {
     /** Indexes the rows that the caller has written to the pages of an empty segment. */
     void indexImportedRows(int number, int rowIndexLimit) {
         segments[number].indexImportedRows(rowIndexLimit);
-        maxRowIndexLimit = Math.max(maxRowIndexLimit, rowIndexLimit);
+        raiseMaxRowIndexLimit(rowIndexLimit);
         addToTotals(segments[number], 1);
     }
 
     void clearSegment(int number) {
         addToTotals(segments[number], -1);
+        int rowIndexLimit = segments[number].getRowIndexLimit();
         segments[number].clearRows();
+        pages.clearRuns(number, rowIndexLimit);
     }
 
     void clearSegments() {
         for (Segment segment : segments) {
             segment.clearRows();
         }
+        pages.freePages();
         Arrays.fill(eventCountsByFeature, 0);
         rowCount = 0;
+    }
+
+    private void raiseMaxRowIndexLimit(int rowIndexLimit) {
+        if (rowIndexLimit > maxRowIndexLimit) {
+            maxRowIndexLimit = rowIndexLimit;
+        }
     }
 
     private void addToTotals(Segment segment, long sign) {

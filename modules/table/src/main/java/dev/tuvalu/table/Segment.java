@@ -48,10 +48,10 @@ final class Segment {
 
     /**
      * Returns the capacity of an index that is rebuilt at {@code rowCount}: a fifth more, which is all that the memory
-     * budget allows. A small index grows by the rows of a page, whose entries take a seventh of that page's memory.
+     * budget allows. A small index grows by the rows of a run, whose entries take a seventh of that run's memory.
      */
     static int computeIndexCapacity(int rowCount) {
-        return rowCount + Math.max(rowCount / 5, RowPages.ROWS_PER_PAGE);
+        return rowCount + Math.max(rowCount / 5, RowPages.ROWS_PER_RUN);
     }
 
     int getRowCount() {
@@ -114,10 +114,9 @@ final class Segment {
         }
     }
 
-    /** Frees all memory and leaves the segment empty. */
+    /** Frees the index and leaves the segment empty. The caller clears or frees the rows. */
     void clearRows() {
         publishIndex(SegmentIndex.EMPTY_DESCRIPTOR);
-        rowPages.freePages(number);
         freeRows.clear();
         lowestFreeRow = 0;
         rowIndexLimit = 0;
@@ -137,8 +136,8 @@ final class Segment {
                     "Segment %d is full at %d rows; create the cluster with more table.segments or cluster.shards"
                             .formatted(number, maxRowCount));
         }
-        if (rowIndexLimit % RowPages.ROWS_PER_PAGE == 0) {
-            rowPages.addPage(number, rowIndexLimit);
+        if (rowIndexLimit % RowPages.ROWS_PER_RUN == 0) {
+            rowPages.reserveRun(number, rowIndexLimit);
         }
         return rowIndexLimit++;
     }
@@ -147,7 +146,7 @@ final class Segment {
         long descriptor = SegmentIndex.allocateIndex(allocator, computeIndexCapacity(rowCount));
         long row = 0;
         for (int rowIndex = 0; rowIndex < rowIndexLimit; rowIndex++) {
-            row = rowIndex % RowPages.ROWS_PER_PAGE == 0 ? getRowAddress(rowIndex) : row + format.rowBytes();
+            row = rowIndex % RowPages.ROWS_PER_RUN == 0 ? getRowAddress(rowIndex) : row + format.rowBytes();
             if (format.getFeature(row) != RowFormat.NO_FEATURE) {
                 SegmentIndex.addEntry(descriptor, hashRowKey(row), rowIndex);
             }

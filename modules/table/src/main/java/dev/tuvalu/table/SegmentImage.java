@@ -2,7 +2,7 @@ package dev.tuvalu.table;
 
 import static dev.tuvalu.table.FrameFormat.SEGMENT;
 import static dev.tuvalu.table.NativeMemory.ADDRESS_SPACE;
-import static dev.tuvalu.table.RowPages.ROWS_PER_PAGE;
+import static dev.tuvalu.table.RowPages.ROWS_PER_RUN;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -41,13 +41,13 @@ record SegmentImage(long version, int number, int rowIndexLimit, RowFormat forma
                 .put((byte) (withOptimizerState ? 1 : 0))
                 .putInt(limit);
         MemorySegment output = MemorySegment.ofBuffer(frame);
-        for (int rowIndex = 0; rowIndex < limit; rowIndex += ROWS_PER_PAGE) {
+        for (int rowIndex = 0; rowIndex < limit; rowIndex += ROWS_PER_RUN) {
             copyRows(
                     ADDRESS_SPACE.asSlice(segment.getRowAddress(rowIndex)),
                     store.getFormat().rowBytes(),
                     output.asSlice((long) rowIndex * rowBytes),
                     rowBytes,
-                    Math.min(ROWS_PER_PAGE, limit - rowIndex));
+                    Math.min(ROWS_PER_RUN, limit - rowIndex));
         }
         FrameFormat.finishFrame(frame.position(frame.position() + limit * rowBytes));
         return UnsafeByteOperations.unsafeWrap(frame);
@@ -84,13 +84,13 @@ record SegmentImage(long version, int number, int rowIndexLimit, RowFormat forma
     /** Replaces the store's copy of this segment. */
     void restoreSegment(RowStore store) {
         store.clearSegment(number);
-        for (int rowIndex = 0; rowIndex < rowIndexLimit; rowIndex += ROWS_PER_PAGE) {
+        for (int rowIndex = 0; rowIndex < rowIndexLimit; rowIndex += ROWS_PER_RUN) {
             copyRows(
                     rows.asSlice((long) rowIndex * format.rowBytes()),
                     format.rowBytes(),
-                    ADDRESS_SPACE.asSlice(store.getPages().addPage(number, rowIndex)),
+                    ADDRESS_SPACE.asSlice(store.getPages().reserveRun(number, rowIndex)),
                     store.getFormat().rowBytes(),
-                    Math.min(ROWS_PER_PAGE, rowIndexLimit - rowIndex));
+                    Math.min(ROWS_PER_RUN, rowIndexLimit - rowIndex));
         }
         store.indexImportedRows(number, rowIndexLimit);
     }

@@ -6,7 +6,8 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.data.KeyBatch;
-import java.util.Arrays;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +26,7 @@ public final class ShardTable implements AutoCloseable {
 
     private final TableMemory memory;
     private final RowStore store;
-    private final long[] segmentVersions;
+    private final SegmentVersions segmentVersions;
     private final StepApplier applier;
     private final ReadViewPublisher publisher;
     private volatile long minVersion;
@@ -36,10 +37,9 @@ public final class ShardTable implements AutoCloseable {
     private ShardTable(TableLayout layout, TableMemory memory, long version) {
         this.memory = memory;
         this.store = new RowStore(layout, memory);
-        this.segmentVersions = new long[layout.segmentCount()];
+        this.segmentVersions = new SegmentVersions(layout.segmentCount(), version);
         this.applier = new StepApplier(store, segmentVersions);
         this.publisher = new ReadViewPublisher(store.getFormat());
-        Arrays.fill(segmentVersions, version);
         publishState();
     }
 
@@ -67,11 +67,7 @@ public final class ShardTable implements AutoCloseable {
             UndoLog undoLog = publisher.prepareUndoLog(applier.prepareStep(version, rows, optimizer));
             changeRowsOrClose(() -> applier.applyStep(undoLog, clockMillis));
         }
-        for (int segment = 0; segment < segmentVersions.length; segment++) {
-            if (segmentVersions[segment] == version - 1) {
-                segmentVersions[segment] = version;
-            }
-        }
+        segmentVersions.advanceVersions(version);
         publishState();
     }
 
@@ -81,7 +77,7 @@ public final class ShardTable implements AutoCloseable {
         checkArgument(
                 !withOptimizerState || getLayout().hasOptimizerState(),
                 "withOptimizerState is true, but the table has no optimizer state");
-        return SegmentImage.encodeSegment(store, segment, segmentVersions[segment], withOptimizerState);
+        return SegmentImage.encodeSegment(store, segment, getSegmentVersion(segment), withOptimizerState);
     }
 
     /** Adds or replaces a segment with an exported one, and returns its number. */
@@ -90,7 +86,7 @@ public final class ShardTable implements AutoCloseable {
         SegmentImage image = SegmentImage.parseSegment(bytes, getLayout());
         publisher.invalidateReadView();
         changeRowsOrClose(() -> image.restoreSegment(store));
-        segmentVersions[image.number()] = image.version();
+        segmentVersions.setVersion(image.number(), image.version());
         publishState();
         return image.number();
     }
@@ -120,7 +116,8 @@ public final class ShardTable implements AutoCloseable {
 
     /** Returns a segment's version, or {@link #NO_VERSION} if it is absent. */
     public long getSegmentVersion(int segment) {
-        return segmentVersions[segment];
+        return segmentVersions.getVersion(
+                Objects.checkIndex(segment, getLayout().segmentCount()));
     }
 
     /** Returns the lowest segment version, or {@link #NO_VERSION} while a segment is absent. Safe on any thread. */
@@ -140,20 +137,22 @@ public final class ShardTable implements AutoCloseable {
 
     /** Returns the memory of the table, including the free rows of its pages. Safe on any thread. */
     public long getSizeBytes() {
-        return store.getSizeBytes(store.getFormat().rowBytes());
+        return store.getSizeBytes();
     }
 
-    /** Returns the memory that a copy of the table takes without optimizer state. Safe on any thread. */
+    /** Returns the memory that a copy without optimizer state takes, or slightly more. Safe on any thread. */
     public long getReplicaSizeBytes() {
-        return store.getSizeBytes(store.getFormat().replicaRowBytes());
+        return store.computeMaxPageBytes(store.getFormat().replicaRowBytes()) + store.getIndexBytes();
     }
 
     /** Returns the approximate memory of the table with every segment, extrapolated from the present ones. */
     public long estimateCompleteBytes() {
-        long presentCount = Arrays.stream(segmentVersions)
-                .filter(version -> version != NO_VERSION)
+        int segmentCount = getLayout().segmentCount();
+        long presentCount = IntStream.range(0, segmentCount)
+                .filter(segment -> getSegmentVersion(segment) != NO_VERSION)
                 .count();
-        return getSizeBytes() * segmentVersions.length / Math.max(1, presentCount);
+        return store.computeMaxPageBytes(store.getFormat().rowBytes())
+                + store.getIndexBytes() * segmentCount / Math.max(1, presentCount);
     }
 
     /** Returns the sum of the event counts of a feature's resident rows; 0 without optimizer state. */
@@ -168,7 +167,7 @@ public final class ShardTable implements AutoCloseable {
             closed = true;
             publisher.invalidateReadView();
             store.clearSegments();
-            Arrays.fill(segmentVersions, NO_VERSION);
+            segmentVersions.setAllVersions(NO_VERSION);
             publishState();
         }
     }
@@ -196,12 +195,8 @@ public final class ShardTable implements AutoCloseable {
     }
 
     private void publishState() {
-        long lowest = Long.MAX_VALUE;
-        long highest = NO_VERSION;
-        for (long version : segmentVersions) {
-            lowest = Math.min(lowest, version);
-            highest = Math.max(highest, version);
-        }
+        long lowest = segmentVersions.getMinVersion();
+        long highest = segmentVersions.getMaxVersion();
         // The read view goes first: a thread that has seen a version through a getter must be able to read it.
         if (lowest == highest && lowest != NO_VERSION) {
             publisher.publishVersion(lowest);
@@ -217,6 +212,6 @@ public final class ShardTable implements AutoCloseable {
 
     private void checkPresent(int segment) {
         checkOpen();
-        checkState(segmentVersions[segment] != NO_VERSION, "Segment %s is absent", segment);
+        checkState(getSegmentVersion(segment) != NO_VERSION, "Segment %s is absent", segment);
     }
 }

@@ -17,11 +17,12 @@ record Slab(long address, long sizeBytes) {
     private static final int MADV_DONTNEED = 4;
     private static final int MADV_HUGEPAGE = 14;
     private static final int MADV_POPULATE_WRITE = 23;
+    private static final int MADV_COLLAPSE = 25;
     private static final MethodHandle ALIGNED_ALLOC =
             linkFunction("aligned_alloc", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG));
     private static final MethodHandle FREE = linkFunction("free", FunctionDescriptor.ofVoid(JAVA_LONG));
     private static final MethodHandle MADVISE =
-            linkFunction("madvise", FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, JAVA_INT));
+            linkFunction("madvise", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
 
     /** Allocates {@code sizeBytes}, a power of two of at least {@link #MIN_SIZE_BYTES}, with undefined contents. */
     static Slab allocateSlab(long sizeBytes) {
@@ -38,12 +39,16 @@ record Slab(long address, long sizeBytes) {
         return new Slab(address, sizeBytes);
     }
 
-    /** Faults the pages in on several threads, without changing their contents. Before Linux 5.14 it does nothing. */
-    void populatePages() {
-        LongStream.range(0, sizeBytes / HUGE_PAGE_BYTES)
-                .parallel()
-                .forEach(page ->
-                        callFunction(MADVISE, address + page * HUGE_PAGE_BYTES, HUGE_PAGE_BYTES, MADV_POPULATE_WRITE));
+    /**
+     * Faults the pages in on several threads, without changing their contents, and returns the size of those that the
+     * kernel confirms as huge. Populating needs Linux 5.14, and confirming needs 6.1.
+     */
+    long populatePages() {
+        return LongStream.range(0, sizeBytes / HUGE_PAGE_BYTES)
+                        .parallel()
+                        .filter(page -> populateHugePage(address + page * HUGE_PAGE_BYTES))
+                        .count()
+                * HUGE_PAGE_BYTES;
     }
 
     /** Returns the physical memory to the operating system. The addresses stay readable. */
@@ -53,6 +58,12 @@ record Slab(long address, long sizeBytes) {
 
     void freeMemory() {
         callFunction(FREE, address);
+    }
+
+    /** Collapsing obtains a huge page where the fault did not, also when transparent huge pages are set to never. */
+    private static boolean populateHugePage(long pageAddress) {
+        callFunction(MADVISE, pageAddress, HUGE_PAGE_BYTES, MADV_POPULATE_WRITE);
+        return (int) callFunction(MADVISE, pageAddress, HUGE_PAGE_BYTES, MADV_COLLAPSE) == 0;
     }
 
     private static MethodHandle linkFunction(String name, FunctionDescriptor descriptor) {

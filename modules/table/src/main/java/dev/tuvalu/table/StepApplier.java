@@ -11,15 +11,15 @@ final class StepApplier {
     private final RowStore store;
     private final RowStore[] singleStore;
     private final RowFormat format;
-    private final long[] segmentVersions;
+    private final SegmentVersions segmentVersions;
     private final StepColumns columns;
     private final KeyLookup lookup = new KeyLookup();
     private final long[] selectedRows = new long[KeyLookup.BLOCK_SIZE];
     private final int[] selectedIndexes = new int[KeyLookup.BLOCK_SIZE];
     private long baseVersion;
 
-    /** {@code segmentVersions} is the table's array, which selects the segments that a step applies to. */
-    StepApplier(RowStore store, long[] segmentVersions) {
+    /** {@code segmentVersions} selects the segments that a step applies to. */
+    StepApplier(RowStore store, SegmentVersions segmentVersions) {
         this.store = store;
         this.singleStore = new RowStore[] {store};
         this.format = store.getFormat();
@@ -62,6 +62,7 @@ final class StepApplier {
     private void applyTombstones(UndoLog undoLog, int start, int count) {
         IntList positions = columns.getTombstonePositions();
         int selectedCount = selectRows(positions, start, count);
+        undoLog.recordKeyChange();
         undoLog.appendEntries(selectedRows, selectedCount);
         for (int offset = 0; offset < selectedCount; offset++) {
             store.removeRow(positions.getValue(selectedIndexes[offset]));
@@ -98,6 +99,7 @@ final class StepApplier {
         KeyBatch keys = columns.getKeys();
         lookup.findRows(singleStore, format, keys, start, count);
         lookup.prefetchInsertions(store, count);
+        undoLog.recordKeyChange();
         for (int offset = 0; offset < count; offset++) {
             long hash = lookup.getHash(offset);
             if (isSelected(hash)) {
@@ -125,6 +127,6 @@ final class StepApplier {
     }
 
     private boolean isSelected(long positionOrHash) {
-        return segmentVersions[(int) positionOrHash & (segmentVersions.length - 1)] == baseVersion;
+        return segmentVersions.getVersion(positionOrHash) == baseVersion;
     }
 }

@@ -1,11 +1,13 @@
 package dev.tuvalu.table;
 
-/** Allocates the blocks of one table from the process's pool, and counts their size. One thread allocates and frees. */
+/** Allocates one kind of block for one table from the process's pool, and counts their size. One thread allocates and frees. */
 final class TableAllocator {
     private final TableMemory memory;
+    private final TableMemory.BlockKind kind;
     private volatile long allocatedBytes;
 
-    TableAllocator(TableMemory memory) {
+    TableAllocator(TableMemory memory, TableMemory.BlockKind kind) {
+        this.kind = kind;
         this.memory = memory;
     }
 
@@ -16,14 +18,14 @@ final class TableAllocator {
 
     @SuppressWarnings("NonAtomicVolatileUpdate") // There is one writer.
     long allocateBlock(long sizeBytes) {
-        long address = memory.allocateBlock(sizeBytes);
+        long address = memory.allocateBlock(kind, sizeBytes);
         allocatedBytes += sizeBytes;
         return address;
     }
 
     @SuppressWarnings("NonAtomicVolatileUpdate") // There is one writer.
     void freeBlock(long address, long sizeBytes) {
-        memory.freeBlock(address, sizeBytes);
+        memory.freeBlock(kind, address, sizeBytes);
         allocatedBytes -= sizeBytes;
     }
 }

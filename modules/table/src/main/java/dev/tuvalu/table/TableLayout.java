@@ -8,6 +8,7 @@ import static com.google.common.base.Preconditions.checkArgument;
  */
 public record TableLayout(int dimension, int featureCount, int segmentCount, boolean hasOptimizerState) {
     static final int MAX_DIMENSION = 1024;
+    private static final int MAX_SEGMENTS_PER_PAGE = 32;
     private static final int MAX_FEATURE_COUNT = 127;
     private static final int MAX_SEGMENT_COUNT = 1 << SegmentIndex.SEGMENT_HASH_BITS;
 
@@ -16,6 +17,9 @@ public record TableLayout(int dimension, int featureCount, int segmentCount, boo
      * this many standard deviations above the mean after a thousand replacements of every row.
      */
     private static final double PEAK_DEVIATIONS = 4;
+
+    /** The same for segments that share their pages, and so keep those of the highest count among them. */
+    private static final double GROUP_PEAK_DEVIATIONS = 5;
 
     public TableLayout {
         checkArgument(
@@ -41,10 +45,10 @@ public record TableLayout(int dimension, int featureCount, int segmentCount, boo
 
     /**
      * Returns the row count at which a table stays within {@code maxBytes} while new rows keep replacing old ones. It is
-     * at least what one page per segment holds, because a table under such traffic is never smaller than that.
+     * at least what one run of rows per segment holds, because a table under such traffic is never smaller than that.
      */
     public long computeRowCapacity(long maxBytes) {
-        int low = RowPages.ROWS_PER_PAGE;
+        int low = RowPages.ROWS_PER_RUN;
         // The margin keeps the largest segment, and not only the typical one, within its addressable rows.
         int high = Segment.getMaxRowCount(segmentCount) / 32 * 31;
         while (low < high) {
@@ -55,8 +59,9 @@ public record TableLayout(int dimension, int featureCount, int segmentCount, boo
                 high = peakRowCount - 1;
             }
         }
-        // Solves mean + PEAK_DEVIATIONS * sqrt(mean) = low for sqrt(mean).
-        double deviation = Math.sqrt(low + PEAK_DEVIATIONS * PEAK_DEVIATIONS / 4) - PEAK_DEVIATIONS / 2;
+        double peakDeviations = getSegmentsPerPage() == 1 ? PEAK_DEVIATIONS : GROUP_PEAK_DEVIATIONS;
+        // Solves mean + peakDeviations * sqrt(mean) = low for sqrt(mean).
+        double deviation = Math.sqrt(low + peakDeviations * peakDeviations / 4) - peakDeviations / 2;
         long meanRowCount = (long) (deviation * deviation);
         return meanRowCount * segmentCount;
     }
@@ -73,8 +78,21 @@ public record TableLayout(int dimension, int featureCount, int segmentCount, boo
                 + (hasOptimizerState ? RowFormat.OPTIMIZER_BYTES : 0);
     }
 
+    /**
+     * Returns the number of segments that share each page. A replica's memory budget has the 2% that a large group costs,
+     * and a trainer's does not.
+     */
+    int getSegmentsPerPage() {
+        return Math.min(segmentCount, hasOptimizerState ? 1 : MAX_SEGMENTS_PER_PAGE);
+    }
+
+    /** Returns the memory of the whole runs that {@code rowCount} rows of one segment take. */
+    static long computeRunBytes(int rowCount, int rowBytes) {
+        return (long) Math.ceilDiv(rowCount, RowPages.ROWS_PER_RUN) * RowPages.ROWS_PER_RUN * rowBytes;
+    }
+
     private long computeSegmentBytes(int rowCount) {
-        return (long) Math.ceilDiv(rowCount, RowPages.ROWS_PER_PAGE) * RowPages.ROWS_PER_PAGE * getRowBytes()
+        return computeRunBytes(rowCount, getRowBytes())
                 + SegmentIndex.computeSizeBytes(Segment.computeIndexCapacity(rowCount));
     }
 }

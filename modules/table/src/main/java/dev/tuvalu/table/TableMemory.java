@@ -10,22 +10,35 @@ import java.lang.ref.Reference;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The pool of off-heap memory that all tables of a process share. Thread-safe.
  *
- * <p>Freed blocks are reused, so the resident size follows the largest use; row pages fill the gaps that growing
- * indexes leave. A block stays mapped until the pool is unreachable, also after {@link #close}: an optimistic reader
+ * <p>Freed blocks are reused, so the resident size follows the largest use. Each {@link BlockKind} has its own slabs,
+ * because pages between the indexes would keep the gaps that growing indexes leave from merging. A block stays mapped until the pool is unreachable, also after {@link #close}: an optimistic reader
  * may read a freed block and discard the result.
  */
 public final class TableMemory implements AutoCloseable {
+    enum BlockKind {
+        PAGE,
+        INDEX
+    }
+
+    /** The unused memory of one kind's slabs. */
+    private static final class Region {
+        final FreeExtents freeExtents = new FreeExtents();
+        long nextSlabBytes = Slab.MIN_SIZE_BYTES;
+    }
+
     private static final long MAX_SLAB_BYTES = 64 << 20;
     private static final Cleaner CLEANER = Cleaner.create();
 
     private final long limitBytes;
     private final List<Slab> slabs = new CopyOnWriteArrayList<>();
-    private final FreeExtents freeExtents = new FreeExtents();
-    private long nextSlabBytes = Slab.MIN_SIZE_BYTES;
+    private final Region pageRegion = new Region();
+    private final Region indexRegion = new Region();
+    private final AtomicLong hugePageBytes = new AtomicLong();
     private volatile long usedBytes;
     private volatile boolean closed;
 
@@ -46,6 +59,11 @@ public final class TableMemory implements AutoCloseable {
         return usedBytes;
     }
 
+    /** Returns the memory that the kernel has confirmed to be in huge pages. The small first slabs are not counted. */
+    public long getHugePageBytes() {
+        return hugePageBytes.get();
+    }
+
     /** Releases the physical memory and closes every table. The tables' writer threads must have stopped. */
     @Override
     public synchronized void close() {
@@ -59,20 +77,24 @@ public final class TableMemory implements AutoCloseable {
     }
 
     /** Returns the address of a zeroed block. Sizes, and therefore addresses, are multiples of 64. */
-    long allocateBlock(long sizeBytes) {
-        long address = takeBlock(sizeBytes);
+    long allocateBlock(BlockKind kind, long sizeBytes) {
+        long address = takeBlock(getRegion(kind), sizeBytes);
         NativeMemory.clearBytes(address, sizeBytes);
         return address;
     }
 
-    synchronized void freeBlock(long address, long sizeBytes) {
+    synchronized void freeBlock(BlockKind kind, long address, long sizeBytes) {
         if (!closed) {
-            freeExtents.addRange(address, sizeBytes);
+            getRegion(kind).freeExtents.addRange(address, sizeBytes);
             usedBytes -= sizeBytes;
         }
     }
 
-    private synchronized long takeBlock(long sizeBytes) {
+    private Region getRegion(BlockKind kind) {
+        return kind == BlockKind.PAGE ? pageRegion : indexRegion;
+    }
+
+    private synchronized long takeBlock(Region region, long sizeBytes) {
         checkState(!closed, "TableMemory is closed");
         if (limitBytes > 0 && usedBytes + sizeBytes > limitBytes) {
             throw new TuvaluException(
@@ -81,28 +103,28 @@ public final class TableMemory implements AutoCloseable {
                                     + " Add memory, or set table.max_rows")
                             .formatted(usedBytes, sizeBytes, limitBytes));
         }
-        long address = freeExtents.takeRange(sizeBytes).orElseGet(() -> {
-            addSlab(Math.max(nextSlabBytes, LongMath.ceilingPowerOfTwo(sizeBytes)));
-            return freeExtents.takeRange(sizeBytes).orElseThrow();
+        long address = region.freeExtents.takeRange(sizeBytes).orElseGet(() -> {
+            addSlab(region, Math.max(region.nextSlabBytes, LongMath.ceilingPowerOfTwo(sizeBytes)));
+            return region.freeExtents.takeRange(sizeBytes).orElseThrow();
         });
         usedBytes += sizeBytes;
         return address;
     }
 
-    private void addSlab(long sizeBytes) {
+    private void addSlab(Region region, long sizeBytes) {
         Slab slab = Slab.allocateSlab(sizeBytes);
         slabs.add(slab);
         if (sizeBytes >= MAX_SLAB_BYTES) {
             // On a virtual machine, the first touch of a huge page can stall a writer for several milliseconds.
             ForkJoinPool.commonPool().execute(() -> {
                 try {
-                    slab.populatePages();
+                    hugePageBytes.addAndGet(slab.populatePages());
                 } finally {
                     Reference.reachabilityFence(this);
                 }
             });
         }
-        freeExtents.addRange(slab.address(), sizeBytes);
-        nextSlabBytes = Math.min(2 * sizeBytes, MAX_SLAB_BYTES);
+        region.freeExtents.addRange(slab.address(), sizeBytes);
+        region.nextSlabBytes = Math.min(2 * sizeBytes, MAX_SLAB_BYTES);
     }
 }

@@ -1,6 +1,6 @@
 package dev.tuvalu.table;
 
-import static dev.tuvalu.table.RowPages.ROWS_PER_PAGE;
+import static dev.tuvalu.table.RowPages.ROWS_PER_RUN;
 
 import dev.tuvalu.core.data.Schema;
 import java.util.Arrays;
@@ -9,7 +9,7 @@ import java.util.random.RandomGenerator;
 /**
  * Chooses the rows that one shard's next step removes: those past their TTL, and idle ones beyond the row capacity.
  *
- * <p>The expiry scan visits pages in a cycle. The shard clock, not the number of steps, grants it pages, at a rate that
+ * <p>The expiry scan visits the runs of {@link RowPages} in a cycle. The shard clock, not the number of steps, grants it runs, at a rate that
  * completes {@link #SCANS_PER_TTL} cycles in the shortest TTL. Its cursor affects only when a row is found, so a new
  * owner starts from any point.
  */
@@ -18,8 +18,8 @@ final class TombstoneSelector {
     private static final int MAX_SCANNED_ROWS_PER_STEP = 1 << 19;
     private static final int MAX_TOMBSTONES_PER_STEP = 1 << 15;
 
-    /** The scan after the step of {@code version}, with {@code pageCredit} pages granted and not yet visited. */
-    private record Progress(long version, long clockMillis, int nextPage, double pageCredit) {}
+    /** The scan after the step of {@code version}, with {@code runCredit} runs granted and not yet visited. */
+    private record Progress(long version, long clockMillis, int nextRun, double runCredit) {}
 
     private final long[] ttlMillisByFeature;
     private final double cycleMillis;
@@ -65,21 +65,21 @@ final class TombstoneSelector {
             committedProgress = proposedProgress;
         }
         Progress progress = committedProgress;
-        int pageCount = Math.ceilDiv(store.getMaxRowIndexLimit(), ROWS_PER_PAGE)
+        int runCount = Math.ceilDiv(store.getMaxRowIndexLimit(), ROWS_PER_RUN)
                 * store.getLayout().segmentCount();
         long elapsedMillis =
                 progress.version() == ShardTable.NO_VERSION ? 0 : Math.max(0, clockMillis - progress.clockMillis());
-        double credit = Math.min(pageCount, progress.pageCredit() + elapsedMillis / cycleMillis * pageCount);
-        int page = progress.nextPage();
+        double credit = Math.min(runCount, progress.runCredit() + elapsedMillis / cycleMillis * runCount);
+        int run = progress.nextRun();
         int scannedRowCount = 0;
         while (credit >= 1
                 && scannedRowCount < MAX_SCANNED_ROWS_PER_STEP
                 && tombstones.getSize() < MAX_TOMBSTONES_PER_STEP) {
-            page %= pageCount;
-            scannedRowCount += scanPage(store, page++, clockMillis);
+            run %= runCount;
+            scannedRowCount += scanRun(store, run++, clockMillis);
             credit--;
         }
-        proposedProgress = new Progress(version, clockMillis, page, credit);
+        proposedProgress = new Progress(version, clockMillis, run, credit);
         return tombstones.getSize();
     }
 
@@ -102,12 +102,12 @@ final class TombstoneSelector {
         return tombstones;
     }
 
-    private int scanPage(RowStore store, int page, long clockMillis) {
+    private int scanRun(RowStore store, int run, long clockMillis) {
         RowFormat format = store.getFormat();
         RowPages pages = store.getPages();
-        int segment = pages.getSegment(page);
-        int firstRowIndex = page / store.getLayout().segmentCount() * ROWS_PER_PAGE;
-        int rowCount = Math.clamp(store.getSegment(segment).getRowIndexLimit() - firstRowIndex, 0, ROWS_PER_PAGE);
+        int segment = pages.getSegment(run);
+        int firstRowIndex = run / store.getLayout().segmentCount() * ROWS_PER_RUN;
+        int rowCount = Math.clamp(store.getSegment(segment).getRowIndexLimit() - firstRowIndex, 0, ROWS_PER_RUN);
         long row = store.getSegment(segment).getRowAddress(firstRowIndex);
         for (int offset = 0; offset < rowCount; offset++, row += format.rowBytes()) {
             int feature = format.getFeature(row);

@@ -26,6 +26,9 @@ final class UndoLog {
     /** The end of the entries that are being written, which overwrite the oldest ones. */
     private final AtomicLong reservedSequence = new AtomicLong();
 
+    /** The sequence of the first entry of the latest block that may insert or remove rows. */
+    private final AtomicLong keyChangeSequence = new AtomicLong(-1);
+
     private volatile boolean growthRequested;
 
     /** Creates a log of {@code capacity} entries, a power of two. */
@@ -62,6 +65,16 @@ final class UndoLog {
             writeEntry(((int) sequence + index) & mask, format.getFeature(row), format.getId(row), row);
         }
         publishEntries(sequence + count);
+    }
+
+    /** Must precede the entries of rows that are inserted or removed, which changes the index. */
+    void recordKeyChange() {
+        keyChangeSequence.setRelease(endSequence.getPlain());
+    }
+
+    /** Returns whether the writer may have inserted or removed a row since {@code startSequence}. */
+    boolean hasKeyChanges(long startSequence) {
+        return keyChangeSequence.getAcquire() >= startSequence;
     }
 
     /** Makes every read that started with this log start again. The writer does not append afterwards. */

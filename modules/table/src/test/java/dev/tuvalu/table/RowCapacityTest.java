@@ -27,7 +27,9 @@ class RowCapacityTest {
 
             assertThat(shard.replica.getRowCount()).isEqualTo(capacity);
             assertThat(shard.owner.getSizeBytes()).isBetween(maxBytes * 3 / 4, maxBytes);
-            assertThat(shard.owner.getReplicaSizeBytes()).isEqualTo(shard.replica.getSizeBytes());
+            assertThat(shard.owner.getReplicaSizeBytes()).isGreaterThanOrEqualTo(shard.replica.getSizeBytes());
+            assertThat(shard.replica.getLayout().computeRowCapacity(shard.replica.getSizeBytes() - 1))
+                    .isLessThanOrEqualTo(capacity);
             assertThat(shard.memory.getUsedBytes())
                     .isEqualTo(shard.owner.getSizeBytes() + shard.replica.getSizeBytes());
         }

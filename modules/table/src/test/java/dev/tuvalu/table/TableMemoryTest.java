@@ -1,5 +1,6 @@
 package dev.tuvalu.table;
 
+import static dev.tuvalu.table.TableMemory.BlockKind.INDEX;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.AutoClose;
@@ -11,23 +12,23 @@ class TableMemoryTest {
 
     @Test
     void reusesAdjacentFreedBlocksAsOneZeroedBlock() {
-        long first = memory.allocateBlock(128);
-        long second = memory.allocateBlock(64);
-        long third = memory.allocateBlock(256);
-        memory.allocateBlock(64);
+        long first = memory.allocateBlock(INDEX, 128);
+        long second = memory.allocateBlock(INDEX, 64);
+        long third = memory.allocateBlock(INDEX, 256);
+        memory.allocateBlock(INDEX, 64);
         NativeMemory.putLong(second, -1);
-        memory.freeBlock(first, 128);
-        memory.freeBlock(third, 256);
-        memory.freeBlock(second, 64);
+        memory.freeBlock(INDEX, first, 128);
+        memory.freeBlock(INDEX, third, 256);
+        memory.freeBlock(INDEX, second, 64);
 
         assertThat(memory.getUsedBytes()).isEqualTo(64);
-        assertThat(memory.allocateBlock(448)).isEqualTo(first);
+        assertThat(memory.allocateBlock(INDEX, 448)).isEqualTo(first);
         assertThat(NativeMemory.getLong(second)).isZero();
     }
 
     @Test
     void allocatesABlockLargerThanTheNextSlab() {
-        long address = memory.allocateBlock(3 << 20);
+        long address = memory.allocateBlock(INDEX, 3 << 20);
         NativeMemory.putLong(address + (3 << 20) - Long.BYTES, 7);
 
         assertThat(memory.getUsedBytes()).isEqualTo(3 << 20);

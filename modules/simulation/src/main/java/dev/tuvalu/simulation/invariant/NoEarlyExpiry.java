@@ -35,7 +35,7 @@ final class NoEarlyExpiry implements Invariant {
         this.hasRowCapacity = settings.maxRows() > 0;
         this.minEvictingRowCount = settings.maxMemoryBytes() == 0
                 ? Long.MAX_VALUE
-                : settings.createLayout(history.getSchema(), true).computeRowCapacity(0);
+                : settings.createLayout(history.getSchema(), false).computeRowCapacity(0);
     }
 
     @Override
