@@ -25,7 +25,7 @@ public record ClusterSpec(int ingestCount, int trainerCount, int replicaCount, L
                 drawOverride(random, "cluster.shards", "1", "2", "3", "5"),
                 drawOverride(random, "cluster.partitions", "1", "2", "3"),
                 drawOverride(random, "table.segments", "1", "4", "16"),
-                drawOverride(random, "table.update_encoding", "int4", "int8", "absolute"),
+                drawOverride(random, "table.update_encoding", "int2", "int4", "int8", "absolute"),
                 drawOverride(random, "table.max_rows", "0", "0", "0", "40"),
                 drawOverride(random, "features.clip.ttl", "1s", "3s", "30d"),
                 drawOverride(random, "serving.relay_fanout", "0", "2"),

@@ -10,13 +10,14 @@ import java.util.zip.CRC32C;
 
 /** The frame around each format: an int8 format version, the payload, and the int32 CRC32C of both. */
 enum FrameFormat {
-    ROW_COLUMN("step row column", 1),
+    ROW_COLUMN("step row column", 2),
     OPTIMIZER_COLUMN("step optimizer column", 1),
     SEGMENT("table segment", 1);
 
     static final int OVERHEAD_BYTES = Byte.BYTES + Integer.BYTES;
 
     private final String description;
+    /** The version that is written. Every earlier one is read. */
     private final int formatVersion;
 
     FrameFormat(String description, int formatVersion) {
@@ -49,7 +50,9 @@ enum FrameFormat {
         if (checksum != storedChecksum) {
             throw createFailure("its checksum is %08x; expected %08x", checksum, storedChecksum);
         }
-        checkField("format version", frame.get(0), formatVersion);
+        if (frame.get(0) < 1 || frame.get(0) > formatVersion) {
+            throw createFailure("its format version is %d; expected 1 to %d", frame.get(0), formatVersion);
+        }
         frame.limit(checksumOffset).position(Byte.BYTES);
         return checksum;
     }

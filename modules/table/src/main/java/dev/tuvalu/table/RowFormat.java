@@ -100,6 +100,12 @@ record RowFormat(int weightCount, int featureOffset, int replicaRowBytes, int ro
         }
     }
 
+    /** Adds {@code change} to a weight, modulo 2^16. */
+    static void addToWeight(long weightsAddress, int index, int change) {
+        long address = weightsAddress + (long) index * Short.BYTES;
+        NativeMemory.putShort(address, NativeMemory.getShort(address) + change);
+    }
+
     int getOptimizerState(long row) {
         return NativeMemory.getInt(row + replicaRowBytes);
     }

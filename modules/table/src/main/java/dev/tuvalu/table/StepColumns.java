@@ -15,7 +15,7 @@ import java.nio.ByteBuffer;
  * int64     version
  * int16     dimension
  * int16     segment count
- * int8      bits per quantized weight
+ * int8      bits per quantized weight: 4, 8 or 16, and from format version 2 on also 2
  * int32[3]  the numbers of keyed rows, quantized updates and tombstones
  * per keyed row:         int8 feature, int64 ID, int16[] weights; replaces the row, or inserts it
  * per quantized update:  varint position gap, then the update as specified by {@link UpdateCodec}
@@ -50,7 +50,7 @@ final class StepColumns {
     StepColumns(TableLayout layout) {
         this.layout = layout;
         this.keyedRowBytes = getKeyedRowBytes(layout.dimension());
-        this.codec = new UpdateCodec(layout.dimension(), UpdateEncoding.INT4.getBitsPerWeight());
+        this.codec = UpdateCodec.createCodec(layout.dimension(), UpdateEncoding.INT4.getBitsPerWeight());
     }
 
     static int getKeyedRowBytes(int dimension) {
@@ -122,10 +122,10 @@ final class StepColumns {
         ROW_COLUMN.checkField("dimension", input.getShort(), layout.dimension());
         ROW_COLUMN.checkField("segment count", input.getShort(), layout.segmentCount());
         int bits = input.get();
-        if (bits != 4 && bits != 8 && bits != 16) {
-            throw ROW_COLUMN.createFailure("it has %d bits per weight; expected 4, 8 or 16", bits);
+        if (bits != 2 && bits != 4 && bits != 8 && bits != 16) {
+            throw ROW_COLUMN.createFailure("it has %d bits per weight; expected 2, 4, 8 or 16", bits);
         }
-        codec = new UpdateCodec(layout.dimension(), bits);
+        codec = UpdateCodec.createCodec(layout.dimension(), bits);
         int keyedRowCount = input.getInt();
         int updateCount = input.getInt();
         int tombstoneCount = input.getInt();

@@ -40,7 +40,7 @@ public final class StepEncoder {
         encoding = settings.updateEncoding();
         maxRowCount = settings.getMaxShardRows(schema.shardCount());
         tombstoneSelector = new TombstoneSelector(schema);
-        writer = new StepWriter(new UpdateCodec(schema.dimension(), encoding.getBitsPerWeight()));
+        writer = new StepWriter(UpdateCodec.createCodec(schema.dimension(), encoding.getBitsPerWeight()));
         dimension = schema.dimension();
         blockWeights = new short[BLOCK_ROWS][dimension + 1];
         blockUpdates = new float[BLOCK_ROWS][dimension + 1];

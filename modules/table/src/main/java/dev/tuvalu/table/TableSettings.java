@@ -16,12 +16,14 @@ public record TableSettings(int segmentCount, long maxRows, long maxMemoryBytes,
     public static TableSettings fromConfig(Config config) {
         String encodingName = config.getString("table.update_encoding");
         UpdateEncoding encoding = switch (encodingName) {
+            case "int2" -> UpdateEncoding.INT2;
             case "int4" -> UpdateEncoding.INT4;
             case "int8" -> UpdateEncoding.INT8;
             case "absolute" -> UpdateEncoding.ABSOLUTE;
             default ->
                 throw new IllegalArgumentException(
-                        "table.update_encoding is \"%s\"; expected int4, int8 or absolute".formatted(encodingName));
+                        "table.update_encoding is \"%s\"; expected int2, int4, int8 or absolute"
+                                .formatted(encodingName));
         };
         return new TableSettings(
                 config.getInt("table.segments"),

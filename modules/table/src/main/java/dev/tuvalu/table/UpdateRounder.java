@@ -26,12 +26,12 @@ final class UpdateRounder {
     /** Lets the caller read levels in groups of 16. */
     private static final int PADDING_LEVELS = 16;
 
-    private static final VectorSpecies<Float> FLOATS = FloatVector.SPECIES_PREFERRED;
+    static final VectorSpecies<Float> FLOATS = FloatVector.SPECIES_PREFERRED;
     private static final VectorSpecies<Integer> INTS = FLOATS.withLanes(int.class);
     private static final VectorSpecies<Short> SHORTS =
             VectorSpecies.of(short.class, VectorShape.forBitSize(FLOATS.vectorBitSize() / 2));
     /** Intermediate values are integers with this many bits below one level. */
-    private static final int FRACTION_BITS = 14;
+    static final int FRACTION_BITS = 14;
 
     private static final float FRACTIONS_PER_REAL_UNIT = (1 << FRACTION_BITS) / RowBatch.WEIGHT_UNIT;
     /** The distance from the lowest weight to the highest; larger updates have the same effect. */
@@ -43,16 +43,17 @@ final class UpdateRounder {
     private final int dimension;
     private final int vectorBound;
     private final short[] levels;
-    /** The loaded update, within {@link #MAX_UPDATE}. */
+    /** The embedding's loaded update, within {@link #MAX_UPDATE}, padded with zeros to whole vectors. */
     private final float[] update;
 
+    private float biasUpdate;
     private int randomCounter;
 
     UpdateRounder(int dimension) {
         this.dimension = dimension;
         this.vectorBound = FLOATS.loopBound(dimension);
         this.levels = new short[dimension + 1 + PADDING_LEVELS];
-        this.update = new float[dimension + 1];
+        this.update = new float[FLOATS.loopBound(dimension + FLOATS.length() - 1)];
     }
 
     void setSeed(int seed) {
@@ -74,7 +75,7 @@ final class UpdateRounder {
             update[index] = limitUpdate(values[index]);
             maxBits = Math.max(maxBits, Float.floatToRawIntBits(Math.abs(update[index])));
         }
-        update[dimension] = limitUpdate(values[dimension]);
+        biasUpdate = limitUpdate(values[dimension]);
         return Float.intBitsToFloat(maxBits) / RowBatch.WEIGHT_UNIT;
     }
 
@@ -89,11 +90,27 @@ final class UpdateRounder {
             index += FLOATS.length();
         }
         for (; index < dimension; index++) {
-            levels[index] = limitLevel(roundValue(index, factor), weights[index], scale);
+            levels[index] = limitLevel(roundValue(update[index] * factor, index), weights[index], scale);
         }
-        levels[dimension] = limitLevel(roundValue(dimension, FRACTIONS_PER_REAL_UNIT), weights[dimension], 1);
+        levels[dimension] = roundBias(weights[dimension]);
         randomCounter += dimension + 1;
         return levels;
+    }
+
+    /** Returns the loaded update of the embedding in real units, followed by zeros up to a multiple of a vector's length. */
+    float[] getEmbeddingUpdate() {
+        return update;
+    }
+
+    /** Returns the loaded change of {@code bias} in fixed-point units, modulo 2^16. */
+    short roundBias(short bias) {
+        return limitLevel(roundValue(biasUpdate * FRACTIONS_PER_REAL_UNIT, dimension), bias, 1);
+    }
+
+    /** Returns {@link #FRACTION_BITS} random bits, which are independent of those of an earlier {@link #roundBias}. */
+    int drawRandomBits() {
+        randomCounter += dimension + 1;
+        return createRandomFraction(0);
     }
 
     /** Returns false if a weight may overflow, which only the scalar code prevents. */
@@ -117,8 +134,8 @@ final class UpdateRounder {
                 .allTrue();
     }
 
-    private int roundValue(int index, float factor) {
-        return ((int) (update[index] * factor) + createRandomFraction(index)) >> FRACTION_BITS;
+    private int roundValue(float fractions, int index) {
+        return ((int) fractions + createRandomFraction(index)) >> FRACTION_BITS;
     }
 
     /** Returns the level nearest to {@code level} at which the weight stays in range. */

@@ -61,7 +61,10 @@ class CorruptInputTest {
 
     @Test
     void rejectsNewerFormatVersions() {
-        verifyStepRejected(replaceChecksum(flipByte(rows, 0)), optimizer, "format version is 3; expected 1");
+        verifyStepRejected(
+                replaceChecksum(ByteString.copyFrom(new byte[] {3}).concat(rows.substring(1))),
+                optimizer,
+                "format version is 3; expected 1 to 2");
         verifySegmentRejected(replaceChecksum(flipByte(segment, 0)), "format version is 3; expected 1");
     }
 

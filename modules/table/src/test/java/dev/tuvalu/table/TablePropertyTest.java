@@ -20,7 +20,7 @@ import net.jqwik.api.constraints.IntRange;
 /** Compares the table with a {@link HashMap} under insertion, update, expiry, growth and changes of owner. */
 class TablePropertyTest {
     private static final int ID_COUNT = 2000;
-    /** Updates of at most 6 units have a scale of 1, so every encoding represents them exactly. */
+    /** Updates of at most 6 units have a scale of 1, so 4 bits represent them exactly. */
     private static final int MAX_EXACT_UNITS = 6;
 
     enum IdPattern {
@@ -68,8 +68,7 @@ class TablePropertyTest {
                 shard.clockMillis += random.nextInt(6000);
                 Set<Key> keys = new LinkedHashSet<>();
                 random.ints(random.nextInt(600), 0, allKeys.size()).forEach(index -> keys.add(allKeys.get(index)));
-                int[] units = random.ints(dimension + 1, -MAX_EXACT_UNITS, MAX_EXACT_UNITS + 1)
-                        .toArray();
+                int[] units = drawExactUnits(random, dimension, encoding);
                 EncodedStep encoded =
                         shard.commitStep(keys, weight -> units[weight]).columns();
 
@@ -85,6 +84,14 @@ class TablePropertyTest {
                 assertThat(TestShard.digestRows(shard.replica)).isEqualTo(TestShard.digestRows(shard.owner));
             }
         }
+    }
+
+    /** Two bits are exact when all weights change by the same magnitude. */
+    private static int[] drawExactUnits(SplittableRandom random, int dimension, UpdateEncoding encoding) {
+        int magnitude = random.nextInt(MAX_EXACT_UNITS + 1);
+        return random.ints(dimension + 1, -MAX_EXACT_UNITS, MAX_EXACT_UNITS + 1)
+                .map(units -> encoding != UpdateEncoding.INT2 ? units : units < 0 ? -magnitude : magnitude)
+                .toArray();
     }
 
     private static void updateRow(Map<Key, ExpectedRow> expected, Key key, int[] units, long clockMillis) {

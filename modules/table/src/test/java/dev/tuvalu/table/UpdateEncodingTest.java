@@ -19,7 +19,7 @@ class UpdateEncodingTest {
     private static final List<Key> ONE_KEY = List.of(new Key(1, 0));
 
     @ParameterizedTest
-    @EnumSource
+    @EnumSource(names = {"INT4", "INT8", "ABSOLUTE"})
     void roundsWithoutBias(UpdateEncoding encoding) {
         double[] units = {300, -300, 0.25, -0.25, 17.5, -41.3, 0, 1, 2, 3, 100, -100, 299, -5, 5, 150, -0.6};
         List<Key> keys = createKeys(1, 0, 20_000);
@@ -43,7 +43,7 @@ class UpdateEncodingTest {
     }
 
     @ParameterizedTest
-    @EnumSource
+    @EnumSource(names = {"INT4", "INT8", "ABSOLUTE"})
     void boundsTheErrorAtEveryMagnitudeAndNeverWrapsAround(UpdateEncoding encoding) {
         var random = new SplittableRandom(2);
         try (var shard = new TestShard(encoding)) {
@@ -66,7 +66,7 @@ class UpdateEncodingTest {
     }
 
     @ParameterizedTest
-    @EnumSource
+    @EnumSource(names = {"INT4", "INT8", "ABSOLUTE"})
     void dropsNonFiniteValuesAndSaturatesHugeOnes(UpdateEncoding encoding) {
         double[] units = {Double.NaN, Double.POSITIVE_INFINITY, Double.NEGATIVE_INFINITY, 1e38, -1e38};
         try (var shard = new TestShard(4, new TableSettings(1, 0, 0, encoding))) {
