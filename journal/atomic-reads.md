@@ -39,6 +39,8 @@ entries. Two details came from reviewing races before any test ran:
   per-segment counter of reclaims detects this. It has no "in progress" state, unlike a seqlock.
 - A writer that replays a backlog could overtake a large read forever. A reader that is overtaken twice asks for a larger
   ring.
+- While a step changes only weights, which is most of its duration, the first pass has found the right rows. The reader then
+  skips the second lookup; [table-layout.md](table-layout.md) has the gain.
 
 ## Does the stress test detect a broken scheme?
 
@@ -49,6 +51,7 @@ entries. Two details came from reviewing races before any test ran:
 | Restoring rows from the log | 3 |
 | The check that the ring has not wrapped | 2 |
 | The reclaim counter | 1 |
+| The check for insertions and removals, before the first pass's rows are reused | 2 |
 | Invalidating the log on replacement and close | 2 |
 | Nothing, with `-Dtuvalu.stressRounds=3000` (50 times the default) | 0 |
 

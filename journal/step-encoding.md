@@ -39,3 +39,27 @@ the one owner pays for sorting and packing.
 - **Scalar rounding.** With a table of 130,000 rows, where misses matter little, encoding took 360 to 500 ns per row, and
   moving from floating-point to integer arithmetic did not help visibly. With the Vector API, and the faster row copy
   described in [table-layout.md](table-layout.md), encoding at 6M rows went from 440-550 ns to 260-340 ns.
+
+## Two bits per weight
+
+On the cluster's VMs, a replica spends more CPU on receiving and relaying a row's 13 bytes than on applying them. The options
+were compared by `QualityBenchmark steps empty 2000000 2000000 15 5`. Those marked as emulated quantized the float update
+before an `int8` encoding, with an exact bias.
+
+| Embedding codes | Bytes per row | Error variance over the update's, by arithmetic | AUC, 5-10 s | 10-15 s |
+|---|--:|--:|--:|--:|
+| 4 bits, stochastic (`int4`) | 12.8 | 0.014 | 0.7684 | 0.7818 |
+| 3 bits, stochastic; emulated | 10 | 0.06 | 0.7680 | 0.7814 |
+| 2 bits, stochastic | 8 | 0.31 | 0.7649 | 0.7787 |
+| 2 bits, with a dither that the decoder subtracts; emulated | 8 | 0.16 | 0.7668 | 0.7804 |
+| **2 bits, nearest level, scaled to be exact along the update (`int2`)** | 7.85 | 0.13 | 0.7675 | 0.7808 |
+| Sequential fp32 | | | 0.7679 | 0.7801 |
+
+The first implementation rounded stochastically, on the guess that unbiased noise averages out. It lost 0.003 here and 0.004
+after a preload of 20M rows. Most rows see one noisy event per step, so 31% more variance is like a quarter fewer events. The
+nearest level is biased per weight, but its error is orthogonal to the update, and later gradients correct it.
+
+`int2` is 0.0010 to 0.0013 below `int4` at 20M and at 200M rows, where it stays 0.007 above the sequential run. On KuaiRand the
+AUC is 0.6981 against 0.6982, and at dimension 4 it is 0.6968 against 0.6970. The bias became an 8-bit float in the same change.
+Quantizing a row takes 41 ns instead of 31 in the cache, and applying it 6.5 instead of 8. Its gain in network CPU has not been
+measured on a cluster. One bit per weight was not tried: its error variance is 0.57.

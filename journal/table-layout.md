@@ -65,3 +65,58 @@ segments, at the price of longer pauses for growth and export. [kernel-speed.md]
 
 `benchmarks/run.sh LargeShardCheck` grew one shard to 800M rows in 294 s, which is 39.8 GB or 49.8 bytes per row, and read every
 row back. Two earlier runs on a shared machine did not finish, because it ran out of memory.
+
+## Misses under the peak's keys
+
+A replica's data threads took 142 ns per row in the cluster, against 60 ns in the uniform benchmark. `PeakTableBenchmark` was
+written to close that gap: skewed keys, steps of 3,000 rows at their real rate, and a concurrent reader. Unless a row says
+otherwise, the variants below ran at 200M rows in one JVM, alternating every half second, on a machine at a load of 70 to 280.
+Figures are medians of thread CPU time, and compare only within a row.
+
+The roofline, from a C loop over 8.8 GB with 3,072 addresses per batch, on the same machine while it was idle:
+
+| Access | ns per row, huge pages | Small pages |
+|---|--:|--:|
+| One dependent load | 426 | 598 |
+| One load, batched | 31 | 75 |
+| Load 256 rows, then change them; one line each | 38 | 79 |
+| The same with rows of 44 bytes | 43 | 77 |
+| The same with a prefetch instruction, which Java lacks | 31 | 60 |
+
+Sorting the addresses gained nothing. With all data in the L1 cache, decoding and adding an update takes 6.5 ns and its undo entry
+3.4 ns, and parsing about 3 ns more. That puts an update at 56 ns.
+
+| Change | Measured | Before | After | Kept |
+|---|---|--:|--:|---|
+| A replica's page spans 16 segments | Apply, ns | 117 | 102 | |
+| 64 segments | Apply, ns | 117 | 94 | 32 segments, for 0.8 B per row |
+| The same | Lookup, ns | 153 | 148 | |
+| A read that overlaps only weight updates does not look its keys up again | Lookup, ns | 182 | 165 | Yes |
+| One version for all segments while they agree | An empty step, ns, fastest of 4,000 rounds | 357 | 23 | Yes |
+| Separate slabs for pages and indexes | A trainer's mapped bytes per row | 73.5 | 71.5 | Yes |
+| No undo log, to see its cost | Apply, ns | 99 | 89 | No |
+| Prefetching only a row's first line | Apply; lookup, ns | 99; 165 | 95; 183 | No |
+| Blocks of 64 rows instead of 256 | Apply; lookup, ns | 99; 165 | 105; 178 | No |
+| Blocks of 512 or 1,024, with a profiler attached | Apply, ns | 153 | 151, 158 | No |
+| A trainer's page spans 4 segments | Bytes per row; not timed | 70.3 | 70.9 | No: with the gaps it exceeds 72 |
+
+The kept changes together, on an idle VM, four alternating runs each: apply went from 77 (69-82) to 63 (59-66) ns, and a lookup
+from 103 (99-116) to 92 (88-99) ns. Encoding (207 against 211 ns) and the owner's apply (72 against 73 ns) did not change.
+
+Wrong guesses:
+
+- **That a row's second cache line is the cost.** It is 5 ns; the page walk is 31. No layout within 56 bytes gives every row one
+  line anyway, since two sets of 34 weight bytes do not fit in a line. The avoidable miss was the page table's: 12.5 MB on the
+  heap, in small pages, and a fifth of the time to apply. It is now 390 KB.
+- **That used bytes are resident bytes.** Each freed index left a remainder between pages that nothing could use. A simulation of
+  the allocator reproduced the mapped size exactly. Its means from 150M to 260M rows were 74.0 B for shared slabs, 73.5 with index
+  sizes rounded to pages, 81.2 with pages taken only from large gaps, and 71.9 with separate slabs.
+- **That huge pages might be missing.** They backed the whole table here. But small pages would explain the cluster's 85 ns in
+  the prefetching loop as well as a busy host does, and nothing showed which it was. Each slab is now collapsed with
+  `MADV_COLLAPSE`, which also gave huge pages to a C program's memory that had none, and a metric reports the result.
+
+The undo log's 10 ns are mostly store misses in its ring. A reader could instead subtract the step's own update from a changed row,
+but it would have to know which rows are changed, under a writer that may stop anywhere. That was not built.
+
+A page that spans segments is touched as a whole when the first of them is imported, so a loading copy allocates a 32nd of its
+shard at once. The cost in memory grows as segments shrink: 2% at 12,000 rows per segment, and by arithmetic 4% at 3,000.

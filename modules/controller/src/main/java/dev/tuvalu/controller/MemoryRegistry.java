@@ -15,7 +15,7 @@ import java.util.stream.Collectors;
 /**
  * Maintains the trainers and replicas whose memory counts toward the row capacity. A node stays registered while it is
  * down, so that neither a failure nor a rolling restart changes the capacity. It is removed when a node with a new name
- * joins in its role, or {@link #DRAINED_RETENTION} after it began to drain.
+ * joins in its role, when an operator removes it, or {@link #DRAINED_RETENTION} after it began to drain.
  */
 final class MemoryRegistry {
     static final Duration DRAINED_RETENTION = Duration.ofHours(1);
@@ -27,6 +27,7 @@ final class MemoryRegistry {
     List<NodeMemory> updateNodes(List<NodeMemory> previous, List<LiveNode> liveNodes, long nowNanos) {
         Map<String, NodeMemory> registered = new TreeMap<>();
         previous.forEach(node -> registered.put(node.getName(), node));
+        liveNodes.forEach(node -> node.getReport().getRemovedMembersList().forEach(registered::remove));
         List<NodeMemory> reported = Lists.transform(liveNodes, MemoryRegistry::describeNode).stream()
                 .filter(node -> node.getRole() == Role.TRAINER || node.getRole() == Role.REPLICA)
                 .toList();

@@ -27,6 +27,7 @@ final class PlannerFixture {
         Duration uptime = Duration.ofMinutes(1);
         List<Integer> loadedShards = new ArrayList<>();
         long maxTableBytes;
+        List<String> removedMembers = List.of();
 
         Node(String name) {
             member = PlacementQueries.createMember(name).toBuilder();
@@ -86,6 +87,7 @@ final class PlannerFixture {
                         NodeReport.newBuilder()
                                 .addAllLoadedShards(node.loadedShards)
                                 .setMaxTableBytes(node.maxTableBytes)
+                                .addAllRemovedMembers(node.removedMembers)
                                 .setReplicaShardBytes(shardBytes)
                                 .setTrainerShardBytes(shardBytes)
                                 .build(),

@@ -56,6 +56,19 @@ class RowCapacityTest {
     }
 
     @Test
+    void risesWhenAnOperatorRemovesTheSmallestReplica() {
+        addNodes("replica", 2, NODE_BYTES);
+        long largeCapacity = computeCapacity();
+        fixture.addNode("replica-2").maxTableBytes = NODE_BYTES / 2;
+        assertThat(computeCapacity()).isLessThan(largeCapacity);
+
+        fixture.nodes.remove("replica-2");
+        fixture.addNode("replica-0").removedMembers = List.of("replica-2");
+
+        assertThat(computeCapacity()).isEqualTo(largeCapacity);
+    }
+
+    @Test
     void letsTheSurvivorsOfTheLargestMachineOwnEveryShard() {
         addNodes("trainer", 4, NODE_BYTES);
         List.of("trainer-0", "trainer-1", "trainer-2")
