@@ -2,9 +2,7 @@ package dev.tuvalu.shard.read;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.ImmutableList;
-import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.RetryBudget;
-import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.runtime.EventLoop;
@@ -146,9 +144,15 @@ public final class PeerRowReader {
                     response -> {
                         hedgeTimer.cancel();
                         openCallCount--;
-                        penalties.clearPenalty(peer);
                         if (!finished) {
                             ReadRowsCodec.decodeResponse(response, read, shards, keyIndexes);
+                        }
+                        if (response.getVersionsList().contains(ReadRowsCodec.NOT_SUPPLIED)) {
+                            penalties.penalizePeer(peer);
+                            sawLaggingCopy |= response.getHasLaggingCopy();
+                            askNextPeers.run();
+                        } else {
+                            penalties.clearPenalty(peer);
                         }
                         finishIfDone();
                     },
@@ -156,8 +160,7 @@ public final class PeerRowReader {
                         hedgeTimer.cancel();
                         openCallCount--;
                         penalties.penalizePeer(peer);
-                        sawLaggingCopy |=
-                                error instanceof TuvaluException failure && failure.getCode() == ErrorCode.STALE;
+
                         askNextPeers.run();
                         finishIfDone();
                     });

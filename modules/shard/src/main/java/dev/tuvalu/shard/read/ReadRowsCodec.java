@@ -15,6 +15,8 @@ import java.util.BitSet;
 
 /** Converts between a {@link RowRead} and the messages of {@link ShardMethods#READ_ROWS}. */
 final class ReadRowsCodec {
+    static final long NOT_SUPPLIED = 0;
+
     private ReadRowsCodec() {}
 
     /** Returns the indexes of the read's keys that belong to {@code shards}. */
@@ -68,7 +70,8 @@ final class ReadRowsCodec {
         }
     }
 
-    static ReadRowsResponse encodeResponse(RowRead read, int denseShard) {
+    static ReadRowsResponse.Builder encodeResponse(RowRead read, int denseShard) {
+        BitSet pending = read.getPendingShards();
         RowBatch rows = read.getRows();
         int keyCount = read.getKeys().getSize();
         int rowLength = rows.getRowLength();
@@ -78,7 +81,7 @@ final class ReadRowsCodec {
         ShortBuffer weights =
                 ByteBuffer.wrap(weightBytes).order(ByteOrder.LITTLE_ENDIAN).asShortBuffer();
         for (int index = 0; index < keyCount; index++) {
-            if (rows.getPresence()[index]) {
+            if (rows.getPresence()[index] && !pending.get(read.getKeyShard(index))) {
                 presence[index] = 1;
                 weights.put(rows.getWeights(), index * rowLength, rowLength);
                 if (read.getOptions().withEventCounts()) {
@@ -88,14 +91,16 @@ final class ReadRowsCodec {
         }
         BitSet shards = read.getSelectedShards();
         for (int shard = shards.nextSetBit(0); shard >= 0; shard = shards.nextSetBit(shard + 1)) {
-            response.addVersions(read.getVersion(shard));
+            response.addVersions(pending.get(shard) ? NOT_SUPPLIED : read.getVersion(shard));
         }
         return response.setPresence(UnsafeByteOperations.unsafeWrap(presence))
                 .setWeights(UnsafeByteOperations.unsafeWrap(weightBytes, 0, weights.position() * Short.BYTES))
-                .setDenseNetwork(shards.get(denseShard) ? read.getEncodedNetwork() : ByteString.EMPTY)
+                .setDenseNetwork(
+                        shards.get(denseShard) && !pending.get(denseShard)
+                                ? read.getEncodedNetwork()
+                                : ByteString.EMPTY)
                 .setAgeNanos(Math.max(0, read.getAgeNanos()))
-                .setTokenReflected(read.isTokenReflected())
-                .build();
+                .setTokenReflected(read.isTokenReflected());
     }
 
     /** Resolves those of {@code shards} that are still pending; another response may have supplied the rest. */
@@ -130,7 +135,7 @@ final class ReadRowsCodec {
         int position = 0;
         for (int shard = shards.nextSetBit(0); shard >= 0; shard = shards.nextSetBit(shard + 1)) {
             long version = response.getVersions(position++);
-            if (pending.get(shard)) {
+            if (pending.get(shard) && version != NOT_SUPPLIED) {
                 read.resolveShard(shard, version, response.getAgeNanos(), response.getTokenReflected());
             }
         }

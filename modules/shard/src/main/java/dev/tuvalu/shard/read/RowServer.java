@@ -1,7 +1,5 @@
 package dev.tuvalu.shard.read;
 
-import dev.tuvalu.api.ErrorCode;
-import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.shard.ShardMethods;
@@ -9,7 +7,7 @@ import dev.tuvalu.shard.proto.ReadRowsRequest;
 import dev.tuvalu.shard.proto.ReadRowsResponse;
 import java.util.concurrent.CompletableFuture;
 
-/** Answers other nodes' reads from this node's copies: all of the requested shards, or none. */
+/** Answers other nodes' reads from this node's copies, for each shard that has a suitable one. */
 public final class RowServer {
     private final NodeContext context;
     private final LocalRowReader reader;
@@ -35,14 +33,10 @@ public final class RowServer {
         var result = new CompletableFuture<ReadRowsResponse>();
         reader.awaitCopies(read, loop, result, () -> {
             reader.readShards(read, request.getAllowStale());
-            int missingShard = read.getPendingShards().nextSetBit(0);
-            if (missingShard < 0) {
-                result.complete(ReadRowsCodec.encodeResponse(read, denseShard));
-            } else {
-                result.completeExceptionally(new TuvaluException(
-                        reader.hasLaggingCopy(missingShard) ? ErrorCode.STALE : ErrorCode.UNAVAILABLE,
-                        "Node %s has no current copy of shard %d".formatted(context.name(), missingShard)));
-            }
+            boolean hasLaggingCopy = read.getPendingShards().stream().anyMatch(reader::hasLaggingCopy);
+            result.complete(ReadRowsCodec.encodeResponse(read, denseShard)
+                    .setHasLaggingCopy(hasLaggingCopy)
+                    .build());
             pool.releaseRead(read);
         });
         return result;

@@ -1,6 +1,7 @@
 package dev.tuvalu.shard.read;
 
 import static java.time.Duration.ofMillis;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -73,7 +74,13 @@ class PeerRowReaderTest {
 
     @Test
     void reportsALaggingCopyWhenNoPeerIsLeft() {
-        addPeer("lagging", _ -> failedFuture(new TuvaluException(ErrorCode.STALE, "Lagging")));
+        addPeer(
+                "lagging",
+                request -> completedFuture(ReadRowsResponse.newBuilder()
+                        .addAllVersions(Collections.nCopies(request.getShardsCount(), ReadRowsCodec.NOT_SUPPLIED))
+                        .setPresence(ByteString.copyFrom(new byte[16]))
+                        .setHasLaggingCopy(true)
+                        .build()));
 
         assertThat(readShards(Mode.FRESH).isComplete()).isFalse();
         assertThat(outcomes).containsExactly(true);
