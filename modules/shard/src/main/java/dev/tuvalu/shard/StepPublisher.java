@@ -53,7 +53,10 @@ public final class StepPublisher {
         long fallbackCount = subscribers.stream()
                 .filter(other -> other.request.getIsFallback())
                 .count();
-        if (subscriber.request.getIsFallback() && fallbackCount >= MAX_FALLBACK_FOLLOWERS) {
+        // A follower with a gap never stays, and must learn that it needs the delta log.
+        boolean hasGap =
+                subscriber.version.orElse(Long.MAX_VALUE) < copy.getWindow().getStartOffset();
+        if (subscriber.request.getIsFallback() && fallbackCount >= MAX_FALLBACK_FOLLOWERS && !hasGap) {
             subscriber.stream.close(
                     "shard %d has %d followers from outside its relay tree".formatted(copy.getShard(), fallbackCount));
         } else {

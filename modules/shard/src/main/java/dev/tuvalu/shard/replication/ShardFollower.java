@@ -43,6 +43,9 @@ public final class ShardFollower {
     /** A step that has not arrived this long after the owner confirmed it is late. */
     private static final Duration MAX_STEP_DELAY = Duration.ofMillis(200);
 
+    /** A new copy's source may receive the same placement this much later, and refuses streams until then. */
+    private static final Duration PLACEMENT_SKEW = Duration.ofMillis(50);
+
     private final String name;
     private final Cluster cluster;
     private final ShardCopy copy;
@@ -78,7 +81,14 @@ public final class ShardFollower {
 
     /** Starts following, or continues under a new placement. */
     public void updateRoute(FollowRoute route) {
-        if (selector.updateRoute(route) && !awaitsMemory) {
+        if (!selector.updateRoute(route) || awaitsMemory) {
+            return;
+        }
+        if (copy.isUnset()) {
+            selector.selectSource();
+            stream.close();
+            stream.getAttempt().schedule(PLACEMENT_SKEW, this::followSource);
+        } else {
             followSource();
         }
     }
@@ -106,8 +116,7 @@ public final class ShardFollower {
         var request = FollowRequest.newBuilder()
                 .setShard(copy.getShard())
                 .setWithOptimizer(copy.hasOptimizerState())
-                .setIsFallback(
-                        selector.isOwnerSelected() && !selector.getRoute().isOwnerChild())
+                .setIsFallback(selector.isFallback())
                 .setCreditBytes(WINDOW_BYTES)
                 .setSentNanos(scope.getNanos());
         if (!copy.isUnset()) {

@@ -46,10 +46,16 @@ final class SourceSelector {
         return source.equals(route.owner());
     }
 
-    /** Replaces the route, and returns whether it calls for another source. */
+    /** Returns whether the selected source is the owner, and this copy is not its child in the relay tree. */
+    boolean isFallback() {
+        return isOwnerSelected() && !route.isOwnerChild();
+    }
+
+    /** Replaces the route, and returns whether it calls for another stream. */
     boolean updateRoute(FollowRoute newRoute) {
+        boolean wasFallback = isFallback();
         route = newRoute;
-        return !source.equals(findBestSource());
+        return wasFallback != isFallback() || !source.equals(findBestSource());
     }
 
     /** Returns whether a more preferred source has served its penalty, and a change is allowed. */

@@ -55,4 +55,17 @@ class SourceSelectorTest {
 
         assertThat(selector.recordLateStep()).isTrue();
     }
+
+    @Test
+    void fallbackFollowerThatBecomesAChildOfTheOwnerNeedsANewStream() {
+        for (int source = 0; source < 2; source++) {
+            selector.penalizeSource();
+            selector.selectSource();
+        }
+        assertThat(selector.isFallback()).isTrue();
+
+        assertThat(selector.updateRoute(new FollowRoute("owner", List.of("owner", "relay"), List.of())))
+                .isTrue();
+        assertThat(selector.isFallback()).isFalse();
+    }
 }
