@@ -2,9 +2,11 @@ package dev.tuvalu.trainer.worker;
 
 import dev.tuvalu.core.cluster.StreamClient;
 import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.core.runtime.Timing;
 import dev.tuvalu.trainer.TrainerContext;
 import dev.tuvalu.trainer.proto.Push;
 import dev.tuvalu.trainer.proto.PushProgress;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
@@ -22,6 +24,8 @@ final class PushChannel {
     /** The memory of a kept push apart from its gradients. */
     private static final long PUSH_OVERHEAD_BYTES = 96;
 
+    private static final Duration MAX_ACCEPTANCE_DELAY = Timing.MIN_STREAM_TIMEOUT.multipliedBy(2);
+
     private final TrainerContext context;
     private final int shard;
     private final Push firstMessage;
@@ -36,6 +40,10 @@ final class PushChannel {
     /** The offset that the owner accepts after the sent pushes; unknown until the stream's first message. */
     private long nextOffset = UNKNOWN;
 
+    /** The latest reported watermark, and the last time at which it rose or had reached the sent pushes. */
+    private long acceptedOffset;
+
+    private long acceptedNanos;
     private long sentBytes;
     private long keptBytes;
     private long heapBytes;
@@ -102,7 +110,7 @@ final class PushChannel {
             }
             return;
         }
-        if (keptBytes == 0) {
+        if (sent.isEmpty() && unsent.isEmpty()) {
             waitingSinceNanos = loop.getNanos();
         }
         unsent.add(push);
@@ -127,6 +135,14 @@ final class PushChannel {
     private void handleProgress(PushProgress reported) {
         if (nextOffset == UNKNOWN) {
             nextOffset = reported.getAcceptedOffset();
+        }
+        if (reported.getAcceptedOffset() >= nextOffset || reported.getAcceptedOffset() != acceptedOffset) {
+            acceptedOffset = reported.getAcceptedOffset();
+            acceptedNanos = loop.getNanos();
+        } else if (loop.getNanos() - acceptedNanos > MAX_ACCEPTANCE_DELAY.toNanos()) {
+            // The stream delivers the owner's messages, but not the pushes.
+            retryStream();
+            return;
         }
         if (reported.getCommittedOffset() > progress.getCommittedOffset() || progress.getThrottled()) {
             waitingSinceNanos = loop.getNanos();

@@ -1,0 +1,89 @@
+package dev.tuvalu.trainer.owner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tuvalu.core.runtime.NodeContext;
+import dev.tuvalu.shard.ShardCopy;
+import dev.tuvalu.shard.ShardStore;
+import dev.tuvalu.table.TableMemory;
+import dev.tuvalu.testkit.StoreConditions;
+import dev.tuvalu.trainer.TrainerContext;
+import dev.tuvalu.trainer.TrainerFixture;
+import dev.tuvalu.trainer.TrainerFixture.RecordedStream;
+import dev.tuvalu.trainer.proto.Push;
+import dev.tuvalu.trainer.proto.PushProgress;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ShardOwnerTest {
+    private final TrainerFixture fixture = new TrainerFixture(TrainerFixture.TRAINER, "");
+    private final NodeContext node = fixture.context.node();
+    private final ShardCopy copy = new ShardStore(node, new TableMemory(), true).addCopy(0);
+
+    @BeforeEach
+    void startOwner() {
+        new TrainerShard(fixture.context, copy, new DeltaLogServer(node.transport()))
+                .updateAssignment(fixture.context.cluster().getView().getShard(0));
+        fixture.runForMillis(200);
+    }
+
+    @Test
+    void commitsARangeThatStartsAtTheWatermarkAndReportsIt() {
+        RecordedStream<Push, PushProgress> worker = openStream();
+
+        pushRange(worker, 0, 2);
+
+        assertThat(copy.getLastStep().getWatermarksList()).containsExactly(2L);
+        fixture.runForMillis(700);
+        assertThat(worker.messages.getLast().getCommittedOffset()).isEqualTo(2);
+    }
+
+    @Test
+    void closesTheStreamOfAWorkerWhoseRangeOverlaps() {
+        RecordedStream<Push, PushProgress> first = openStream();
+        RecordedStream<Push, PushProgress> second = openStream();
+
+        pushRange(first, 0, 2);
+        pushRange(second, 0, 3);
+
+        assertThat(first.closed).isFalse();
+        assertThat(second.closed).isTrue();
+        assertThat(copy.getLastStep().getWatermarksList()).containsExactly(2L);
+        assertThat(openStream().messages.getFirst().getAcceptedOffset()).isEqualTo(2);
+    }
+
+    @Test
+    void forgetsAcceptedPushesAfterAFailedAppend() {
+        RecordedStream<Push, PushProgress> worker = openStream();
+        StoreConditions storage = fixture.simulator.getLedgerStore().getConditions();
+        storage.setDisconnected(fixture.process, true);
+
+        pushRange(worker, 0, 2);
+        pushRange(worker, 2, 5);
+        fixture.runForMillis(10_000);
+        storage.heal();
+        fixture.runForMillis(10_000);
+
+        assertThat(worker.closed).isTrue();
+        // The failed append may have committed the first range.
+        assertThat(openStream().messages.getFirst().getAcceptedOffset()).isIn(0L, 2L);
+    }
+
+    private RecordedStream<Push, PushProgress> openStream() {
+        var worker = new RecordedStream<Push, PushProgress>();
+        worker.stream = fixture.peer
+                .transport()
+                .openStream(TrainerFixture.TRAINER, TrainerContext.PUSH, Push.getDefaultInstance(), worker);
+        fixture.runForMillis(10);
+        return worker;
+    }
+
+    private void pushRange(RecordedStream<Push, PushProgress> worker, long fromOffset, long toOffset) {
+        worker.stream.send(Push.newBuilder()
+                .setFromOffset(fromOffset)
+                .setToOffset(toOffset)
+                .setBatchBytes(1)
+                .build());
+        fixture.runForMillis(50);
+    }
+}

@@ -1,0 +1,153 @@
+package dev.tuvalu.trainer.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.tuvalu.core.cluster.IngestMethods;
+import dev.tuvalu.core.proto.EventMessage;
+import dev.tuvalu.core.proto.EventRequest;
+import dev.tuvalu.core.storage.EventEntryCodec;
+import dev.tuvalu.model.learning.QualityMonitor;
+import dev.tuvalu.trainer.TrainerContext;
+import dev.tuvalu.trainer.TrainerFixture;
+import dev.tuvalu.trainer.TrainerFixture.RecordedStream;
+import dev.tuvalu.trainer.proto.Push;
+import dev.tuvalu.trainer.proto.PushProgress;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Tests a worker with its {@link BatchPipeline} and {@link GradientPusher}, on entries without events. */
+class WorkerTest {
+    private static final ByteString ENTRY = EventEntryCodec.encodeEntry(List.of());
+
+    private final TrainerFixture fixture = new TrainerFixture(TrainerFixture.PEER, "");
+    private final List<RecordedStream<PushProgress, Push>> owners = fixture.acceptStreams(TrainerContext.PUSH);
+    private final List<RecordedStream<EventMessage, EventRequest>> leaders =
+            fixture.acceptStreams(IngestMethods.FOLLOW_EVENTS);
+    private final List<Worker> replaced = new ArrayList<>();
+    private final Worker worker = new Worker(
+            fixture.context,
+            0,
+            fixture.context.node().getModelLoops().getFirst(),
+            new QualityMonitor(100),
+            replaced::add);
+
+    @BeforeEach
+    void startWorker() {
+        worker.applyPlacement();
+        fixture.runForMillis(10);
+        owners.sort(Comparator.comparingInt(owner -> owner.messages.getFirst().getShard()));
+    }
+
+    @Test
+    void startsAtTheLowestWatermarkAndCutsAtTheOthers() {
+        reportProgress(0, 3, 3);
+        assertThat(leaders).isEmpty();
+        reportProgress(1, 5, 5);
+        assertThat(leaders.getFirst().messages.getFirst().getFromOffset()).isEqualTo(3);
+
+        sendEntries(4, 7);
+
+        assertThat(listRanges(0)).containsExactly("3-5", "5-7");
+        assertThat(listRanges(1)).containsExactly("5-7");
+    }
+
+    @Test
+    void pushesProvisionalEntriesOnlyAfterTheirCommit() {
+        startAtZero();
+
+        sendEntries(2, 1);
+        assertThat(listRanges(0)).isEmpty();
+        sendEntries(0, 2);
+        assertThat(listRanges(0)).containsExactly("0-2");
+    }
+
+    @Test
+    void discardsProvisionalEntriesWhenTheirStreamEnds() {
+        startAtZero();
+        sendEntries(2, 0);
+
+        leaders.getFirst().stream.close("the leadership has ended");
+        fixture.runForMillis(20);
+        assertThat(leaders.getLast().messages.getFirst().getFromOffset()).isZero();
+        sendEntries(1, 2);
+
+        assertThat(listRanges(0)).containsExactly("0-1");
+    }
+
+    @Test
+    void resendsUncommittedRangesToTheNextOwner() {
+        startAtZero();
+        sendEntries(1, 1);
+        sendEntries(1, 2);
+        reportProgress(0, 2, 1);
+
+        owners.getFirst().stream.close("the ownership has ended");
+        fixture.runForMillis(20);
+        reportProgress(2, 1, 1);
+
+        assertThat(listRanges(2)).containsExactly("1-2");
+        assertThat(replaced).isEmpty();
+    }
+
+    @Test
+    void requestsItsReplacementWhenAWatermarkIsInsideARange() {
+        startAtZero();
+        sendEntries(2, 2);
+
+        owners.getFirst().stream.close("another worker has pushed");
+        fixture.runForMillis(20);
+        reportProgress(2, 1, 1);
+
+        assertThat(replaced).containsExactly(worker);
+    }
+
+    @Test
+    void reportsTheOffsetThatEveryShardHasCommitted() {
+        startAtZero();
+        sendEntries(1, 1);
+        sendEntries(1, 2);
+
+        reportProgress(0, 2, 2);
+        reportProgress(1, 2, 1);
+
+        assertThat(leaders.getFirst().messages.getLast().getTrainedOffset()).isEqualTo(1);
+    }
+
+    private void startAtZero() {
+        reportProgress(0, 0, 0);
+        reportProgress(1, 0, 0);
+    }
+
+    private void reportProgress(int streamIndex, long acceptedOffset, long committedOffset) {
+        owners.get(streamIndex)
+                .stream
+                .send(PushProgress.newBuilder()
+                        .setAcceptedOffset(acceptedOffset)
+                        .setCommittedOffset(committedOffset)
+                        .setVersion(committedOffset)
+                        .build());
+        fixture.runForMillis(10);
+    }
+
+    private void sendEntries(int entryCount, long committedOffset) {
+        leaders.getLast()
+                .stream
+                .send(EventMessage.newBuilder()
+                        .addAllEntries(Collections.nCopies(entryCount, ENTRY))
+                        .setCommittedOffset(committedOffset)
+                        .build());
+        fixture.runForMillis(10);
+    }
+
+    private List<String> listRanges(int streamIndex) {
+        return owners.get(streamIndex).messages.stream()
+                .skip(1)
+                .map(push -> push.getFromOffset() + "-" + push.getToOffset())
+                .toList();
+    }
+}
