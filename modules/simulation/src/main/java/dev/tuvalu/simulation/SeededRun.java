@@ -44,6 +44,7 @@ public final class SeededRun {
                 cluster, Duration.ofMillis(random.nextLong(300, 2000)), Duration.ofMillis(random.nextLong(500, 8000)));
         simulator.runFor(FAULT_PERIOD);
         faults.stopFaults();
+        new RecoveryMonitor(cluster).checkPeriodically();
         simulator.runFor(Duration.ofSeconds(2));
         new Convergence(cluster).verifyConvergence(traffic);
         return new Result(
