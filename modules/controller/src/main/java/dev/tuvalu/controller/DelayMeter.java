@@ -2,7 +2,6 @@ package dev.tuvalu.controller;
 
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.NodeContext;
-import dev.tuvalu.core.runtime.Transport.PacketCounts;
 import io.micrometer.core.instrument.Gauge;
 import java.time.Duration;
 import java.util.Comparator;
@@ -12,27 +11,21 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Measures the delay that a node adds to the work that passes through it, as the sum of three parts. None depends on the
- * amount of that work, so a busy node does not look slow and an idle one can show that it has recovered.
+ * Measures the delay that a node adds to the work that passes through it, as the sum of three parts. None grows with a
+ * queue, so a node that is merely busy does not look slow.
  *
  * <ul>
  *   <li>CPU: the longest time for which a timer was late while its loop's thread was not running. A busy
  *       loop counts at most the delay of a fixed amount of work at its share of a core, whatever its queue.
  *   <li>Network: the latest round trip to the nearest other controller.
- *   <li>Loss: the share of retransmitted packets, each of which stalls a connection.
+ *   <li>Loss: the rate of retransmitted packets, each of which stalls a connection.
  * </ul>
  *
  * <p>Confined to the control loop, apart from the timers.
  */
 final class DelayMeter {
-    /** A batch waits for dozens of packets, so a loss rate of 1% delays a typical one by about 20 ms. */
-    private static final long NANOS_PER_LOSS_RATIO = TimeUnit.SECONDS.toNanos(2);
-
-    /** The packet counts of earlier intervals keep this weight, since one interval has too few losses. */
-    private static final double PACKET_DECAY = 0.6;
-
-    /** With fewer packets than this, a single retransmission would look like a high loss rate. */
-    private static final int MIN_PACKET_COUNT = 300;
+    /** A loss stalls a connection for at least a tick, so at 13 losses per second a typical batch waits about 20 ms. */
+    private static final long NANOS_PER_LOSS_PER_SECOND = 1_500_000;
 
     /** About the CPU time of one tick on a busy loop. */
     private static final long REFERENCE_WORK_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
@@ -41,9 +34,7 @@ final class DelayMeter {
     private final Duration interval;
     private final AtomicLong maxCpuDelayNanos = new AtomicLong();
     private final Map<String, Long> roundTripNanos = new HashMap<>();
-    private PacketCounts packets = new PacketCounts(0, 0);
-    private double recentSentCount;
-    private double recentRetransmittedCount;
+    private long retransmissionCount;
     private volatile long delayNanos;
 
     /** Creates a meter that is read once per {@code interval}. */
@@ -53,7 +44,7 @@ final class DelayMeter {
     }
 
     void start() {
-        packets = context.transport().readPacketCounts();
+        retransmissionCount = context.transport().countRetransmissions();
         context.dataLoops().forEach(loop -> loop.execute(() -> scheduleProbe(loop)));
         Gauge.builder("tuvalu.node.delay", () -> delayNanos / 1e9)
                 .description(
@@ -68,16 +59,13 @@ final class DelayMeter {
 
     /** Returns the delay since the previous call. */
     long measureDelayNanos() {
-        PacketCounts previous = packets;
-        packets = context.transport().readPacketCounts();
-        recentSentCount = PACKET_DECAY * recentSentCount + (double) (packets.sentCount() - previous.sentCount());
-        recentRetransmittedCount = PACKET_DECAY * recentRetransmittedCount
-                + (double) (packets.retransmittedCount() - previous.retransmittedCount());
-        double lossRatio = recentRetransmittedCount / Math.max(MIN_PACKET_COUNT, recentSentCount);
+        long previousCount = retransmissionCount;
+        retransmissionCount = context.transport().countRetransmissions();
+        long lossesPerSecond = (retransmissionCount - previousCount) * 1000 / interval.toMillis();
         long networkNanos =
                 roundTripNanos.values().stream().min(Comparator.naturalOrder()).orElse(0L);
         roundTripNanos.clear();
-        delayNanos = maxCpuDelayNanos.getAndSet(0) + networkNanos + (long) (lossRatio * NANOS_PER_LOSS_RATIO);
+        delayNanos = maxCpuDelayNanos.getAndSet(0) + networkNanos + lossesPerSecond * NANOS_PER_LOSS_PER_SECOND;
         return delayNanos;
     }
 

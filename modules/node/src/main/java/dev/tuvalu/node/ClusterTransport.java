@@ -80,8 +80,8 @@ final class ClusterTransport implements Transport {
     }
 
     @Override
-    public PacketCounts readPacketCounts() {
-        return transport.readPacketCounts();
+    public long countRetransmissions() {
+        return transport.countRetransmissions();
     }
 
     private <Q extends MessageLite, R extends MessageLite> RpcMethod<Q, R> qualifyMethod(RpcMethod<Q, R> method) {

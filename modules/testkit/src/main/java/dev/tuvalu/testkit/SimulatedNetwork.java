@@ -1,7 +1,6 @@
 package dev.tuvalu.testkit;
 
 import com.google.protobuf.MessageLite;
-import dev.tuvalu.core.runtime.Transport;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -159,9 +158,8 @@ public final class SimulatedNetwork {
         return getEndpoint(sourceAddress).isRequestDropped.test(request);
     }
 
-    Transport.PacketCounts getPacketCounts(String address) {
-        Endpoint endpoint = getEndpoint(address);
-        return new Transport.PacketCounts(endpoint.sentMessages, endpoint.retransmittedMessages);
+    long countRetransmissions(String address) {
+        return getEndpoint(address).retransmittedMessages;
     }
 
     Simulator getSimulator() {

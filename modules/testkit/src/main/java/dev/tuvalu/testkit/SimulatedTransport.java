@@ -139,8 +139,8 @@ final class SimulatedTransport implements Transport {
     }
 
     @Override
-    public PacketCounts readPacketCounts() {
-        return network.getPacketCounts(address);
+    public long countRetransmissions() {
+        return network.countRetransmissions(address);
     }
 
     EventLoop getIoLoop() {

@@ -124,8 +124,8 @@ public final class NettyTransport implements Transport, MeterBinder, AutoCloseab
     }
 
     @Override
-    public PacketCounts readPacketCounts() {
-        return TcpStatistics.readPacketCounts();
+    public long countRetransmissions() {
+        return TcpStatistics.countRetransmissions();
     }
 
     /** Registers the counters {@code tuvalu.transport.sent}, {@code received} and {@code rejected}. */

@@ -1,12 +1,10 @@
 package dev.tuvalu.transport;
 
 import com.google.common.base.Splitter;
-import dev.tuvalu.core.runtime.Transport.PacketCounts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.function.ToLongFunction;
 
 /** Reads the kernel's TCP counters, which cover every connection of this network namespace. */
 final class TcpStatistics {
@@ -14,19 +12,17 @@ final class TcpStatistics {
 
     private TcpStatistics() {}
 
-    /** Returns zeros in a sandbox that hides the counters, where packet loss then goes unnoticed. */
-    static PacketCounts readPacketCounts() {
+    /** Returns 0 in a sandbox that hides the counters, where packet loss then goes unnoticed. */
+    static long countRetransmissions() {
         try {
             // A line of names, then a line of values.
             List<List<String>> lines = Files.readAllLines(COUNTERS_FILE).stream()
                     .filter(line -> line.startsWith("Tcp:"))
                     .map(Splitter.on(' ')::splitToList)
                     .toList();
-            ToLongFunction<String> getCounter =
-                    name -> Long.parseLong(lines.getLast().get(lines.getFirst().indexOf(name)));
-            return new PacketCounts(getCounter.applyAsLong("OutSegs"), getCounter.applyAsLong("RetransSegs"));
+            return Long.parseLong(lines.getLast().get(lines.getFirst().indexOf("RetransSegs")));
         } catch (IOException _) {
-            return new PacketCounts(0, 0);
+            return 0;
         }
     }
 }

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /**
  * Finds the slow members of a group of equal peers, from the delays that they cause. Not thread-safe.
@@ -20,11 +21,11 @@ import java.util.concurrent.TimeUnit;
  *       not count, and lasting slowness counts after about 1 s.
  *   <li>A peer is an outlier if its delay exceeds both three times the median of the others, and that median plus
  *       {@code minExcessDelay}. The others count with their upper quartiles, so none is an outlier when all become
- *       slow together. Quarantined peers do not count, because they have no work.
+ *       slow together. Quarantined peers have no work, so they count only if there is no other, with twice the limit.
  *   <li>An outlier is quarantined until it has not been one for a probation period. A peer without work may show no
  *       symptom, so the period doubles with each quarantine, and an intermittently slow peer stays out.
  *   <li>At most a third of the peers, but one of two, are quarantined. At that limit an outlier replaces a peer that
- *       is only on probation.
+ *       has been healthy for a fifth of its probation.
  * </ul>
  */
 public final class PeerHealth<K> {
@@ -38,6 +39,8 @@ public final class PeerHealth<K> {
     /** A peer that stays healthy for this many of its probation periods starts at the shortest one again. */
     private static final int PROBATIONS_UNTIL_RESET = 10;
 
+    private static final int PROBATION_PER_REPLACEMENT_DELAY = 5;
+    private static final int IDLE_PEER_LIMIT_FACTOR = 2;
     private static final long UNKNOWN = -1;
 
     private static final class Bucket {
@@ -118,14 +121,12 @@ public final class PeerHealth<K> {
     }
 
     private void markOutliers(List<Peer> members, long nowNanos) {
-        long[] delays = members.stream()
-                .filter(peer -> !peer.quarantined)
-                .mapToLong(peer -> peer.upperQuartileNanos)
-                .filter(delay -> delay != UNKNOWN)
-                .sorted()
-                .toArray();
+        long[] delays = listUpperQuartiles(members.stream().filter(peer -> !peer.quarantined));
         // Only a peer in the upper half can be an outlier, and for each of those the others have the same median.
-        double activeLimitNanos = computeLimitNanos(Arrays.copyOf(delays, Math.max(0, delays.length - 1)));
+        double activeLimitNanos = delays.length > 1
+                ? computeLimitNanos(Arrays.copyOf(delays, delays.length - 1))
+                : IDLE_PEER_LIMIT_FACTOR
+                        * computeLimitNanos(listUpperQuartiles(members.stream().filter(peer -> peer.quarantined)));
         double quarantinedLimitNanos = computeLimitNanos(delays);
         for (Peer peer : members) {
             double limitNanos = peer.quarantined ? quarantinedLimitNanos : activeLimitNanos;
@@ -135,6 +136,13 @@ public final class PeerHealth<K> {
                 peer.outlierAtNanos = nowNanos;
             }
         }
+    }
+
+    private static long[] listUpperQuartiles(Stream<Peer> peers) {
+        return peers.mapToLong(peer -> peer.upperQuartileNanos)
+                .filter(delay -> delay != UNKNOWN)
+                .sorted()
+                .toArray();
     }
 
     private double computeLimitNanos(long[] otherDelays) {
@@ -150,7 +158,8 @@ public final class PeerHealth<K> {
         if (quarantined.size() >= Math.max(members.size() / 3, Math.min(1, members.size() - 1))) {
             Peer replaced = quarantined.stream()
                     .max(Comparator.comparingLong(member -> nowNanos - member.outlierAtNanos))
-                    .filter(member -> nowNanos - member.outlierAtNanos > 2 * BUCKET_COUNT * BUCKET_NANOS)
+                    .filter(member ->
+                            nowNanos - member.outlierAtNanos > member.probationNanos / PROBATION_PER_REPLACEMENT_DELAY)
                     .orElse(null);
             if (replaced == null) {
                 return;

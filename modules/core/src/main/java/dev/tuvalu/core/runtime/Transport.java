@@ -7,8 +7,6 @@ import java.util.function.Function;
 
 /** Calls and streams between nodes, without retries. Calls are not ordered. Thread-safe. */
 public interface Transport {
-    /** The totals of the packets that this machine has sent, and of those among them that replaced a lost one. */
-    record PacketCounts(long sentCount, long retransmittedCount) {}
 
     /** Accepts or refuses the streams of one method. It runs on any thread and must not block. */
     interface StreamAcceptor<Q, R> {
@@ -36,5 +34,6 @@ public interface Transport {
     <Q extends MessageLite, R extends MessageLite> void registerStream(
             RpcMethod<Q, R> method, StreamAcceptor<Q, R> acceptor);
 
-    PacketCounts readPacketCounts();
+    /** Returns the total of the packets that this machine has sent again after a loss. */
+    long countRetransmissions();
 }

@@ -72,8 +72,9 @@ class PeerHealthTest {
     }
 
     @Test
-    void busyPeerIsNotComparedWithTheIdleOneThatItReplaced() {
+    void busyPeerMustBeFarSlowerThanTheIdleOneThatItReplaced() {
         runFor(2_000, 100, 2);
-        assertThat(runFor(10_000, 2, 100)).containsExactly(0);
+        assertThat(runFor(8_000, 2, 40)).containsExactly(0);
+        assertThat(runFor(1_500, 2, 100)).containsExactly(1);
     }
 }
