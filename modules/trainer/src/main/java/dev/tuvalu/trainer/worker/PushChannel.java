@@ -133,7 +133,8 @@ final class PushChannel {
     }
 
     private void handleProgress(PushProgress reported) {
-        if (nextOffset == UNKNOWN) {
+        boolean isFirstReport = nextOffset == UNKNOWN;
+        if (isFirstReport) {
             nextOffset = reported.getAcceptedOffset();
         }
         if (reported.getAcceptedOffset() >= nextOffset || reported.getAcceptedOffset() != acceptedOffset) {
@@ -145,7 +146,8 @@ final class PushChannel {
             return;
         }
         if (reported.getCommittedOffset() > progress.getCommittedOffset() || progress.getThrottled()) {
-            waitingSinceNanos = loop.getNanos();
+            // A stream's first report may be that of a commit before the stall.
+            waitingSinceNanos = isFirstReport ? waitingSinceNanos : loop.getNanos();
             stream.resetBackoff();
         }
         // A deposed owner can report an earlier version than its successor has.
