@@ -1,8 +1,12 @@
 package dev.tuvalu.table;
 
+import dev.tuvalu.api.v1.KeyRange;
+import dev.tuvalu.core.data.KeyBatch;
+import dev.tuvalu.core.data.KeyRanges;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.IntPredicate;
 
 /** The segments of one table and their totals, without versions. One thread writes; lookups are safe on any thread. */
 final class RowStore {
@@ -150,6 +154,29 @@ final class RowStore {
     void recordTraining(long row, int optimizerState, int eventCount, long clockMillis) {
         format.writeOptimizerFields(row, optimizerState, format.getEventCount(row) + eventCount, clockMillis);
         eventCountsByFeature[format.getFeature(row)] += eventCount;
+    }
+
+    void setOptimizerFields(long row, int optimizerState, long eventCount, long updateMillis) {
+        eventCountsByFeature[format.getFeature(row)] += eventCount - format.getEventCount(row);
+        format.writeOptimizerFields(row, optimizerState, eventCount, updateMillis);
+    }
+
+    /** Passes the position of each row in {@code range} to {@code visitor}, until that returns false. */
+    void visitRange(KeyRange range, IntPredicate visitor) {
+        for (int number = 0; number < segments.length; number++) {
+            int rowIndexLimit =
+                    KeyRanges.overlapsSegment(range, number, segments.length) ? segments[number].getRowIndexLimit() : 0;
+            for (int rowIndex = 0; rowIndex < rowIndexLimit; rowIndex++) {
+                int position = pages.getPosition(number, rowIndex);
+                long row = getAddress(position);
+                int feature = format.getFeature(row);
+                if (feature != RowFormat.NO_FEATURE
+                        && KeyRanges.containsHash(range, KeyBatch.hashKey(feature, format.getId(row)))
+                        && !visitor.test(position)) {
+                    return;
+                }
+            }
+        }
     }
 
     /** Indexes the rows that the caller has written to the pages of an empty segment. */

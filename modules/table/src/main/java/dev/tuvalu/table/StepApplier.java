@@ -115,7 +115,11 @@ final class StepApplier {
                     row = store.insertRow(hash, feature, id);
                 }
                 columns.copyKeyedWeights(start + offset, row);
-                recordTraining(row, start + offset, clockMillis);
+                if (columns.hasWholeEntries()) {
+                    columns.copyWholeEntry(start + offset, store, row, clockMillis);
+                } else {
+                    recordTraining(row, start + offset, clockMillis);
+                }
             }
         }
     }

@@ -25,13 +25,18 @@ import java.nio.ByteBuffer;
  * <p>Positions ascend in each list; a gap is the number of positions skipped. The optimizer column:
  *
  * <pre>
- * per keyed row, then per quantized update:  int32 optimizer state, varint number of events added
+ * int8      the kind of the entries; absent in format version 1, which has only kind 0
+ * kind 0, per keyed row, then per quantized update:  int32 optimizer state, varint number of events added
+ * kind 1, per keyed row:  int32 optimizer state, int64 event count, int64 idle milliseconds; no quantized updates
  * int32     the checksum of the row column
  * </pre>
  */
 final class StepColumns {
     static final int HEADER_BYTES = Long.BYTES + 2 * Short.BYTES + Byte.BYTES + 3 * Integer.BYTES;
     static final int KEY_BYTES = Byte.BYTES + Long.BYTES;
+    static final byte TRAINING_ENTRIES = 0;
+    static final byte WHOLE_ENTRIES = 1;
+    static final int WHOLE_ENTRY_BYTES = Integer.BYTES + 2 * Long.BYTES;
 
     private final TableLayout layout;
     private final int keyedRowBytes;
@@ -46,6 +51,8 @@ final class StepColumns {
     private ByteBuffer optimizerColumn = ByteBuffer.allocate(0);
     private UpdateCodec codec;
     private int keyedRowsOffset;
+    private boolean hasWholeEntries;
+    private int entriesOffset;
 
     StepColumns(TableLayout layout) {
         this.layout = layout;
@@ -96,6 +103,21 @@ final class StepColumns {
 
     int getEventCount(int change) {
         return eventCounts.getValue(change);
+    }
+
+    /** Returns whether the optimizer column replaces the fields of each keyed row, instead of recording events. */
+    boolean hasWholeEntries() {
+        return hasWholeEntries;
+    }
+
+    void copyWholeEntry(int index, RowStore store, long row, long clockMillis) {
+        int offset = entriesOffset + index * WHOLE_ENTRY_BYTES;
+        long idleMillis = optimizerColumn.getLong(offset + Integer.BYTES + Long.BYTES);
+        store.setOptimizerFields(
+                row,
+                optimizerColumn.getInt(offset),
+                optimizerColumn.getLong(offset + Integer.BYTES),
+                clockMillis - idleMillis);
     }
 
     void copyKeyedWeights(int index, long row) {
@@ -172,6 +194,24 @@ final class StepColumns {
 
     private void parseOptimizerColumn(int rowChecksum) {
         ByteBuffer input = optimizerColumn;
+        byte kind = input.get(0) == 1 ? TRAINING_ENTRIES : input.get();
+        OPTIMIZER_COLUMN.checkRange("kind of entries", kind, WHOLE_ENTRIES);
+        hasWholeEntries = kind == WHOLE_ENTRIES;
+        entriesOffset = input.position();
+        if (hasWholeEntries) {
+            ROW_COLUMN.checkField("number of quantized updates", updatePositions.getSize(), 0);
+            int endOffset = entriesOffset + keys.getSize() * WHOLE_ENTRY_BYTES;
+            checkOffset(endOffset, input.limit());
+            input.position(endOffset);
+        } else {
+            parseTrainingEntries();
+        }
+        OPTIMIZER_COLUMN.checkField("row column checksum", input.getInt(), rowChecksum);
+        OPTIMIZER_COLUMN.checkField("number of trailing bytes", input.remaining(), 0);
+    }
+
+    private void parseTrainingEntries() {
+        ByteBuffer input = optimizerColumn;
         byte[] bytes = optimizerColumn.array();
         int changeCount = keys.getSize() + updatePositions.getSize();
         int[] states = optimizerStates.resetValues(changeCount);
@@ -186,8 +226,6 @@ final class StepColumns {
             checkOffset(offset, limit);
         }
         input.position(offset);
-        OPTIMIZER_COLUMN.checkField("row column checksum", input.getInt(), rowChecksum);
-        OPTIMIZER_COLUMN.checkField("number of trailing bytes", input.remaining(), 0);
     }
 
     private static void checkOffset(int offset, int limit) {

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.tuvalu.api.v1.RowValues;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import jdk.incubator.vector.ByteVector;
@@ -59,14 +60,22 @@ final class StepWriter {
     void writeKeyedRow(int change, int feature, long id, short[] weights, float[] update) {
         rounder.loadUpdate(update);
         short[] levels = rounder.roundUpdate(weights, 1);
-        int offset = keyedCount * keyedRowBytes;
-        keyedChanges[keyedCount++] = change;
-        keyedRows[offset] = (byte) feature;
-        Bytes.putLong(keyedRows, offset + Byte.BYTES, id);
+        int offset = startKeyedRow(change, feature, id);
         for (int index = 0; index < weights.length; index++) {
-            Bytes.putShort(
-                    keyedRows, offset + StepColumns.KEY_BYTES + index * Short.BYTES, weights[index] + levels[index]);
+            Bytes.putShort(keyedRows, offset + index * Short.BYTES, weights[index] + levels[index]);
         }
+    }
+
+    /** Writes the row at {@code index} of {@code rows} as a keyed row, whose change number is that index. */
+    void writeWholeRow(RowValues rows, int index) {
+        int weightBytes = keyedRowBytes - StepColumns.KEY_BYTES;
+        int offset = startKeyedRow(
+                index,
+                rows.getKeys().getFeatures().byteAt(index),
+                rows.getKeys().getIds(index));
+        rows.getWeights()
+                .substring(index * weightBytes, (index + 1) * weightBytes)
+                .copyTo(keyedRows, offset);
     }
 
     void writeUpdate(int change, int position, short[] weights, float[] update) {
@@ -79,6 +88,39 @@ final class StepWriter {
     }
 
     Columns finishStep(TableLayout layout, long version, IntList sortedTombstones) {
+        return finishColumns(createRowColumn(layout, version, sortedTombstones), createOptimizerColumn());
+    }
+
+    /** Finishes a step whose changes all come from {@link #writeWholeRow} with {@code rows}. */
+    Columns finishWholeRowStep(TableLayout layout, long version, IntList sortedTombstones, RowValues rows) {
+        ByteBuffer optimizer = FrameFormat.OPTIMIZER_COLUMN
+                .startFrame(keyedCount * StepColumns.WHOLE_ENTRY_BYTES + PADDING_BYTES)
+                .put(StepColumns.WHOLE_ENTRIES);
+        for (int index = 0; index < keyedCount; index++) {
+            int change = keyedChanges[index];
+            optimizer
+                    .putInt(rows.getOptimizerStates(change))
+                    .putLong(rows.getEventCounts(change))
+                    .putLong(rows.getIdleMillis(change));
+        }
+        return finishColumns(createRowColumn(layout, version, sortedTombstones), optimizer);
+    }
+
+    private static Columns finishColumns(ByteBuffer rows, ByteBuffer optimizer) {
+        FrameFormat.finishFrame(optimizer.putInt(FrameFormat.finishFrame(rows)));
+        return new Columns(UnsafeByteOperations.unsafeWrap(rows), UnsafeByteOperations.unsafeWrap(optimizer));
+    }
+
+    /** Writes the key of the next keyed row, and returns the offset of its weights. */
+    private int startKeyedRow(int change, int feature, long id) {
+        int offset = keyedCount * keyedRowBytes;
+        keyedChanges[keyedCount++] = change;
+        keyedRows[offset] = (byte) feature;
+        Bytes.putLong(keyedRows, offset + Byte.BYTES, id);
+        return offset + StepColumns.KEY_BYTES;
+    }
+
+    private ByteBuffer createRowColumn(TableLayout layout, long version, IntList sortedTombstones) {
         Arrays.sort(updateOrder, 0, updateCount);
         ByteBuffer rows = FrameFormat.ROW_COLUMN
                 .startFrame(StepColumns.HEADER_BYTES
@@ -100,8 +142,7 @@ final class StepWriter {
             offset = writePosition(rows.array(), offset, position, previousPosition);
             previousPosition = position;
         }
-        ByteBuffer optimizer = createOptimizerColumn(FrameFormat.finishFrame(rows.position(offset)));
-        return new Columns(UnsafeByteOperations.unsafeWrap(rows), UnsafeByteOperations.unsafeWrap(optimizer));
+        return rows.position(offset);
     }
 
     /** Writes the updates in the order of their positions, and returns the offset after them. */
@@ -121,11 +162,11 @@ final class StepWriter {
         return offset;
     }
 
-    private ByteBuffer createOptimizerColumn(int rowChecksum) {
+    private ByteBuffer createOptimizerColumn() {
         int changeCount = keyedCount + updateCount;
         ByteBuffer column = FrameFormat.OPTIMIZER_COLUMN.startFrame(
                 changeCount * (Integer.BYTES + Varints.MAX_BYTES) + PADDING_BYTES);
-        byte[] output = column.array();
+        byte[] output = column.put(StepColumns.TRAINING_ENTRIES).array();
         int offset = column.position();
         for (int index = 0; index < changeCount; index++) {
             long entry =
@@ -133,8 +174,7 @@ final class StepWriter {
             Bytes.putInt(output, offset, (int) (entry >>> Integer.SIZE));
             offset = Varints.writeVarint(output, offset + Integer.BYTES, (int) entry);
         }
-        FrameFormat.finishFrame(column.position(offset).putInt(rowChecksum));
-        return column;
+        return column.position(offset);
     }
 
     private static int writePosition(byte[] output, int offset, int position, int previousPosition) {

@@ -2,12 +2,14 @@ package dev.tuvalu.table;
 
 import static dev.tuvalu.table.RowPages.ROWS_PER_RUN;
 
+import dev.tuvalu.api.v1.KeyRange;
 import dev.tuvalu.core.data.Schema;
 import java.util.Arrays;
 import java.util.random.RandomGenerator;
 
 /**
- * Chooses the rows that one shard's next step removes: those past their TTL, and idle ones beyond the row capacity.
+ * Chooses the rows that one shard's next step removes: those past their TTL, idle ones beyond the row capacity, and
+ * those that an operation deletes.
  *
  * <p>The expiry scan visits the runs of {@link RowPages} in a cycle. The shard clock, not the number of steps, grants it runs, at a rate that
  * completes {@link #SCANS_PER_TTL} cycles in the shortest TTL. Its cursor affects only when a row is found, so a new
@@ -95,6 +97,26 @@ final class TombstoneSelector {
             sampler.selectRows(store, evictedCount, this::isExcluded, random, this::addTombstone);
         }
         return evictedCount;
+    }
+
+    /** Selects the row at {@code position}, unless it is excluded. */
+    void selectRow(int position) {
+        if (!isExcluded(position)) {
+            addTombstone(position);
+        }
+    }
+
+    /** Selects the rows of {@code range} that are not excluded, and returns false if some may be left for a further step. */
+    boolean selectRange(RowStore store, KeyRange range) {
+        store.visitRange(range, position -> {
+            selectRow(position);
+            return tombstones.getSize() < MAX_TOMBSTONES_PER_STEP;
+        });
+        return tombstones.getSize() < MAX_TOMBSTONES_PER_STEP;
+    }
+
+    int getTombstoneCount() {
+        return tombstones.getSize();
     }
 
     IntList getSortedTombstones() {

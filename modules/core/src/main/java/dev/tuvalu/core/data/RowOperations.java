@@ -1,0 +1,82 @@
+package dev.tuvalu.core.data;
+
+import com.google.protobuf.UnsafeByteOperations;
+import dev.tuvalu.api.v1.RowKeys;
+import dev.tuvalu.api.v1.RowOperation;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Converts the keys of a {@link RowOperation}, and divides it among the shards. */
+public final class RowOperations {
+    /** The size at which the producer of many rows ends an operation, so that its step takes a few milliseconds. */
+    private static final int TARGET_BYTES = 1 << 20;
+
+    /** A key, an optimizer state, and the longest event count and idle time. */
+    private static final int ROW_OVERHEAD_BYTES = 30;
+
+    private RowOperations() {}
+
+    /** Returns the number of rows of {@code rowLength} weights at which a producer ends an operation. */
+    public static int computeTargetRowCount(int rowLength) {
+        return TARGET_BYTES / (rowLength * Short.BYTES + ROW_OVERHEAD_BYTES);
+    }
+
+    public static RowKeys encodeKeys(KeyBatch keys) {
+        var encoded = RowKeys.newBuilder();
+        var features = new byte[keys.getSize()];
+        for (int index = 0; index < features.length; index++) {
+            features[index] = (byte) keys.getFeature(index);
+            encoded.addIds(keys.getId(index));
+        }
+        return encoded.setFeatures(UnsafeByteOperations.unsafeWrap(features)).build();
+    }
+
+    public static KeyBatch decodeKeys(RowKeys encoded) {
+        var keys = new KeyBatch();
+        for (int index = 0; index < encoded.getIdsCount(); index++) {
+            keys.add(encoded.getFeatures().byteAt(index), encoded.getIds(index));
+        }
+        return keys;
+    }
+
+    /** Returns each shard's part of a valid operation, with that of the dense shard last. A part may be empty. */
+    public static List<RowOperation> splitOperation(Schema schema, RowOperation operation) {
+        int shardCount = schema.shardCount();
+        var deletedKeys = new KeyBatch[shardCount];
+        Arrays.setAll(deletedKeys, _ -> new KeyBatch());
+        KeyBatch keys = decodeKeys(operation.getDeletedKeys());
+        for (int index = 0; index < keys.getSize(); index++) {
+            deletedKeys[keys.getShard(index, shardCount)].add(keys.getFeature(index), keys.getId(index));
+        }
+        var writtenRows = new RowValuesBuilder[shardCount];
+        Arrays.setAll(writtenRows, _ -> new RowValuesBuilder(schema.dimension() + 1));
+        keys = decodeKeys(operation.getWrittenRows().getKeys());
+        for (int index = 0; index < keys.getSize(); index++) {
+            writtenRows[keys.getShard(index, shardCount)].copyRow(
+                    operation.getWrittenRows(), index, keys.getFeature(index));
+        }
+        var parts = new ArrayList<RowOperation>();
+        for (int shard = 0; shard < shardCount; shard++) {
+            var part = RowOperation.newBuilder();
+            if (operation.hasReplacedRange()
+                    && KeyRanges.overlapsShard(operation.getReplacedRange(), shard, shardCount)) {
+                part.setReplacedRange(operation.getReplacedRange());
+            }
+            if (deletedKeys[shard].getSize() > 0) {
+                part.setDeletedKeys(encodeKeys(deletedKeys[shard]));
+            }
+            if (writtenRows[shard].getRowCount() > 0) {
+                part.setWrittenRows(writtenRows[shard].takeRows());
+            }
+            parts.add(part.build());
+        }
+        parts.add(
+                operation.hasDenseModel()
+                        ? RowOperation.newBuilder()
+                                .setDenseModel(operation.getDenseModel())
+                                .build()
+                        : RowOperation.getDefaultInstance());
+        return parts;
+    }
+}

@@ -1,0 +1,189 @@
+package dev.tuvalu.table;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tuvalu.api.v1.KeyRange;
+import dev.tuvalu.api.v1.RowOperation;
+import dev.tuvalu.api.v1.RowValues;
+import dev.tuvalu.core.data.KeyBatch;
+import dev.tuvalu.core.data.RowOperations;
+import dev.tuvalu.core.data.RowValuesBuilder;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RowOperationTest {
+    private static final int ROW_LENGTH = 17;
+
+    private final TestShard shard = new TestShard(UpdateEncoding.INT4);
+
+    @AfterEach
+    void closeShard() {
+        shard.close();
+    }
+
+    @Test
+    void writesEveryFieldOfNewAndResidentRows() {
+        shard.clockMillis = 500;
+        shard.commitStep(TestShard.createKeys(0, 0, 1));
+        var rows = new RowValuesBuilder(ROW_LENGTH);
+        rows.addRow(0, 0, createWeights(5), 11, 1L << 40, 9000);
+        rows.addRow(1, -1, createWeights(6), 1, 1, 1);
+        rows.addRow(1, -1, createWeights(-7), -12, 3, 0);
+
+        applyOperation(
+                shard, RowOperation.newBuilder().setWrittenRows(rows.takeRows()).build(), Long.MAX_VALUE);
+
+        rows.addRow(0, 0, createWeights(5), 11, 1L << 40, 9000);
+        RowValues residentRow = rows.takeRows();
+        rows.addRow(1, -1, createWeights(-7), -12, 3, 0);
+        assertThat(listRows(shard)).containsExactlyInAnyOrder(residentRow, rows.takeRows());
+        assertThat(shard.owner.getEventCount(0)).isEqualTo(1L << 40);
+        assertThat(shard.owner.getEventCount(1)).isEqualTo(3);
+    }
+
+    @Test
+    void deletesResidentKeysAndIgnoresAbsentAndRepeatedOnes() {
+        shard.commitStep(List.of(new Key(0, 1), new Key(1, 1), new Key(0, 2)));
+        KeyBatch keys = Key.createBatch(List.of(new Key(0, 1), new Key(0, 9), new Key(0, 1)));
+
+        applyOperation(
+                shard,
+                RowOperation.newBuilder()
+                        .setDeletedKeys(RowOperations.encodeKeys(keys))
+                        .build(),
+                Long.MAX_VALUE);
+
+        assertThat(TestShard.readRows(shard.replica, List.of(new Key(0, 1), new Key(1, 1), new Key(0, 2)))
+                        .getPresence())
+                .containsExactly(false, true, true);
+    }
+
+    @Test
+    void expiresAWrittenRowAfterTheRestOfItsTtl() {
+        var rows = new RowValuesBuilder(ROW_LENGTH);
+        rows.addRow(0, 1, createWeights(1), 0, 0, TestShard.SHORT_TTL_MILLIS - 5000);
+        applyOperation(
+                shard, RowOperation.newBuilder().setWrittenRows(rows.takeRows()).build(), Long.MAX_VALUE);
+
+        for (; shard.clockMillis <= 7000; shard.clockMillis += 1000) {
+            shard.commitStep(List.of());
+            assertThat(shard.replica.getRowCount()).isEqualTo(shard.clockMillis <= 5000 ? 1 : 0);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 64, 100", "64, 1, 100", "64, 4, 5000", "4, 4, 7"})
+    void rangesOfOneTableReplaceAnother(int sourceSegmentCount, int targetSegmentCount, int maxRowCount) {
+        try (var source = new TestShard(16, new TableSettings(sourceSegmentCount, 0, 0, UpdateEncoding.INT4));
+                var target = new TestShard(16, new TableSettings(targetSegmentCount, 0, 0, UpdateEncoding.INT2))) {
+            source.commitStep(TestShard.createKeys(1, 0, 1000));
+            source.clockMillis = 3000;
+            source.commitStep(TestShard.createKeys(1, 900, 1100));
+            target.commitStep(TestShard.createKeys(1, 500, 2000), _ -> -9);
+
+            for (RowOperation operation : readRanges(source, maxRowCount)) {
+                assertThat(operation.getWrittenRows().getKeys().getIdsCount()).isLessThanOrEqualTo(maxRowCount);
+                applyOperation(target, operation, Long.MAX_VALUE);
+            }
+
+            assertThat(listRows(target)).hasSize(1100).isEqualTo(listRows(source));
+        }
+    }
+
+    @Test
+    void deletesALargeRangeInSeveralSteps() {
+        shard.commitStep(TestShard.createKeys(1, 0, 10));
+        Set<RowValues> expectedRows = listRows(shard);
+        RowOperation operation =
+                RangeReader.readRange(shard.owner, createRange(shard, 0).build(), 0);
+        shard.commitStep(TestShard.createKeys(1, 0, 70_000));
+
+        assertThat(applyOperation(shard, operation, Long.MAX_VALUE)).isEqualTo(3);
+        assertThat(listRows(shard)).isEqualTo(expectedRows);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {30, 300})
+    void staysWithinTheRowCapacity(int writtenCount) {
+        shard.commitStep(TestShard.createKeys(1, 0, 100));
+        var rows = new RowValuesBuilder(ROW_LENGTH);
+        for (int id = 90; id < 90 + writtenCount; id++) {
+            rows.addRow(1, id, createWeights(1), 0, 0, 0);
+        }
+
+        applyOperation(
+                shard, RowOperation.newBuilder().setWrittenRows(rows.takeRows()).build(), 100);
+
+        assertThat(shard.owner.getRowCount()).isEqualTo(100);
+        assertThat(TestShard.readRows(shard.replica, TestShard.createKeys(1, 90, 120))
+                        .getPresence())
+                .containsOnly(true);
+    }
+
+    /** Returns the number of steps. */
+    private static int applyOperation(TestShard target, RowOperation operation, long rowCapacity) {
+        var encoder = new OperationEncoder(target.schema, target.settings);
+        for (int stepCount = 1; ; stepCount++) {
+            OperationEncoder.Result result = encoder.encodeOperation(
+                    target.owner, operation, target.clockMillis, rowCapacity, new SplittableRandom(1));
+            var step = new TestShard.Step(target.owner.getMinVersion() + 1, target.clockMillis, result.step());
+            step.applyTo(target.owner);
+            step.applyTo(target.replica);
+            assertThat(TestShard.digestRows(target.replica)).isEqualTo(TestShard.digestRows(target.owner));
+            if (result.isLast()) {
+                return stepCount;
+            }
+        }
+    }
+
+    private static List<RowOperation> readRanges(TestShard source, int maxRowCount) {
+        var operations = new ArrayList<RowOperation>();
+        KeyRange.Builder rest = createRange(source, 0);
+        while (rest.getFirstSegment() < rest.getEndSegment()) {
+            KeyRange range = RangeReader.selectPrefix(source.owner, rest.build(), maxRowCount);
+            operations.add(RangeReader.readRange(source.owner, range, source.clockMillis));
+            rest = range.getMaxHash() == -1
+                    ? createRange(source, range.getEndSegment())
+                    : range.toBuilder().setMinHash(range.getMaxHash() + 1).setMaxHash(-1);
+        }
+        return operations;
+    }
+
+    private static KeyRange.Builder createRange(TestShard source, int firstSegment) {
+        int segmentCount = source.settings.segmentCount();
+        return KeyRange.newBuilder()
+                .setMaxHash(-1)
+                .setSegmentCount(segmentCount)
+                .setFirstSegment(firstSegment)
+                .setEndSegment(segmentCount);
+    }
+
+    private static Set<RowValues> listRows(TestShard source) {
+        RowValues rows = RangeReader.readRange(
+                        source.owner, createRange(source, 0).build(), source.clockMillis)
+                .getWrittenRows();
+        var builder = new RowValuesBuilder(ROW_LENGTH);
+        var singleRows = new HashSet<RowValues>();
+        for (int index = 0; index < rows.getKeys().getIdsCount(); index++) {
+            builder.copyRow(rows, index, rows.getKeys().getFeatures().byteAt(index));
+            singleRows.add(builder.takeRows());
+        }
+        return singleRows;
+    }
+
+    private static short[] createWeights(int factor) {
+        var weights = new short[ROW_LENGTH];
+        for (int index = 0; index < ROW_LENGTH; index++) {
+            weights[index] = (short) (factor * (index + 1));
+        }
+        return weights;
+    }
+}
