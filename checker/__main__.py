@@ -1,6 +1,7 @@
-"""The command line: python3 -m checker record|check|run. See docs/history-checker.md."""
+"""The command line: python3 -m checker record|flood|check|run. See docs/history-checker.md."""
 
 import argparse
+import json
 import math
 import shutil
 import signal
@@ -9,6 +10,7 @@ import tempfile
 import time
 from pathlib import Path
 
+from checker.flood import DEFAULT_CLIENT_COUNT, Flood
 from checker.history import CheckerError, Header, HistoryWriter, read_faults, read_history
 from checker.local.cluster import LocalCluster, read_cluster_access, reserve_base_port
 from checker.local.schedule import TOPOLOGIES, ScheduleSettings, run_schedule
@@ -18,19 +20,21 @@ from checker.report import report_history
 
 
 def record_cluster(arguments: argparse.Namespace) -> bool:
-    if arguments.dir:
-        access = read_cluster_access(arguments.dir)
-    elif arguments.api_token_file:
-        access = ClusterAccess(arguments.url, arguments.api_token_file.read_text().strip(), arguments.ca_certificate)
-    else:
-        raise CheckerError("--url requires --api-token-file")
-
     def wait_for_end(history: HistoryWriter) -> list[str]:
         print(f"Recording for {arguments.seconds:g} s from Unix time {history.header.start_unix_s:.3f}", flush=True)
         time.sleep(arguments.seconds)
         return []
 
-    record_history(access, _get_recording_settings(arguments), arguments.history, wait_for_end)
+    record_history(_read_access(arguments), _get_recording_settings(arguments), arguments.history, wait_for_end)
+    return True
+
+
+def flood_cluster(arguments: argparse.Namespace) -> bool:
+    """Prints the overload as a line of a faults file."""
+    start_unix_s = time.time()
+    flood = Flood(_read_access(arguments), arguments.timeout)
+    description = flood.overload_cluster(math.ceil(arguments.clients), arguments.seconds)
+    print(json.dumps({"start": start_unix_s, "end": time.time(), "description": description, "is_overload": True}))
     return True
 
 
@@ -54,6 +58,7 @@ def run_local_faults(arguments: argparse.Namespace) -> bool:
         overrides=arguments.set,
         fault_names=arguments.faults,
         duration_s=arguments.seconds,
+        interval_s=arguments.interval,
     )
     print(f"Seed {schedule.seed}, {schedule.topology} topology; the history and logs are in {directory}", flush=True)
     history_path = directory / "history.jsonl.gz"
@@ -63,6 +68,14 @@ def run_local_faults(arguments: argparse.Namespace) -> bool:
     if has_passed and not arguments.dir:
         shutil.rmtree(directory)
     return has_passed
+
+
+def _read_access(arguments: argparse.Namespace) -> ClusterAccess:
+    if arguments.dir:
+        return read_cluster_access(arguments.dir)
+    if not arguments.api_token_file:
+        raise CheckerError("--url requires --api-token-file")
+    return ClusterAccess(arguments.url, arguments.api_token_file.read_text().strip(), arguments.ca_certificate)
 
 
 def _get_recording_settings(arguments: argparse.Namespace) -> RecordingSettings:
@@ -77,17 +90,30 @@ def _parse_positive_number(text: str) -> float:
     return float(text)
 
 
+def _add_access_options(parser: argparse.ArgumentParser) -> None:
+    target = parser.add_mutually_exclusive_group(required=True)
+    target.add_argument("--dir", type=Path, help="the directory of a local cluster")
+    target.add_argument("--url", action="append", help="a node's public URL; repeatable")
+    parser.add_argument("--api-token-file", type=Path, help="required with --url")
+    parser.add_argument("--ca-certificate", type=Path, help="a private certificate authority, in PEM")
+
+
 def _add_recording_options(
     parser: argparse.ArgumentParser, duration_s: float, max_lag_s: float, ttl_s: float | None
 ) -> None:
-    for option, default, description in (
+    _add_number_options(
+        parser,
         ("--seconds", duration_s, "the duration of the traffic"),
         ("--batch-rate", 40, "new batches per second"),
         ("--read-rate", 200, "sampled reads per second, over all nodes"),
         ("--max-lag", max_lag_s, "the cluster's serving.max_lag, in seconds"),
         ("--ttl", ttl_s, "the cluster's features.category.ttl, in seconds, if rows expire during the run"),
         ("--timeout", 120, "seconds for each step of the final read"),
-    ):
+    )
+
+
+def _add_number_options(parser: argparse.ArgumentParser, *options: tuple[str, float | None, str]) -> None:
+    for option, default, description in options:
         parser.add_argument(
             option,
             type=_parse_positive_number,
@@ -104,12 +130,18 @@ def _create_parser() -> argparse.ArgumentParser:
     record = commands.add_parser("record", help="record a history from a running cluster")
     record.set_defaults(run_command=record_cluster)
     record.add_argument("history", type=Path, help="the file to write, gzipped JSON Lines")
-    target = record.add_mutually_exclusive_group(required=True)
-    target.add_argument("--dir", type=Path, help="the directory of a local cluster")
-    target.add_argument("--url", action="append", help="a node's public URL; repeatable")
-    record.add_argument("--api-token-file", type=Path, help="required with --url")
-    record.add_argument("--ca-certificate", type=Path, help="a private certificate authority, in PEM")
+    _add_access_options(record)
     _add_recording_options(record, duration_s=60, max_lag_s=30, ttl_s=None)
+
+    flood = commands.add_parser("flood", help="overload a running cluster, and count the trained events")
+    flood.set_defaults(run_command=flood_cluster)
+    _add_access_options(flood)
+    _add_number_options(
+        flood,
+        ("--seconds", 20, "the duration of the traffic"),
+        ("--clients", DEFAULT_CLIENT_COUNT, "concurrent connections"),
+        ("--timeout", 120, "seconds for the last acknowledgement, and for training the backlog"),
+    )
 
     check = commands.add_parser("check", help="check a history against each promise")
     check.set_defaults(run_command=check_history)
@@ -125,6 +157,7 @@ def _create_parser() -> argparse.ArgumentParser:
     run.add_argument("--dir", type=Path, help="an empty directory (default: temporary, kept after a failure)")
     run.add_argument("--base-port", type=int, help="default: a free range")
     run.add_argument("--tuvalu", type=Path, default=Path(__file__).resolve().parents[1] / "tuvalu", metavar="PATH")
+    _add_number_options(run, ("--interval", 4, "seconds before, between and after the faults"))
     _add_recording_options(run, duration_s=math.inf, max_lag_s=5, ttl_s=10)
 
     for command in (check, run):

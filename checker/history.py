@@ -98,11 +98,15 @@ class ScoreRead(Read):
 
 @dataclass(kw_only=True)
 class Fault:
+    """The flags select the time limits that apply to the nodes other than nodes."""
+
     description: str
     start_us: int
     end_us: int
     nodes: list[str] = field(default_factory=list)
     is_single_failure: bool = False
+    is_slowdown: bool = False
+    is_overload: bool = False
 
 
 @dataclass(kw_only=True)

@@ -7,7 +7,7 @@ from datetime import UTC, datetime
 
 from checker.checks.index import HistoryIndex
 from checker.checks.safety import CheckResult, run_checks
-from checker.checks.timing import Timing, measure_timings
+from checker.checks.timing import FAILOVER_LIMIT_S, Timing, measure_timings
 from checker.history import SECOND_US, Read, Record, RowsRead
 
 _MAX_EVIDENCE_COUNT = 5
@@ -28,6 +28,8 @@ def report_history(records: list[Record], enforce_timing: bool, require_coverage
         f"{missed_count} missed time limits{'' if enforce_timing else ' (not enforced)'}"
     )
     sections = [_format_summary(index), _format_results(results), _format_timings(timings)]
+    if any(timing.slowdowns for timing in timings):
+        sections.append(_format_slowdowns(timings))
     sections += [_format_evidence(result) for result in results if result.violations]
     print(*sections, verdict, sep="\n\n")
     return has_passed
@@ -65,7 +67,7 @@ def _format_timings(timings: list[Timing]) -> str:
             f"{timing.fault.start_us / SECOND_US:.1f}-{timing.fault.end_us / SECOND_US:.1f}" if timing.fault else "",
             timing.fault.description if timing.fault else "Outside faults",
             *(
-                "-" if math.isnan(value_s) else f"{value_s * 1000:.0f}"
+                _format_milliseconds(value_s)
                 for value_s in (
                     timing.max_acknowledgement_s,
                     timing.max_visibility_s,
@@ -79,7 +81,21 @@ def _format_timings(timings: list[Timing]) -> str:
         for timing in timings
     ]
     titles = ["Time, s", "Fault", "Ack max, ms", "Visible max, ms", "Visible p99, ms", "Score p99, ms"]
-    return _format_table([*titles, "Refused scores", "Missed limits"], rows)
+    return _format_table([*titles, "Failed scores", "Missed limits"], rows)
+
+
+def _format_slowdowns(timings: list[Timing]) -> str:
+    rows = [
+        [timing.fault.description, name, _format_milliseconds(normal_p99_s), _format_milliseconds(p99_s)]
+        for timing in timings
+        if timing.fault
+        for name, normal_p99_s, p99_s in timing.slowdowns
+    ]
+    return _format_table(["Slow node", "Latency", "Normal p99, ms", f"p99 after {FAILOVER_LIMIT_S:g} s, ms"], rows)
+
+
+def _format_milliseconds(value_s: float) -> str:
+    return "-" if math.isnan(value_s) else f"{value_s * 1000:.0f}"
 
 
 def _format_evidence(result: CheckResult) -> str:

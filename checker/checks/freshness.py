@@ -51,16 +51,32 @@ def check_reported_ages(index: HistoryIndex) -> Outcomes:
 
 
 def check_stale_flags(index: HistoryIndex) -> Outcomes:
-    reads = [read for read in index.replica_reads if not read.stale]
-    return _check_acknowledgements_before(
-        index, reads, lambda read: _subtract_duration(read.invoked_us, index.header.max_lag_s)
-    )
+    return _check_stale_flags(index, index.replica_reads)
+
+
+def check_trainer_stale_flags(index: HistoryIndex) -> Outcomes:
+    return _check_stale_flags(index, index.trainer_reads)
 
 
 def check_lagging_copies_unused(index: HistoryIndex) -> Outcomes:
+    return _check_lagging_copies_unused(index, index.replica_reads)
+
+
+def check_lagging_trainer_copies_unused(index: HistoryIndex) -> Outcomes:
+    return _check_lagging_copies_unused(index, index.trainer_reads)
+
+
+def _check_stale_flags(index: HistoryIndex, reads: list[Read]) -> Outcomes:
+    unflagged_reads = [read for read in reads if not read.stale]
+    return _check_acknowledgements_before(
+        index, unflagged_reads, lambda read: _subtract_duration(read.invoked_us, index.header.max_lag_s)
+    )
+
+
+def _check_lagging_copies_unused(index: HistoryIndex, reads: list[Read]) -> Outcomes:
     """Without allow_stale, a response has every step that any node reported more than max_lag before the request."""
     timelines = create_version_timelines(index.reads, lambda _, shard: shard)
-    for read in index.replica_reads:
+    for read in reads:
         if not read.allow_stale:
             time_us = _subtract_duration(read.invoked_us, index.header.max_lag_s)
             for shard, version in read.versions.items():

@@ -65,6 +65,7 @@ class HistoryIndex:
         self.sends = [call for call in self.calls if isinstance(call, Send)]
         self.reads = [call for call in self.calls if isinstance(call, Read) and call.has_succeeded()]
         self.replica_reads = [read for read in self.reads if read.role == "replica"]
+        self.trainer_reads = [read for read in self.reads if read.role == "trainer"]
 
         self.first_sent_us: dict[int, int] = {}
         self.acknowledged_us: dict[int, int] = {}

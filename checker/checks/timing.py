@@ -1,38 +1,36 @@
-"""P3, P7 and failover: durations at the client, per fault and in the steady state."""
+"""P3, P7, failover and slow nodes: time limits per fault and in the steady state."""
 
-import itertools
 import math
 from collections import defaultdict
 from typing import NamedTuple
 
-from checker import workload
+from checker.checks.durations import Duration, measure_acknowledgements, measure_scoring, measure_visibility
 from checker.checks.index import HistoryIndex
-from checker.history import NO_RESPONSE, SECOND_US, Fault, Read, ScoreRead, Send
+from checker.history import SECOND_US, Fault
 
 FAILOVER_LIMIT_S = 3.0
 FRESHNESS_LIMIT_S = 5.0
 SCORING_LIMIT_S = 0.05
+MAX_SLOWDOWN_FACTOR = 2
 # Operations that start this soon after a fault's end still count as affected by it.
 _RECOVERY_US = 3 * SECOND_US
-# A probe that starts later and finds its batch present would measure its own delay.
-_MAX_PROBE_DELAY_US = SECOND_US // 4
+# The compilation of a new cluster's code would raise the normal latencies, and with them a slowdown's limits.
+_WARM_UP_US = 10 * SECOND_US
+_SCORING_WINDOW_US = 10 * SECOND_US
+_SAMPLE_INTERVAL_US = SECOND_US // 10
+_MIN_SAMPLE_COUNT = 100
 
 
-class Duration(NamedTuple):
-    node: str
-    start_us: int
-    end_us: int
-    has_failed: bool = False
+class Slowdown(NamedTuple):
+    """A latency's p99 outside faults, and from FAILOVER_LIMIT_S after a slowdown's start to its end."""
 
-    def get_seconds(self) -> float:
-        return math.inf if self.has_failed else (self.end_us - self.start_us) / SECOND_US
-
-    def overlaps_fault(self, fault: Fault) -> bool:
-        return self.end_us >= fault.start_us and self.start_us <= fault.end_us + _RECOVERY_US
+    name: str
+    normal_p99_s: float
+    p99_s: float
 
 
 class Timing(NamedTuple):
-    """The figures of one fault, or of the time outside all faults. A figure without samples is NaN."""
+    """The figures of one fault, or of the time outside all faults. A figure without enough samples is NaN."""
 
     fault: Fault | None
     max_acknowledgement_s: float
@@ -40,81 +38,93 @@ class Timing(NamedTuple):
     p99_visibility_s: float
     p99_scoring_s: float
     failed_score_count: int
+    slowdowns: list[Slowdown]
 
     def get_missed_limits(self) -> list[str]:
         limits = [("scoring", self.p99_scoring_s, SCORING_LIMIT_S)]
-        if self.fault is None:
+        if self.fault is None or self.fault.is_slowdown:
             limits.append(("visibility", self.p99_visibility_s, FRESHNESS_LIMIT_S))
         elif self.fault.is_single_failure:
             limits.append(("acknowledgement", self.max_acknowledgement_s, FAILOVER_LIMIT_S))
             limits.append(("visibility", self.max_visibility_s, FAILOVER_LIMIT_S))
-        else:
+        elif not self.fault.is_overload:
             return []
+        for slowdown in self.slowdowns:
+            limits.append((f"{slowdown.name} ratio", slowdown.p99_s, MAX_SLOWDOWN_FACTOR * slowdown.normal_p99_s))
         return [name for name, value_s, limit_s in limits if value_s > limit_s]
 
 
 def measure_timings(index: HistoryIndex) -> list[Timing]:
-    series = (_measure_acknowledgements(index), _measure_visibility(index), _measure_scoring(index))
-    timings = []
-    for fault in (None, *sorted(index.faults, key=lambda fault: fault.start_us)):
-        acknowledgements, visibility, scoring = (_select_seconds(index, durations, fault) for durations in series)
-        timings.append(
-            Timing(
-                fault,
-                _get_quantile(acknowledgements, 1),
-                _get_quantile(visibility, 1),
-                _get_quantile(visibility, 0.99),
-                _get_quantile(scoring, 0.99),
-                scoring.count(math.inf),
-            )
-        )
+    series = (measure_acknowledgements(index), measure_visibility(index), measure_scoring(index))
+    normal = [
+        [item for item in durations if not any(_overlaps_fault(item, fault) for fault in index.faults)]
+        for durations in series
+    ]
+    timings = [_summarize_durations(None, normal, [])]
+    for fault in sorted(index.faults, key=lambda fault: fault.start_us):
+        affected = [[item for item in durations if _overlaps_fault(item, fault)] for durations in series]
+        healthy = [[item for item in durations if item.node not in fault.nodes] for durations in affected]
+        if fault.is_slowdown:
+            slowdowns = [
+                Slowdown(name, _get_normal_p99(normal[series_index]), _get_slowed_p99(healthy[series_index], fault))
+                for series_index, name in enumerate(("acknowledgement", "visibility"))
+            ]
+            timings.append(_summarize_durations(fault, healthy, slowdowns))
+        else:
+            # The failover limit includes the batches whose first attempt went to the failed node.
+            timings.append(_summarize_durations(fault, [affected[0], *healthy[1:]], []))
     return timings
 
 
-def _select_seconds(index: HistoryIndex, durations: list[Duration], fault: Fault | None) -> list[float]:
-    """Returns the sorted durations during fault on the nodes that it does not affect, or outside all faults."""
-    if fault is None:
-        selected = [item for item in durations if not any(item.overlaps_fault(other) for other in index.faults)]
-    else:
-        selected = [item for item in durations if item.overlaps_fault(fault) and item.node not in fault.nodes]
-    return sorted(duration.get_seconds() for duration in selected)
+def _overlaps_fault(duration: Duration, fault: Fault) -> bool:
+    return duration.end_us >= fault.start_us and duration.start_us <= fault.end_us + _RECOVERY_US
 
 
-def _get_quantile(sorted_values: list[float], quantile: float) -> float:
-    return sorted_values[math.ceil(quantile * len(sorted_values)) - 1] if sorted_values else math.nan
+def _summarize_durations(fault: Fault | None, series: list[list[Duration]], slowdowns: list[Slowdown]) -> Timing:
+    acknowledgements, visibility, scoring = series
+    return Timing(
+        fault,
+        _get_quantile(acknowledgements, 1),
+        _get_quantile(visibility, 1),
+        _get_quantile(_add_omitted_samples(visibility), 0.99),
+        _get_worst_window_p99(scoring) if fault and fault.is_slowdown else _get_quantile(scoring, 0.99),
+        sum(duration.has_failed for duration in scoring),
+        slowdowns,
+    )
 
 
-def _measure_acknowledgements(index: HistoryIndex) -> list[Duration]:
-    """Measures each retried batch from its first attempt to its last, through any ingest nodes."""
-    attempts: dict[int, list[Send]] = defaultdict(list)
-    for send in index.sends:
-        if not send.is_duplicate and not send.is_last_attempt and workload.get_expected_refusal(send.batch) is None:
-            attempts[send.batch].append(send)
-    return [Duration("", sends[0].invoked_us, sends[-1].completed_us) for sends in attempts.values()]
-
-
-def _measure_visibility(index: HistoryIndex) -> list[Duration]:
-    """Measures each probed batch from its acknowledgement to its last probe, unless the replica was unreachable."""
-    probes: dict[str, list[Read]] = defaultdict(list)
-    for call in index.calls:
-        if isinstance(call, Read) and call.purpose == "probe":
-            probes[call.node].append(call)
-    durations = []
-    for node, node_probes in probes.items():
-        for batch, group in itertools.groupby(node_probes, lambda read: read.token_batches[-1]):
-            reads = list(group)
-            last_read = next((read for read in reads if read.token_reflected), reads[-1])
-            acknowledged_us = index.acknowledged_us[batch]
-            is_recent = reads[0].invoked_us - acknowledged_us < _MAX_PROBE_DELAY_US
-            if (is_recent or not all(reads[0].present)) and all(read.status != NO_RESPONSE for read in reads):
-                durations.append(Duration(node, acknowledged_us, last_read.completed_us))
-    return durations
-
-
-def _measure_scoring(index: HistoryIndex) -> list[Duration]:
-    """Measures the requests that do not wait for a token. A refusal counts as infinite; no response is omitted."""
+def _add_omitted_samples(durations: list[Duration]) -> list[Duration]:
+    """Corrects coordinated omission: adds the operations that a client would have started while it was waiting."""
     return [
-        Duration(call.node, call.invoked_us, call.completed_us, not call.has_succeeded())
-        for call in index.calls
-        if isinstance(call, ScoreRead) and call.max_wait_ms == 0 and call.status != NO_RESPONSE
+        duration._replace(start_us=start_us)
+        for duration in durations
+        for start_us in range(duration.start_us, duration.end_us + 1, _SAMPLE_INTERVAL_US)
     ]
+
+
+def _get_slowed_p99(durations: list[Duration], fault: Fault) -> float:
+    start_us = fault.start_us + FAILOVER_LIMIT_S * SECOND_US
+    samples = [item for item in _add_omitted_samples(durations) if start_us <= item.start_us <= fault.end_us]
+    return _get_quantile(samples, 0.99)
+
+
+def _get_normal_p99(durations: list[Duration]) -> float:
+    samples = [item for item in _add_omitted_samples(durations) if item.start_us >= _WARM_UP_US]
+    return _get_quantile(samples, 0.99) if len(samples) >= _MIN_SAMPLE_COUNT else math.nan
+
+
+def _get_worst_window_p99(durations: list[Duration]) -> float:
+    """The last window includes the remainder, which alone could have too few samples for a p99."""
+    if not durations:
+        return math.nan
+    start_us = min(duration.start_us for duration in durations)
+    last_window = max(0, (max(duration.start_us for duration in durations) - start_us) // _SCORING_WINDOW_US - 1)
+    windows: dict[int, list[Duration]] = defaultdict(list)
+    for duration in durations:
+        windows[min((duration.start_us - start_us) // _SCORING_WINDOW_US, last_window)].append(duration)
+    return max(_get_quantile(window, 0.99) for window in windows.values())
+
+
+def _get_quantile(durations: list[Duration], quantile: float) -> float:
+    values_s = sorted(duration.get_seconds() for duration in durations)
+    return values_s[math.ceil(quantile * len(values_s)) - 1] if values_s else math.nan

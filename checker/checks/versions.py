@@ -1,4 +1,4 @@
-"""P4 and P5: a shard's version determines its content, and a replica's versions never decrease."""
+"""P4 and P5: a shard's version determines its content, and a node's versions never decrease."""
 
 import itertools
 from collections import defaultdict
@@ -82,8 +82,8 @@ def check_version_vectors(index: HistoryIndex) -> Outcomes:
 
 
 def check_no_rollback(index: HistoryIndex) -> Outcomes:
-    timelines = create_version_timelines(index.replica_reads, lambda read, shard: (read.node, shard))
-    for read in index.replica_reads:
+    timelines = create_version_timelines(index.reads, lambda read, shard: (read.node, shard))
+    for read in index.reads:
         for shard, version in read.versions.items():
             if earlier := timelines[read.node, shard].get_aggregate_before(read.invoked_us):
                 yield (

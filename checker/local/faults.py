@@ -1,27 +1,33 @@
-"""The faults that a schedule can inject. Each returns when every node is ready again."""
+"""The faults that a schedule can inject. Each one that stops a node returns when every node is ready again."""
 
 import functools
+import os
 import random
 import shutil
 import signal
 import time
 from collections.abc import Callable
 
+from checker.flood import DEFAULT_CLIENT_COUNT, Flood
 from checker.history import Fault
-from checker.local.cluster import LocalCluster
+from checker.local.cluster import LocalCluster, read_cluster_access
 
 _ROLES = ("coordinator", "storage", "ingest", "trainer", "replica")
 _DRAINABLE_ROLES = ("ingest", "trainer", "replica")
 _MAX_JOINED_COUNT = 2
+_SLOW_RUN_TIME_S = 0.02
+_SLOW_CPU_SHARE = 0.2
+_FLOOD_CLIENTS_PER_CORE = 10
 
 
 class FaultInjector:
     """Each fault adds the affected nodes to its Fault record before it can fail."""
 
-    def __init__(self, cluster: LocalCluster, generator: random.Random, max_lag_s: float) -> None:
+    def __init__(self, cluster: LocalCluster, generator: random.Random, max_lag_s: float, timeout_s: float) -> None:
         self._cluster = cluster
         self._generator = generator
         self._max_lag_s = max_lag_s
+        self._timeout_s = timeout_s
         self._joined_count = 0
 
     def get_faults(self) -> dict[str, Callable[[Fault], None]]:
@@ -30,6 +36,7 @@ class FaultInjector:
             "kill-several": self._kill_several,
             "pause-several": self._pause_several,
             "rolling-restart": self._restart_each_node,
+            "overload": self._overload_cluster,
         }
         for action, inject_fault, roles in (
             ("kill", self._kill_node, _ROLES),
@@ -40,6 +47,7 @@ class FaultInjector:
             ("old-disk", self._restore_old_disk, ("coordinator", "storage")),
             ("drain", self._drain_node, _DRAINABLE_ROLES),
             ("join", self._join_node, ("trainer", "replica")),
+            ("slow", self._slow_node, _ROLES),
         ):
             faults |= {f"{action}-{role}": functools.partial(inject_fault, role) for role in roles}
         return faults
@@ -53,6 +61,27 @@ class FaultInjector:
 
     def _pause_node(self, role: str, fault: Fault) -> None:
         self._pause_nodes([self._choose_node(role, fault)], self._generator.choice((1.5, 4, self._max_lag_s + 3)))
+
+    def _slow_node(self, role: str, fault: Fault) -> None:
+        """Each pause follows from the measured run time, which the recorder's threads can lengthen.
+
+        Returns without waiting for readiness, so that the fault's interval has no samples at full speed.
+        """
+        names = [self._choose_node(role, fault)]
+        fault.is_slowdown = True
+        end_s = time.monotonic() + self._max_lag_s + 7
+        while (start_s := time.monotonic()) < end_s:
+            time.sleep(_SLOW_RUN_TIME_S)
+            self._cluster.signal_nodes(names, signal.SIGSTOP)
+            time.sleep((time.monotonic() - start_s) * (1 / _SLOW_CPU_SHARE - 1))
+            self._cluster.signal_nodes(names, signal.SIGCONT)
+
+    def _overload_cluster(self, fault: Fault) -> None:
+        fault.is_overload = True
+        flood = Flood(read_cluster_access(self._cluster.directory), self._timeout_s)
+        client_count = min(DEFAULT_CLIENT_COUNT, _FLOOD_CLIENTS_PER_CORE * len(os.sched_getaffinity(0)))
+        fault.description = flood.overload_cluster(client_count, self._max_lag_s + 3)
+        self._cluster.start_stopped_nodes()
 
     def _kill_all(self, role: str | None, fault: Fault) -> None:
         fault.nodes += self._cluster.get_node_names(role)

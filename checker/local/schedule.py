@@ -15,7 +15,6 @@ TOPOLOGIES = {
     "full": ["--replicas", "3"],
     "partitioned": ["--replicas", "4", "--set", "serving.copies=2"],
 }
-_FAULT_INTERVAL_S = 4
 
 
 @dataclass(frozen=True)
@@ -28,12 +27,13 @@ class ScheduleSettings:
     overrides: list[str]
     fault_names: list[str]
     duration_s: float
+    interval_s: float
 
 
 def run_schedule(cluster: LocalCluster, schedule: ScheduleSettings, recording: RecordingSettings, path: Path) -> None:
     """Starts cluster, records its history under faults into path, and stops it."""
     generator = random.Random(schedule.seed)
-    faults = FaultInjector(cluster, generator, recording.max_lag_s).get_faults()
+    faults = FaultInjector(cluster, generator, recording.max_lag_s, recording.timeout_s).get_faults()
     if unknown_names := set(schedule.fault_names) - faults.keys():
         raise CheckerError(f"unknown faults {sorted(unknown_names)}; expected some of {', '.join(faults)}")
     fault_names = schedule.fault_names or generator.sample(list(faults), len(faults))
@@ -41,7 +41,7 @@ def run_schedule(cluster: LocalCluster, schedule: ScheduleSettings, recording: R
     def inject_faults(history: HistoryWriter) -> list[str]:
         try:
             for name in fault_names:
-                time.sleep(_FAULT_INTERVAL_S)
+                time.sleep(schedule.interval_s)
                 start_us = history.get_time_us()
                 if start_us > schedule.duration_s * SECOND_US:
                     break
@@ -54,7 +54,7 @@ def run_schedule(cluster: LocalCluster, schedule: ScheduleSettings, recording: R
                     if fault.is_single_failure:
                         fault.description += f" ({fault.nodes[0]})"
                     history.append_record(fault)
-            time.sleep(_FAULT_INTERVAL_S)
+            time.sleep(schedule.interval_s)
             cluster.start_stopped_nodes()
             cluster.run_command("verify")
         except CheckerError as error:

@@ -26,7 +26,7 @@ class ConnectionPool:
         self._connections: dict[str, http.client.HTTPConnection] = {}
 
     def send_request(
-        self, url: str, path: str, body: dict[str, Any] | None, timeout_s: float, is_authorized: bool = True
+        self, url: str, path: str, body: dict[str, Any] | bytes | None, timeout_s: float, is_authorized: bool = True
     ) -> tuple[int, bytes]:
         """Returns the status and body of a POST, or of a GET if body is None. Raises one of TRANSPORT_ERRORS."""
         connection = self._connections.pop(url, None) or self._create_connection(url)
@@ -39,7 +39,9 @@ class ConnectionPool:
             if body is None:
                 connection.request("GET", path, headers=headers)
             else:
-                connection.request("POST", path, json.dumps(body).encode(), headers)
+                connection.request(
+                    "POST", path, body if isinstance(body, bytes) else json.dumps(body).encode(), headers
+                )
             response = connection.getresponse()
             content = response.read()
         except TRANSPORT_ERRORS:

@@ -30,9 +30,9 @@ class SafetyTest(unittest.TestCase):
         results = run_checks(HistoryIndex(self.history.records))
         self.assertEqual([violation for result in results for violation in result.violations], [])
 
-    def add_delayed_read(self, delay_s: float) -> RowsRead:
-        """Adds a new replica's read of batch 2 at the last version without it, delay_s after the batch was sent."""
-        return self.history.add_rows_read("replica-2", "clip", workload.get_clip_indexes([2]), 2, 2 + delay_s)
+    def add_delayed_read(self, delay_s: float, node: str = "replica-2") -> RowsRead:
+        """Adds a new node's read of batch 2 at the last version without it, delay_s after the batch was sent."""
+        return self.history.add_rows_read(node, "clip", workload.get_clip_indexes([2]), 2, 2 + delay_s)
 
     def test_correct_history_passes_and_exercises_every_check(self) -> None:
         self.assert_passes()
@@ -99,6 +99,10 @@ class SafetyTest(unittest.TestCase):
         self.history.add_rows_read("replica-0", "user", [0], 2, 2.6)
         self.assert_violates(versions.check_no_rollback, "has version 3 .* then version 2")
 
+    def test_detects_trainer_rollback(self) -> None:
+        self.history.add_rows_read("trainer-0", "user", [0], 2, 2.6)
+        self.assert_violates(versions.check_no_rollback, "has version 3 .* then version 2")
+
     def test_accepts_lower_version_in_concurrent_request(self) -> None:
         self.history.add_rows_read("replica-0", "user", [0], 2, 2.505)
         self.assert_passes()
@@ -117,6 +121,30 @@ class SafetyTest(unittest.TestCase):
         self.assert_violates(freshness.check_lagging_copies_unused, "more than 2 s after version 3")
         read.allow_stale = True
         self.assert_passes()
+
+    def test_accepts_old_trainer_rows_within_max_lag(self) -> None:
+        self.add_delayed_read(MAX_LAG_S - 0.1, "trainer-1")
+        self.assert_passes()
+
+    def test_detects_old_trainer_rows_unless_flagged_and_allowed(self) -> None:
+        read = self.add_delayed_read(MAX_LAG_S + 1, "trainer-1")
+        self.assert_violates(freshness.check_trainer_stale_flags, "trainer-1 .* lacks batch 2")
+        read.stale = True
+        self.assert_violates(freshness.check_lagging_trainer_copies_unused, "more than 2 s after version 3")
+        read.allow_stale = True
+        self.assert_passes()
+
+    def test_detects_uncommitted_trainer_row_at_version_that_no_replica_reports(self) -> None:
+        self.history.add_send(20, time_s=FINAL_VERSION, status=200)
+        clips = workload.get_clip_indexes([20])[:1]
+        uncommitted = self.history.add_rows_read("trainer-1", "clip", clips, FINAL_VERSION, FINAL_VERSION + 1)
+        uncommitted.present, uncommitted.values, uncommitted.event_counts = [True], ["uncommitted"], [1]
+        uncommitted.versions["0"] += 1
+        committed = self.history.add_rows_read("replica-2", "clip", clips, FINAL_VERSION, FINAL_VERSION + 2)
+        committed.versions["0"] += 2
+        self.assert_violates(versions.check_steps_in_order, "regressed from .*uncommitted")
+        committed.present, committed.values = [True], ["recomputed"]
+        self.assert_violates(durability.check_values_change_only_by_events, "uncommitted .*recomputed")
 
     def test_detects_understated_age(self) -> None:
         read = self.history.add_score_read("replica-2", 2, 2.6)
