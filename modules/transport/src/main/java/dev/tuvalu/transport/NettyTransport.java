@@ -13,6 +13,7 @@ import dev.tuvalu.core.runtime.RpcMethod;
 import dev.tuvalu.core.runtime.RpcMethod.TrafficClass;
 import dev.tuvalu.core.runtime.StreamListener;
 import dev.tuvalu.core.runtime.Transport;
+import dev.tuvalu.core.security.AnonymousMemory;
 import dev.tuvalu.core.security.SecuritySettings;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
@@ -42,6 +43,9 @@ import org.jspecify.annotations.Nullable;
 public final class NettyTransport implements Transport, MeterBinder, AutoCloseable {
     private static final String CLOSED_REASON = "the transport is closed";
 
+    /** A connection's read buffer and TLS state. About 1,000 handshakes can be in progress. */
+    private static final int HANDSHAKE_BYTES = 64 << 10;
+
     private record Route(
             String address,
             TrafficClass trafficClass,
@@ -54,6 +58,7 @@ public final class NettyTransport implements Transport, MeterBinder, AutoCloseab
     private final Map<Route, ClientConnection> connections = new ConcurrentHashMap<>();
     private final Map<TrafficClass, TrafficCounters> counters =
             Maps.toMap(EnumSet.allOf(TrafficClass.class), _ -> new TrafficCounters());
+    private final AnonymousMemory anonymousMemory = new AnonymousMemory();
     private volatile boolean closed;
 
     private NettyTransport(String host, int port, SecuritySettings security, int ioThreadCount) throws IOException {
@@ -208,10 +213,16 @@ public final class NettyTransport implements Transport, MeterBinder, AutoCloseab
     }
 
     private void acceptChannel(Channel channel) {
+        AnonymousMemory.Account account = anonymousMemory.openAccount(() -> {
+            var _ = channel.close();
+        });
         channel.pipeline()
-                .addLast(Handshake.createForServer(
-                        hmac, trafficClass -> new ServerConnection(channel, getCounters(trafficClass), methods)))
-                .addLast(new CloseHandler(_ -> {}));
+                .addLast(Handshake.createForServer(hmac, trafficClass -> {
+                    account.close();
+                    return new ServerConnection(channel, getCounters(trafficClass), methods);
+                }))
+                .addLast(new CloseHandler(_ -> account.close()));
+        account.addBytes(HANDSHAKE_BYTES);
     }
 
     private TrafficCounters getCounters(TrafficClass trafficClass) {

@@ -2,6 +2,8 @@ package dev.tuvalu.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.Closer;
+import com.google.common.net.HostAndPort;
 import com.google.protobuf.BytesValue;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.core.security.TlsSettings;
@@ -49,6 +51,23 @@ class AuthenticationTest extends TransportFixture {
                 assertThat(socket.getInputStream().readAllBytes()).isEmpty();
             }
             assertFailure(call, ErrorCode.UNAVAILABLE, "different cluster secret");
+        }
+    }
+
+    @Test
+    void closesTheOldestUnfinishedHandshakeAtTheMemoryLimitAndStillAcceptsPeers() throws Exception {
+        String address = startTransport().getAddress();
+        int port = HostAndPort.fromString(address).getPort();
+        try (Closer sockets = Closer.create()) {
+            Socket oldest = sockets.register(new Socket(InetAddress.getLoopbackAddress(), port));
+            // Below the handshake timeout, which would close the connection too.
+            oldest.setSoTimeout(5000);
+            for (int index = 0; index < 1100; index++) {
+                sockets.register(new Socket(InetAddress.getLoopbackAddress(), port));
+            }
+
+            assertThat(oldest.getInputStream().read()).isEqualTo(-1);
+            assertThat(callEcho(startTransport(), address)).succeedsWithin(LONG_TIMEOUT);
         }
     }
 
