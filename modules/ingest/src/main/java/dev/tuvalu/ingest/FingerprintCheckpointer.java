@@ -2,6 +2,7 @@ package dev.tuvalu.ingest;
 
 import com.google.protobuf.ByteString;
 import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.core.runtime.Scope;
 import dev.tuvalu.ingest.proto.FingerprintChunk;
 import dev.tuvalu.log.CheckpointWriter;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +28,7 @@ final class FingerprintCheckpointer {
 
     private final PartitionContext context;
     private final EventLoop loop;
+    private final Scope leadership;
     private final CommittedState state;
     private long checkpointOffset;
     private long previousAttemptNanos;
@@ -35,11 +37,11 @@ final class FingerprintCheckpointer {
     private double thresholdScale;
 
     private boolean writing;
-    private boolean stopped;
 
-    FingerprintCheckpointer(PartitionContext context, CommittedState state, long checkpointOffset) {
+    FingerprintCheckpointer(PartitionContext context, Scope leadership, CommittedState state, long checkpointOffset) {
         this.context = context;
         this.loop = context.loop();
+        this.leadership = leadership;
         this.state = state;
         this.checkpointOffset = checkpointOffset;
         resetThresholds();
@@ -56,10 +58,6 @@ final class FingerprintCheckpointer {
             resetThresholds();
             loop.onComplete(context.checkpoints().begin(), this::writeHeader, this::handleFailure);
         }
-    }
-
-    void stop() {
-        stopped = true;
     }
 
     private void resetThresholds() {
@@ -91,7 +89,7 @@ final class FingerprintCheckpointer {
     }
 
     private void writeSegments(CheckpointWriter writer, long offset, int firstSegment) {
-        if (stopped) {
+        if (leadership.isCancelled()) {
             writer.abort();
         } else if (firstSegment == FingerprintSet.SEGMENT_COUNT) {
             loop.onComplete(writer.commit(offset, offset), _ -> handleCommit(offset), this::handleFailure);

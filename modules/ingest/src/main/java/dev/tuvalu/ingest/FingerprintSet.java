@@ -18,25 +18,29 @@ final class FingerprintSet {
 
     private static final int EMPTY_SLOT = 0;
     private static final int MIN_SLOT_COUNT = 8;
-    private static final double MAX_LOAD = 0.85;
-    private static final double REBUILT_LOAD = 0.6;
+    private static final double MAX_LOAD = 0.88;
+    private static final double REBUILT_LOAD = 0.75;
+
+    /** The most heap per unexpired fingerprint, at the set's largest size. */
+    static final int HEAP_BYTES = (int) Math.ceil(RECORD_BYTES / REBUILT_LOAD);
 
     private static final class Segment {
-        /** The high and the low half of each slot's fingerprint. */
-        final long[] halves;
-
+        // Separate arrays, because ZGC rounds an object above 4 MiB up to a multiple of 2 MiB.
+        final long[] highs;
+        final long[] lows;
         final int[] seconds;
         int occupiedCount;
 
         Segment(int fingerprintCount) {
             seconds = new int[MIN_SLOT_COUNT + (int) (fingerprintCount / REBUILT_LOAD)];
-            halves = new long[2 * seconds.length];
+            highs = new long[seconds.length];
+            lows = new long[seconds.length];
         }
 
         /** Returns the slot of the fingerprint, or the empty slot at which it would be inserted. */
         int findSlot(long high, long low) {
             int slot = (int) (((low >>> 32) * seconds.length) >>> 32);
-            while (seconds[slot] != EMPTY_SLOT && (halves[2 * slot] != high || halves[2 * slot + 1] != low)) {
+            while (seconds[slot] != EMPTY_SLOT && (lows[slot] != low || highs[slot] != high)) {
                 slot = slot + 1 == seconds.length ? 0 : slot + 1;
             }
             return slot;
@@ -47,8 +51,8 @@ final class FingerprintSet {
             if (seconds[slot] == EMPTY_SLOT) {
                 occupiedCount++;
             }
-            halves[2 * slot] = high;
-            halves[2 * slot + 1] = low;
+            highs[slot] = high;
+            lows[slot] = low;
             seconds[slot] = second;
         }
     }
@@ -68,7 +72,7 @@ final class FingerprintSet {
     /** Adds a fingerprint, or replaces its second. */
     void add(long high, long low, int second) {
         int index = selectSegment(low);
-        if (segments[index].occupiedCount >= segments[index].seconds.length * MAX_LOAD) {
+        if (segments[index].occupiedCount + 1 >= segments[index].seconds.length * MAX_LOAD) {
             segments[index] = rebuildSegment(segments[index]);
         }
         segments[index].put(high, low, second);
@@ -88,9 +92,7 @@ final class FingerprintSet {
         var records = ByteBuffer.allocate(segment.occupiedCount * RECORD_BYTES).order(ByteOrder.LITTLE_ENDIAN);
         for (int slot = 0; slot < segment.seconds.length; slot++) {
             if (segment.seconds[slot] >= oldestSecond) {
-                records.putLong(segment.halves[2 * slot])
-                        .putLong(segment.halves[2 * slot + 1])
-                        .putInt(segment.seconds[slot]);
+                records.putLong(segment.highs[slot]).putLong(segment.lows[slot]).putInt(segment.seconds[slot]);
             }
         }
         return UnsafeByteOperations.unsafeWrap(records.array(), 0, records.position());
@@ -121,7 +123,7 @@ final class FingerprintSet {
         var rebuilt = new Segment(liveCount);
         for (int slot = 0; slot < segment.seconds.length; slot++) {
             if (segment.seconds[slot] >= oldestSecond) {
-                rebuilt.put(segment.halves[2 * slot], segment.halves[2 * slot + 1], segment.seconds[slot]);
+                rebuilt.put(segment.highs[slot], segment.lows[slot], segment.seconds[slot]);
             }
         }
         return rebuilt;

@@ -22,7 +22,8 @@ final class IngestMetrics {
         PENDING("the node's unacknowledged bytes reached ingest.max_pending"),
         DISK("the storage nodes are short of disk space"),
         BACKLOG("the partition's untrained bytes reached its quota of ingest.max_backlog"),
-        FINGERPRINTS("the partition's batches within the retry horizon reached its quota of ingest.max_fingerprints");
+        FINGERPRINTS(
+                "the partition's batches within the retry horizon reached its quota of ingest.max_fingerprints (at most what the heap holds; the last tenth is for batches of 100 events or more)");
 
         private final String description;
 

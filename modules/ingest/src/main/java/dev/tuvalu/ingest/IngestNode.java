@@ -25,6 +25,8 @@ import dev.tuvalu.ingest.IngestMetrics.Refusal;
 import dev.tuvalu.ingest.Partition.Progress;
 import dev.tuvalu.ingest.Partition.State;
 import dev.tuvalu.ingest.proto.AppendBatchResponse;
+import dev.tuvalu.ingest.proto.ConfirmOffsetRequest;
+import dev.tuvalu.ingest.proto.ConfirmOffsetResponse;
 import dev.tuvalu.ingest.proto.GetHeadsRequest;
 import dev.tuvalu.ingest.proto.GetHeadsResponse;
 import java.time.Duration;
@@ -43,6 +45,9 @@ import java.util.stream.IntStream;
  * batches to their leaders. Thread-safe.
  */
 public final class IngestNode implements IngestService {
+    /** The most heap that one unit of {@code ingest.max_fingerprints} takes. */
+    public static final int FINGERPRINT_HEAP_BYTES = FingerprintSet.HEAP_BYTES;
+
     private static final Duration FORWARD_TIMEOUT = Duration.ofSeconds(2);
 
     private final NodeContext context;
@@ -57,6 +62,7 @@ public final class IngestNode implements IngestService {
     private final BarrierRounds barriers;
     private final BarrierRounds proofBarriers;
     private final Reachability reachability;
+    private final TokenMerger tokenMerger;
 
     public IngestNode(NodeContext context, Cluster cluster, Storage storage) {
         this.context = context;
@@ -78,6 +84,7 @@ public final class IngestNode implements IngestService {
                 context,
                 cluster,
                 placement -> placement.getPartitionsList().stream().map(PartitionAssignment::getLeader));
+        this.tokenMerger = new TokenMerger(cluster, partitions.size());
     }
 
     /** Registers the handlers and starts following the placement. */
@@ -85,6 +92,7 @@ public final class IngestNode implements IngestService {
         EventLoop controlLoop = context.controlLoop();
         Transport transport = context.transport();
         transport.register(LeaderMethods.APPEND_BATCH, this::appendForwardedBatch);
+        transport.register(LeaderMethods.CONFIRM_OFFSET, this::confirmOffset);
         transport.register(LeaderMethods.GET_HEADS, this::readLocalHeads);
 
         transport.registerStream(
@@ -147,7 +155,6 @@ public final class IngestNode implements IngestService {
         return diskAdmission.getError();
     }
 
-    /** Nothing here waits for the offsets of {@code previous_token}, so they need not exist in the logs. */
     @Override
     public CompletableFuture<TokenResponse> sendEvents(SendEventsRequest request) {
         Token previousToken;
@@ -162,9 +169,11 @@ public final class IngestNode implements IngestService {
         StoredBatch batch = BatchEncoder.encodeBatch(context.schema(), request);
         int index = selectPartition(batch);
         return admitBatch(
-                batch,
-                _ -> batchRouters.get(index).callLeader(index, leader -> sendBatch(leader, index, batch)),
-                offset -> createResponse(Token.of(index, offset).merge(previousToken)));
+                        batch,
+                        _ -> batchRouters.get(index).callLeader(index, leader -> sendBatch(leader, index, batch)),
+                        Long::valueOf)
+                .thenCompose(offset -> tokenMerger.mergeToken(index, offset, previousToken))
+                .thenApply(IngestNode::createResponse);
     }
 
     @Override
@@ -238,6 +247,15 @@ public final class IngestNode implements IngestService {
                 partition.getLoop(),
                 () -> append.apply(partition).whenComplete((_, _) -> pendingBytes.release(batch)),
                 createResponse::apply);
+    }
+
+    private CompletableFuture<ConfirmOffsetResponse> confirmOffset(ConfirmOffsetRequest request) {
+        Partition partition = partitions.get(request.getPartition());
+        return callOnLoop(
+                partition.getLoop(),
+                () -> partition.confirmOffset(request.getOffset()),
+                offset ->
+                        ConfirmOffsetResponse.newBuilder().setEndOffset(offset).build());
     }
 
     private CompletableFuture<GetHeadsResponse> readLocalHeads(GetHeadsRequest request) {

@@ -2,6 +2,7 @@ package dev.tuvalu.ingest;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Comparators;
 import com.typesafe.config.Config;
 import dev.tuvalu.core.data.RequestLimits;
 import dev.tuvalu.core.data.Schema;
@@ -22,6 +23,7 @@ record IngestSettings(
         Duration heartbeatInterval,
         int maxEntryEvents) {
     private static final int MAX_ENTRY_EVENTS = 8000;
+    private static final int MIN_LARGE_BATCH_EVENTS = 100;
 
     static IngestSettings fromConfig(Config config, Schema schema) {
         int partitionCount = schema.partitionCount();
@@ -30,7 +32,8 @@ record IngestSettings(
                 readDuration(config, "ingest.checkpoint_interval"),
                 Math.ceilDiv(readSize(config, "ingest.max_backlog"), partitionCount),
                 readSize(config, "ingest.max_pending"),
-                readDuration(config, "ingest.request_timeout"),
+                // A node's own retry beyond the horizon would train the batch twice.
+                Comparators.min(readDuration(config, "ingest.request_timeout"), readRetryHorizon(config)),
                 Timing.getHeartbeatInterval(config),
                 Math.min(MAX_ENTRY_EVENTS, RequestLimits.fromSchema(schema).maxEvents()));
     }
@@ -38,6 +41,11 @@ record IngestSettings(
     /** Separate from the record, because the value in effect can change while the node runs. */
     static Duration readRetryHorizon(Config config) {
         return readDuration(config, "ingest.retry_horizon");
+    }
+
+    /** Keeps the last tenth of a partition's fingerprints for large batches, so that small ones cannot lock them out. */
+    long getMaxFingerprints(int eventCount) {
+        return maxPartitionFingerprints - (eventCount < MIN_LARGE_BATCH_EVENTS ? maxPartitionFingerprints / 10 : 0);
     }
 
     private static Duration readDuration(Config config, String key) {

@@ -4,6 +4,8 @@ import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.core.runtime.RpcMethod;
 import dev.tuvalu.core.runtime.RpcMethod.TrafficClass;
 import dev.tuvalu.ingest.proto.AppendBatchResponse;
+import dev.tuvalu.ingest.proto.ConfirmOffsetRequest;
+import dev.tuvalu.ingest.proto.ConfirmOffsetResponse;
 import dev.tuvalu.ingest.proto.GetHeadsRequest;
 import dev.tuvalu.ingest.proto.GetHeadsResponse;
 
@@ -14,6 +16,9 @@ final class LeaderMethods {
 
     static final RpcMethod<GetHeadsRequest, GetHeadsResponse> GET_HEADS = new RpcMethod<>(
             "GetPartitionHeads", GetHeadsRequest.parser(), GetHeadsResponse.parser(), TrafficClass.CONTROL);
+
+    static final RpcMethod<ConfirmOffsetRequest, ConfirmOffsetResponse> CONFIRM_OFFSET = new RpcMethod<>(
+            "ConfirmOffset", ConfirmOffsetRequest.parser(), ConfirmOffsetResponse.parser(), TrafficClass.STREAM);
 
     private LeaderMethods() {}
 }

@@ -1,6 +1,8 @@
 package dev.tuvalu.ingest;
 
+import dev.tuvalu.api.Backoff;
 import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.RetryBudget;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.core.proto.PartitionAssignment;
@@ -13,28 +15,31 @@ import java.util.function.Function;
 
 /**
  * Sends idempotent operations to a partition's leader, and repeats each until it succeeds or its deadline has passed.
- * When the leader changes, the next attempt starts at once, without waiting for the previous one to time out. Confined
+ * When the leader changes, the next attempt starts at once, without waiting for the previous one to time out. Other
+ * retries wait for a budget, because a leader that is late from overload would receive each batch many times. Confined
  * to one loop.
  */
 final class LeaderRouter {
-    private static final long MIN_BACKOFF_MILLIS = 20;
+    private static final Duration MIN_BACKOFF = Duration.ofMillis(20);
 
     /** Every batch of an outage retries by itself, and a new leader does not wait for this delay. */
-    private static final long MAX_BACKOFF_MILLIS = 320;
+    private static final Duration MAX_BACKOFF = Duration.ofMillis(320);
 
-    private static final class Call {
+    private static final int MAX_RETRY_BURST = 1000;
+    private static final int MIN_RETRIES_PER_SECOND = 100;
+
+    private final class Call {
         final int partition;
         final Function<String, CompletableFuture<Long>> operation;
-        final long deadlineNanos;
+        final long deadlineNanos = loop.getNanos() + timeout.toNanos();
+        final Backoff backoff = new Backoff(MIN_BACKOFF, MAX_BACKOFF, loop.getRandom());
         final CompletableFuture<Long> result = new CompletableFuture<>();
         long attemptedEpoch;
         int attemptCount;
-        long backoffMillis = MIN_BACKOFF_MILLIS;
 
-        Call(int partition, Function<String, CompletableFuture<Long>> operation, long deadlineNanos) {
+        Call(int partition, Function<String, CompletableFuture<Long>> operation) {
             this.partition = partition;
             this.operation = operation;
-            this.deadlineNanos = deadlineNanos;
         }
     }
 
@@ -42,16 +47,18 @@ final class LeaderRouter {
     private final Cluster cluster;
     private final Duration timeout;
     private final Set<Call> calls = new LinkedHashSet<>();
+    private RetryBudget budget;
 
     LeaderRouter(EventLoop loop, Cluster cluster, Duration timeout) {
         this.loop = loop;
         this.cluster = cluster;
         this.timeout = timeout;
+        budget = createBudget();
     }
 
     /** Applies {@code operation} to the leader's name. Each future that it returns must complete in a bounded time. */
     CompletableFuture<Long> callLeader(int partition, Function<String, CompletableFuture<Long>> operation) {
-        var call = new Call(partition, operation, loop.getNanos() + timeout.toNanos());
+        var call = new Call(partition, operation);
         calls.add(call);
         startAttempt(call);
         return call.result;
@@ -60,7 +67,8 @@ final class LeaderRouter {
     void handlePlacementChange() {
         for (Call call : calls) {
             if (cluster.getView().getPartition(call.partition).getEpoch() != call.attemptedEpoch) {
-                call.backoffMillis = MIN_BACKOFF_MILLIS;
+                call.backoff.reset();
+                budget = createBudget();
                 startAttempt(call);
             }
         }
@@ -74,7 +82,9 @@ final class LeaderRouter {
                 call.operation.apply(assignment.getLeader()),
                 offset -> {
                     calls.remove(call);
-                    call.result.complete(offset);
+                    if (call.result.complete(offset) && attempt > 1) {
+                        budget.refundAttempt();
+                    }
                 },
                 error -> {
                     if (isLatestAttempt(call, attempt)) {
@@ -92,18 +102,26 @@ final class LeaderRouter {
                     .formatted(call.partition, timeout.toMillis(), error.getMessage());
             failCall(call, new TuvaluException(ErrorCode.UNAVAILABLE, message, error));
         } else {
-            loop.schedule(Duration.ofMillis(call.backoffMillis), () -> {
-                if (isLatestAttempt(call, attempt)) {
+            loop.schedule(call.backoff.nextDelay(), () -> {
+                if (!isLatestAttempt(call, attempt)) {
+                    return;
+                }
+                if (budget.tryAcquireAttempt()) {
                     startAttempt(call);
+                } else {
+                    handleFailure(call, attempt, error);
                 }
             });
-            call.backoffMillis = Math.min(2 * call.backoffMillis, MAX_BACKOFF_MILLIS);
         }
     }
 
     private void failCall(Call call, TuvaluException error) {
         calls.remove(call);
         call.result.completeExceptionally(error);
+    }
+
+    private RetryBudget createBudget() {
+        return new RetryBudget(MAX_RETRY_BURST, MIN_RETRIES_PER_SECOND, loop::getNanos);
     }
 
     private static boolean isLatestAttempt(Call call, int attempt) {

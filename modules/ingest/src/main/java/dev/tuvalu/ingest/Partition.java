@@ -1,5 +1,6 @@
 package dev.tuvalu.ingest;
 
+import dev.tuvalu.api.Backoff;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.proto.EventMessage;
@@ -7,6 +8,7 @@ import dev.tuvalu.core.proto.EventRequest;
 import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.MessageStream;
+import dev.tuvalu.core.runtime.Scope;
 import dev.tuvalu.core.runtime.StreamListener;
 import java.time.Duration;
 import java.util.OptionalLong;
@@ -29,8 +31,8 @@ import org.slf4j.LoggerFactory;
  */
 final class Partition {
     private static final Logger LOGGER = LoggerFactory.getLogger(Partition.class);
-    private static final long MIN_BACKOFF_MILLIS = 20;
-    private static final long MAX_BACKOFF_MILLIS = 640;
+    private static final Duration MIN_BACKOFF = Duration.ofMillis(20);
+    private static final Duration MAX_BACKOFF = Duration.ofMillis(640);
 
     enum State {
         UNASSIGNED,
@@ -55,13 +57,16 @@ final class Partition {
 
     private @Nullable CompletableFuture<PartitionRecovery.Result> recovery;
     private @Nullable PartitionLeader leader;
-    private EventLoop.Timer retryTimer = () -> {};
-    private long backoffMillis = MIN_BACKOFF_MILLIS;
+    private final Backoff backoff;
+    private Scope attempt;
+    private int failureCount;
     private volatile Progress progress = new Progress(State.UNASSIGNED, 0, OptionalLong.empty(), 0, 0);
 
     Partition(PartitionContext context) {
         this.context = context;
         this.loop = context.loop();
+        this.backoff = new Backoff(MIN_BACKOFF, MAX_BACKOFF, loop.getRandom());
+        this.attempt = new Scope(loop);
         this.eventServer = new EventServer(context);
     }
 
@@ -77,7 +82,7 @@ final class Partition {
         if (progress.state() == State.UNASSIGNED || assignedEpoch != epoch) {
             stopAttempt();
             epoch = assignedEpoch;
-            backoffMillis = MIN_BACKOFF_MILLIS;
+            resetBackoff();
             resetProgress(State.RECOVERING);
             startRecovery();
         }
@@ -121,6 +126,14 @@ final class Partition {
         return StreamListener.runOnLoop(loop, handleRequest, _ -> eventServer.removeSubscriber(subscriber));
     }
 
+    /** Returns a committed end of the log that is at least {@code offset}, or else the head. */
+    CompletableFuture<Long> confirmOffset(long offset) {
+        return callLeader(currentLeader -> {
+            long endOffset = currentLeader.getState().getEndOffset();
+            return offset <= endOffset ? CompletableFuture.completedFuture(endOffset) : currentLeader.readHead(true);
+        });
+    }
+
     /** Runs the operation now, or when the current recovery ends. */
     private CompletableFuture<Long> callLeader(Function<PartitionLeader, CompletableFuture<Long>> operation) {
         if (leader != null) {
@@ -137,28 +150,15 @@ final class Partition {
         return result;
     }
 
-    @SuppressWarnings("ReferenceEquality") // A recovery that has been replaced must have no effect.
     private void startRecovery() {
         // Repeated attempts that each read a little and then fail must not look like progress.
-        boolean reportsProgress = backoffMillis <= 2 * MIN_BACKOFF_MILLIS;
-        var attempt = PartitionRecovery.recoverPartition(context, epoch, eventServer, () -> {
+        boolean reportsProgress = failureCount <= 1;
+        recovery = PartitionRecovery.recoverPartition(context, epoch, eventServer, () -> {
             if (reportsProgress) {
                 publishRecovery(loop.getNanos());
             }
         });
-        recovery = attempt;
-        loop.onComplete(
-                attempt,
-                recovered -> {
-                    if (recovery == attempt) {
-                        startLeading(recovered);
-                    }
-                },
-                error -> {
-                    if (recovery == attempt) {
-                        scheduleRetry(error);
-                    }
-                });
+        attempt.onComplete(recovery, this::startLeading, this::scheduleRetry);
     }
 
     private void startLeading(PartitionRecovery.Result recovered) {
@@ -170,12 +170,12 @@ final class Partition {
                 recovered.state().fingerprints().getSize());
         recovery = null;
         leader = new PartitionLeader(
-                context, recovered, eventServer, () -> recordCommit(recovered.state()), this::scheduleRetry);
+                context, attempt, recovered, eventServer, () -> recordCommit(recovered.state()), this::scheduleRetry);
     }
 
     private void recordCommit(CommittedState state) {
         takeoverError = "";
-        backoffMillis = MIN_BACKOFF_MILLIS;
+        resetBackoff();
         progress = new Progress(
                 State.LEADING,
                 state.getEndOffset(),
@@ -189,13 +189,18 @@ final class Partition {
         takeoverError = ": " + error.getMessage();
         stopAttempt();
         publishRecovery(progress.advancedAtNanos());
-        retryTimer = loop.schedule(
-                Duration.ofMillis(loop.getRandom().nextLong(backoffMillis / 2, backoffMillis)), this::startRecovery);
-        backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
+        failureCount++;
+        attempt.schedule(backoff.nextDelay(), this::startRecovery);
+    }
+
+    private void resetBackoff() {
+        backoff.reset();
+        failureCount = 0;
     }
 
     private void stopAttempt() {
-        retryTimer.cancel();
+        attempt.cancel();
+        attempt = new Scope(loop);
         if (recovery != null) {
             recovery.completeExceptionally(createNotLeaderError());
             recovery = null;

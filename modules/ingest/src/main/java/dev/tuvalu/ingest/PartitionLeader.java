@@ -6,7 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.tuvalu.api.Fingerprint;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.proto.StoredBatch;
-import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.core.runtime.Scope;
 import dev.tuvalu.core.runtime.Timing;
 import dev.tuvalu.core.storage.EventEntryCodec;
 import dev.tuvalu.ingest.IngestMetrics.Refusal;
@@ -40,7 +40,9 @@ final class PartitionLeader {
     private record UncommittedBatch(CompletableFuture<Long> endOffset, long acceptedAtNanos) {}
 
     private final PartitionContext context;
-    private final EventLoop loop;
+    /** Cancelled by the partition before it calls {@link #stop}. */
+    private final Scope scope;
+
     private final LogWriter writer;
     private final CommittedState state;
     private final FingerprintCheckpointer checkpointer;
@@ -57,24 +59,24 @@ final class PartitionLeader {
     private long lastAppendNanos;
     private boolean headIsUrgent;
     private boolean flushScheduled;
-    private boolean stopped;
 
     PartitionLeader(
             PartitionContext context,
+            Scope scope,
             PartitionRecovery.Result recovered,
             EventServer eventServer,
             Runnable onCommit,
             Consumer<Throwable> onFailure) {
         this.context = context;
-        this.loop = context.loop();
+        this.scope = scope;
         this.writer = recovered.writer();
         this.state = recovered.state();
-        this.checkpointer = new FingerprintCheckpointer(context, state, recovered.checkpointOffset());
+        this.checkpointer = new FingerprintCheckpointer(context, scope, state, recovered.checkpointOffset());
         this.eventServer = eventServer;
         this.onCommit = onCommit;
         this.onFailure = onFailure;
-        this.lastAppendNanos = loop.getNanos() - Timing.MAX_HEARTBEAT_INTERVAL.toNanos();
-        loop.execute(this::sendHeartbeats);
+        this.lastAppendNanos = scope.getNanos() - Timing.MAX_HEARTBEAT_INTERVAL.toNanos();
+        scope.execute(this::sendHeartbeats);
     }
 
     CommittedState getState() {
@@ -89,14 +91,14 @@ final class PartitionLeader {
             context.metrics().recordDuplicate();
             return original != null ? original.endOffset() : CompletableFuture.completedFuture(state.getEndOffset());
         }
-        TuvaluException refusal = checkBudgets();
+        TuvaluException refusal = checkBudgets(batch);
         if (refusal != null) {
             return CompletableFuture.failedFuture(refusal);
         }
         StoredBatch logged =
                 batch.toBuilder().clearRoutingHashHigh().clearRoutingHashLow().build();
         var endOffset = new CompletableFuture<Long>();
-        uncommittedBatches.put(fingerprint, new UncommittedBatch(endOffset, loop.getNanos()));
+        uncommittedBatches.put(fingerprint, new UncommittedBatch(endOffset, scope.getNanos()));
         uncommittedBytes += logged.getSerializedSize();
         queuedBatches.add(logged);
         scheduleFlush();
@@ -117,21 +119,19 @@ final class PartitionLeader {
 
     /** Fails every pending request with {@code cause}. The outcome of each pending batch is unknown. */
     void stop(TuvaluException cause) {
-        stopped = true;
         writer.close();
-        checkpointer.stop();
         uncommittedBatches.values().forEach(batch -> batch.endOffset().completeExceptionally(cause));
         if (requestedHead != null) {
             requestedHead.completeExceptionally(cause);
         }
     }
 
-    private @Nullable TuvaluException checkBudgets() {
+    private @Nullable TuvaluException checkBudgets(StoredBatch batch) {
         IngestSettings settings = context.settings();
         long fingerprintCount = state.fingerprints().getSize() + uncommittedBatches.size();
-        if (fingerprintCount >= settings.maxPartitionFingerprints()) {
-            return context.metrics()
-                    .recordRefusal(Refusal.FINGERPRINTS, context.partition(), settings.maxPartitionFingerprints());
+        long maxFingerprints = settings.getMaxFingerprints(batch.getLabels().size());
+        if (fingerprintCount >= maxFingerprints) {
+            return context.metrics().recordRefusal(Refusal.FINGERPRINTS, context.partition(), maxFingerprints);
         }
         if (state.backlog().getSizeBytes() + uncommittedBytes >= settings.maxPartitionBacklogBytes()) {
             return context.metrics()
@@ -141,23 +141,20 @@ final class PartitionLeader {
     }
 
     private void sendHeartbeats() {
-        if (stopped) {
-            return;
-        }
         Duration interval = context.settings().heartbeatInterval();
-        long nowNanos = loop.getNanos();
+        long nowNanos = scope.getNanos();
         if (nowNanos - lastAppendNanos > interval.toNanos() / 2 && appendsInFlight < MAX_APPENDS_IN_FLIGHT) {
             appendEntry();
         }
         // All idle logs append at the same tick, so that each storage node syncs its journal once for them.
-        loop.scheduleAt(context.clock().getNextTickNanos(nowNanos, interval), this::sendHeartbeats);
+        scope.scheduleAt(context.clock().getNextTickNanos(nowNanos, interval), this::sendHeartbeats);
     }
 
     /** Defers the append behind the loop's queued tasks, so that the batches among them share its entry. */
     private void scheduleFlush() {
         if (!flushScheduled && appendsInFlight < MAX_APPENDS_IN_FLIGHT) {
             flushScheduled = true;
-            loop.execute(() -> {
+            scope.execute(() -> {
                 flushScheduled = false;
                 flushQueue();
             });
@@ -165,7 +162,7 @@ final class PartitionLeader {
     }
 
     private void flushQueue() {
-        while (!stopped && appendsInFlight < MAX_APPENDS_IN_FLIGHT && (!queuedBatches.isEmpty() || headIsUrgent)) {
+        while (appendsInFlight < MAX_APPENDS_IN_FLIGHT && (!queuedBatches.isEmpty() || headIsUrgent)) {
             appendEntry();
         }
     }
@@ -174,21 +171,17 @@ final class PartitionLeader {
         List<StoredBatch> batches = takeBatches();
         ByteString entry = EventEntryCodec.encodeEntry(batches);
         appendsInFlight++;
-        lastAppendNanos = loop.getNanos();
+        lastAppendNanos = scope.getNanos();
         CompletableFuture<Long> append = writer.append(entry);
         eventServer.recordAppend(entry);
-        loop.onComplete(append, offset -> commitEntry(offset, entry, batches), error -> {
-            if (!stopped) {
-                onFailure.accept(error);
-            }
-        });
+        scope.onComplete(append, offset -> commitEntry(offset, entry, batches), onFailure);
         CompletableFuture<Long> head = requestedHead;
         if (head != null) {
             requestedHead = null;
             headIsUrgent = false;
             // The append proves that no other leader existed when it began, so the end at that time is the head.
             long endOffset = state.getEndOffset();
-            loop.onComplete(append, _ -> head.complete(endOffset), head::completeExceptionally);
+            context.loop().onComplete(append, _ -> head.complete(endOffset), head::completeExceptionally);
         }
     }
 
@@ -206,9 +199,6 @@ final class PartitionLeader {
     }
 
     private void commitEntry(long offset, ByteString entry, List<StoredBatch> batches) {
-        if (stopped) {
-            return;
-        }
         checkState(
                 offset == state.getEndOffset(),
                 "Out-of-order commit: partition=%s, offset=%s, expectedOffset=%s",
@@ -219,7 +209,7 @@ final class PartitionLeader {
         flushQueue();
         state.applyEntry(entry, batches);
         eventServer.recordCommit();
-        long nowNanos = loop.getNanos();
+        long nowNanos = scope.getNanos();
         for (StoredBatch batch : batches) {
             UncommittedBatch committed =
                     Objects.requireNonNull(uncommittedBatches.remove(BatchEncoder.getFingerprint(batch)));

@@ -116,6 +116,19 @@ final class DeduplicationTest {
     }
 
     @Test
+    void keepsTheLastTenthOfTheFingerprintsForLargeBatches() {
+        startCluster("ingest.max_fingerprints = 20");
+        IntStream.range(0, 18).forEach(number -> cluster.sendBatch(first, createBatch(number)));
+
+        assertThat(cluster.awaitFailure(first.ingest.sendEvents(createBatch(18, 99))))
+                .hasMessageContaining("ingest.max_fingerprints");
+        cluster.sendBatch(first, createBatch(19, 100));
+        cluster.sendBatch(first, createBatch(20, 100));
+        assertThat(cluster.awaitFailure(first.ingest.sendEvents(createBatch(21, 100))))
+                .hasMessageContaining("ingest.max_fingerprints");
+    }
+
+    @Test
     void remembersBatchUntilHorizonAcrossLeadersAndThenForgetsIt() {
         startCluster("ingest.retry_horizon = 30s");
         cluster.sendBatch(first, BATCH);

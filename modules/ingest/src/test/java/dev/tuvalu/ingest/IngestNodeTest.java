@@ -100,17 +100,6 @@ final class IngestNodeTest {
     }
 
     @Test
-    void mergesPreviousTokenEvenBeyondEndOfLog() {
-        startCluster("");
-        Token previous = Token.of(0, Long.MAX_VALUE);
-
-        assertThat(cluster.sendBatch(leader, createBatchAfter(previous.encode())))
-                .isEqualTo(previous);
-        assertThat(cluster.awaitToken(leader.ingest.createBarrier()).getOffset(0))
-                .isEqualTo(2);
-    }
-
-    @Test
     void rejectsInvalidPreviousTokenWithoutSaving() {
         startCluster("");
         for (String token : List.of("nonsense", Token.of(1, 1).encode())) {

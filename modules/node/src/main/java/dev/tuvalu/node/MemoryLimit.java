@@ -2,37 +2,66 @@ package dev.tuvalu.node;
 
 import com.sun.management.OperatingSystemMXBean;
 import com.typesafe.config.Config;
+import com.typesafe.config.ConfigFactory;
 import com.typesafe.config.ConfigValueFactory;
+import dev.tuvalu.core.security.AnonymousMemory;
+import dev.tuvalu.ingest.IngestNode;
 import java.lang.management.ManagementFactory;
+import java.util.HashMap;
+import java.util.Map;
 
 /** Fits the memory settings of a process to its machine and heap. */
 public final class MemoryLimit {
     private static final String MEMORY_LIMIT_KEY = "table.max_memory";
     private static final String WINDOW_SIZE_KEY = "catch_up.window_size";
+    private static final String IN_FLIGHT_SIZE_KEY = "frontend.max_in_flight_size";
+
+    /** The heap of an ingest node apart from its fingerprints: the default budgets, and recent entries. */
+    private static final long INGEST_WORKING_BYTES = 512L << 20;
+
     private static final long MIN_RESERVED_BYTES = 768L << 20;
 
     private MemoryLimit() {}
 
-    /** Replaces a {@code table.max_memory} of 0 by what this process's machine or container has beside the heap. */
+    /** Replaces a {@code table.max_memory} of 0 by what this process's machine or container has beside the JVM. */
     public static Config resolveMemoryLimit(Config config) {
         if (config.getBytes(MEMORY_LIMIT_KEY) != 0) {
             return config;
         }
         long totalBytes =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-        long limitBytes = computeMemoryLimit(totalBytes, Runtime.getRuntime().maxMemory());
+        long maxHeapBytes = Runtime.getRuntime().maxMemory();
+        long limitBytes =
+                computeMemoryLimit(totalBytes, maxHeapBytes + estimateDirectBytes(fitToHeap(config, maxHeapBytes)));
         return config.withValue(MEMORY_LIMIT_KEY, ConfigValueFactory.fromAnyRef(limitBytes));
     }
 
-    /** Limits {@code catch_up.window_size} to a quarter of the heap, which also holds requests and garbage. */
-    static Config limitStepWindow(Config config, long maxHeapBytes) {
-        long windowBytes = Math.min(config.getBytes(WINDOW_SIZE_KEY), maxHeapBytes / 4);
-        return config.withValue(WINDOW_SIZE_KEY, ConfigValueFactory.fromAnyRef(windowBytes));
+    /** Lowers each budget that lives in the heap to its part of {@code maxHeapBytes}, so that they fit together. */
+    static Config fitToHeap(Config config, long maxHeapBytes) {
+        // One node leads every partition when it is the first to start or the last to survive.
+        long fingerprintBytes = Math.max(maxHeapBytes / 4, (maxHeapBytes - INGEST_WORKING_BYTES) / 4 * 3);
+        Map<String, Long> limits = Map.of(
+                WINDOW_SIZE_KEY,
+                maxHeapBytes / 4,
+                IN_FLIGHT_SIZE_KEY,
+                maxHeapBytes / 8,
+                "ingest.max_pending",
+                maxHeapBytes / 8,
+                "ingest.max_fingerprints",
+                fingerprintBytes / IngestNode.FINGERPRINT_HEAP_BYTES);
+        var values = new HashMap<String, Long>();
+        limits.forEach((key, limit) -> values.put(key, Math.min(limit, config.getBytes(key))));
+        return ConfigFactory.parseMap(values).withFallback(config);
+    }
+
+    /** Responses wait in direct memory, as do the buffers of the two listeners' anonymous connections. */
+    static long estimateDirectBytes(Config config) {
+        return config.getBytes(IN_FLIGHT_SIZE_KEY) + 2L * AnonymousMemory.LIMIT_BYTES;
     }
 
     /** Leaves 5% to the kernel, the JVM and socket buffers. A heap limit near the total still leaves tables a tenth. */
-    static long computeMemoryLimit(long totalBytes, long maxHeapBytes) {
+    static long computeMemoryLimit(long totalBytes, long heapAndDirectBytes) {
         long reservedBytes = Math.max(MIN_RESERVED_BYTES, totalBytes / 20);
-        return Math.max(totalBytes / 10, totalBytes - maxHeapBytes - reservedBytes);
+        return Math.max(totalBytes / 10, totalBytes - heapAndDirectBytes - reservedBytes);
     }
 }

@@ -48,7 +48,7 @@ public final class Nodes implements AutoCloseable {
 
     /** Starts the node that {@code config} describes, and returns once the coordinators have admitted it. */
     public static AutoCloseable startNode(Config config) {
-        var node = new Nodes(MemoryLimit.limitStepWindow(
+        var node = new Nodes(MemoryLimit.fitToHeap(
                 MemoryLimit.resolveMemoryLimit(config), Runtime.getRuntime().maxMemory()));
         if (node.settings.role() == Role.STORAGE) {
             return StorageServer.start(config);

@@ -2,7 +2,9 @@ package dev.tuvalu.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.OperatingSystemMXBean;
 import com.typesafe.config.Config;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -26,10 +28,36 @@ class MemoryLimitTest {
     void theStepWindowTakesAtMostAQuarterOfTheHeap() {
         Config config = Configuration.loadConfig(null, List.of("catch_up.window_size=1GiB"));
 
-        assertThat(MemoryLimit.limitStepWindow(config, 8 * GIB).getBytes("catch_up.window_size"))
+        assertThat(MemoryLimit.fitToHeap(config, 8 * GIB).getBytes("catch_up.window_size"))
                 .isEqualTo(GIB);
-        assertThat(MemoryLimit.limitStepWindow(config, 2 * GIB).getBytes("catch_up.window_size"))
+        assertThat(MemoryLimit.fitToHeap(config, 2 * GIB).getBytes("catch_up.window_size"))
                 .isEqualTo(GIB / 2);
+    }
+
+    @Test
+    void theBudgetsOfRequestsTakeAtMostAnEighthOfTheHeapEach() {
+        Config config = MemoryLimit.fitToHeap(Configuration.loadConfig(null, List.of()), GIB / 4);
+
+        assertThat(config.getBytes("frontend.max_in_flight_size")).isEqualTo(GIB / 32);
+        assertThat(config.getBytes("ingest.max_pending")).isEqualTo(GIB / 32);
+    }
+
+    @Test
+    void theDefaultMemoryLimitLeavesCapacityForResponsesInDirectMemory() {
+        Config config = Configuration.loadConfig(null, List.of());
+        long totalBytes =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+
+        assertThat(resolveMemoryLimit("table.max_memory=0"))
+                .isLessThanOrEqualTo(MemoryLimit.computeMemoryLimit(
+                        totalBytes, Runtime.getRuntime().maxMemory() + config.getBytes("frontend.max_in_flight_size")));
+    }
+
+    @Test
+    void theHeapOfA16GbMachineHoldsAnHourOf50000SmallBatchesPerSecond() {
+        Config config = MemoryLimit.fitToHeap(Configuration.loadConfig(null, List.of()), 15 * GIB / 2);
+
+        assertThat(config.getLong("ingest.max_fingerprints") / 10 * 9).isGreaterThan(50_000L * 3600);
     }
 
     private static long resolveMemoryLimit(String override) {
