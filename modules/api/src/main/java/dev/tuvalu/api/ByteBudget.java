@@ -16,10 +16,18 @@ public final class ByteBudget {
 
     /** Throws {@code OVERLOADED} unless the bytes fit. An unused budget admits any size, so a retry can succeed. */
     public void acquireBytes(long byteCount) {
+        acquireBytes(byteCount, 0, limitBytes);
+    }
+
+    /**
+     * Adds to the {@code heldBytes} of one request, or throws {@code OVERLOADED} if the total would exceed {@code
+     * maxUsedBytes}. The budget's only holder may have any size.
+     */
+    public void acquireBytes(long byteCount, long heldBytes, long maxUsedBytes) {
         long previousBytes;
         do {
             previousBytes = usedBytes.get();
-            if (previousBytes > 0 && previousBytes + byteCount > limitBytes) {
+            if (previousBytes > heldBytes && previousBytes + byteCount > maxUsedBytes) {
                 throw new TuvaluException(
                         ErrorCode.OVERLOADED,
                         "%d bytes are in flight, and %d more would exceed %s (%d); retry after a delay"
@@ -30,6 +38,10 @@ public final class ByteBudget {
 
     public void releaseBytes(long byteCount) {
         usedBytes.addAndGet(-byteCount);
+    }
+
+    public long getLimitBytes() {
+        return limitBytes;
     }
 
     public long getUsedBytes() {

@@ -14,9 +14,8 @@ public final class ErrorMessages {
         return new TuvaluException(ErrorCode.TOO_LARGE, fieldName + ": " + problem);
     }
 
-    public static TuvaluException createRequestTooLarge(long sizeBytes) {
-        return createTooLarge(
-                "request", "%d bytes exceed the limit of %d".formatted(sizeBytes, Limits.MAX_REQUEST_BYTES));
+    public static TuvaluException createRequestTooLarge(long sizeBytes, int maxBytes) {
+        return createTooLarge("request", "%d bytes exceed the limit of %d".formatted(sizeBytes, maxBytes));
     }
 
     public static TuvaluException createActionIndexError(int eventIndex, int nameIndex, int nameCount) {

@@ -62,7 +62,7 @@ public final class ClusterOptions {
         }
         return new ClusterEndpoint(
                 List.copyOf(urls),
-                SecretFiles.readSecret(apiTokenFile),
+                SecretFiles.readTokens(apiTokenFile).getFirst(),
                 caCertificateFile == null ? null : loadTrustManagers(caCertificateFile));
     }
 

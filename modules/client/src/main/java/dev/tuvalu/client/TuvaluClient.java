@@ -151,9 +151,8 @@ public final class TuvaluClient implements AutoCloseable {
             Function<NodeCalls, CompletableFuture<R>> operation) {
         int sizeBytes = request.getSerializedSize();
         try {
-            // The server's transport refuses an oversized message with the status of a retryable overload.
             if (sizeBytes > Limits.MAX_REQUEST_BYTES) {
-                throw ErrorMessages.createRequestTooLarge(sizeBytes);
+                throw ErrorMessages.createRequestTooLarge(sizeBytes, Limits.MAX_REQUEST_BYTES);
             }
             budget.acquireBytes((long) sizeBytes + CALL_OVERHEAD_BYTES);
         } catch (TuvaluException error) {

@@ -3,7 +3,6 @@ package dev.tuvalu.frontend;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.typesafe.config.Config;
-import dev.tuvalu.api.Limits;
 import dev.tuvalu.core.security.SecuritySettings;
 import java.time.Duration;
 
@@ -20,15 +19,11 @@ public record FrontendSettings(
         long maxInFlightBytes,
         Duration transferTimeout) {
     private static final int MAX_AUTOMATIC_THREAD_COUNT = 8;
-    private static final long MIN_IN_FLIGHT_BYTES = 2L * Limits.MAX_REQUEST_BYTES;
 
     public FrontendSettings {
         checkArgument(ioThreadCount > 0, "frontend.io_threads is %s; expected at least 0", ioThreadCount);
         checkArgument(
-                maxInFlightBytes >= MIN_IN_FLIGHT_BYTES,
-                "frontend.max_in_flight_size is %s bytes; expected at least %s, twice the largest request",
-                maxInFlightBytes,
-                MIN_IN_FLIGHT_BYTES);
+                maxInFlightBytes > 0, "frontend.max_in_flight_size is %s bytes; expected at least 1", maxInFlightBytes);
         checkArgument(
                 transferTimeout.isPositive(),
                 "frontend.transfer_timeout is %s; expected a positive duration",

@@ -1,6 +1,7 @@
 package dev.tuvalu.frontend;
 
 import com.google.protobuf.Message;
+import com.google.protobuf.Parser;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.AdminGrpc;
 import dev.tuvalu.api.v1.IngestGrpc;
@@ -8,28 +9,38 @@ import dev.tuvalu.api.v1.RowsGrpc;
 import dev.tuvalu.api.v1.ScoringGrpc;
 import io.grpc.BindableService;
 import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.MethodDescriptor.PrototypeMarshaller;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.ServerInterceptors;
+import io.grpc.ServerMethodDefinition;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
 import io.grpc.protobuf.services.HealthStatusManager;
 import io.grpc.protobuf.services.ProtoReflectionService;
 import io.grpc.protobuf.services.ProtoReflectionServiceV1;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 
 /** The gRPC services of a node: the operations, health and reflection. */
 final class GrpcServices {
+    private static final Metadata.Key<String> AUTHORIZATION_KEY =
+            Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
+
     private final Operations operations;
     private final AccessControl access;
-    private final BulkExecutor bulkExecutor;
+    private final int maxMessageBytes;
+    private final Map<String, Operation<?, ?>> sheddableOperations = new HashMap<>();
     private final HealthStatusManager health = new HealthStatusManager();
 
-    GrpcServices(Operations operations, AccessControl access, BulkExecutor bulkExecutor) {
+    GrpcServices(Operations operations, AccessControl access, int maxMessageBytes) {
         this.operations = operations;
         this.access = access;
-        this.bulkExecutor = bulkExecutor;
+        this.maxMessageBytes = maxMessageBytes;
     }
 
     // Clients such as older releases of grpcurl know only the deprecated v1alpha reflection service.
@@ -37,27 +48,30 @@ final class GrpcServices {
     List<ServerServiceDefinition> createDefinitions() {
         return List.of(
                 ServerServiceDefinition.builder(IngestGrpc.getServiceDescriptor())
-                        .addMethod(IngestGrpc.getSendEventsMethod(), createHandler(operations.events))
-                        .addMethod(IngestGrpc.getCreateBarrierMethod(), createHandler(operations.barrier))
+                        .addMethod(bindMethod(IngestGrpc.getSendEventsMethod(), operations.events))
+                        .addMethod(bindMethod(IngestGrpc.getCreateBarrierMethod(), operations.barrier))
                         .build(),
-                ServerInterceptors.intercept(
-                        ServerServiceDefinition.builder(ScoringGrpc.getServiceDescriptor())
-                                .addMethod(ScoringGrpc.getScoreMethod(), createHandler(operations.score))
-                                .build(),
-                        new BacklogInterceptor(operations.score)),
+                ServerServiceDefinition.builder(ScoringGrpc.getServiceDescriptor())
+                        .addMethod(bindMethod(ScoringGrpc.getScoreMethod(), operations.score))
+                        .build(),
                 ServerServiceDefinition.builder(RowsGrpc.getServiceDescriptor())
-                        .addMethod(RowsGrpc.getGetRowsMethod(), createHandler(operations.rows))
+                        .addMethod(bindMethod(RowsGrpc.getGetRowsMethod(), operations.rows))
                         .build(),
                 ServerServiceDefinition.builder(AdminGrpc.getServiceDescriptor())
-                        .addMethod(AdminGrpc.getGetStatusMethod(), createHandler(operations.status))
-                        .addMethod(AdminGrpc.getGetTopologyMethod(), createHandler(operations.topology))
-                        .addMethod(AdminGrpc.getGetDigestMethod(), createHandler(operations.digest))
-                        .addMethod(AdminGrpc.getExportShardMethod(), createHandler(operations.export))
-                        .addMethod(AdminGrpc.getDrainMethod(), createHandler(operations.drain))
+                        .addMethod(bindMethod(AdminGrpc.getGetStatusMethod(), operations.status))
+                        .addMethod(bindMethod(AdminGrpc.getGetTopologyMethod(), operations.topology))
+                        .addMethod(bindMethod(AdminGrpc.getGetDigestMethod(), operations.digest))
+                        .addMethod(bindMethod(AdminGrpc.getExportShardMethod(), operations.export))
+                        .addMethod(bindMethod(AdminGrpc.getDrainMethod(), operations.drain))
                         .build(),
                 health.getHealthService().bindService(),
                 protectReflection(ProtoReflectionServiceV1.newInstance()),
                 protectReflection(ProtoReflectionService.newInstance()));
+    }
+
+    /** Returns the sheddable operations of {@link #createDefinitions} by their HTTP/2 paths. */
+    Map<String, Operation<?, ?>> getSheddableOperations() {
+        return Map.copyOf(sheddableOperations);
     }
 
     void updateHealth(boolean isReady) {
@@ -66,8 +80,21 @@ final class GrpcServices {
                 isReady ? ServingStatus.SERVING : ServingStatus.NOT_SERVING);
     }
 
-    private <Q extends Message, R extends Message> ServerCallHandler<Q, R> createHandler(Operation<Q, R> operation) {
-        return new GrpcCallHandler<>(operation, access, bulkExecutor);
+    /** The {@link GrpcStreams} receives the message and the end of the call, so gRPC's listener has no work. */
+    @SuppressWarnings("unchecked") // The prototype has the type of the request.
+    private <Q extends Message, R extends Message> ServerMethodDefinition<Q, R> bindMethod(
+            MethodDescriptor<Q, R> descriptor, Operation<Q, R> operation) {
+        Q prototype = Objects.requireNonNull(
+                ((PrototypeMarshaller<Q>) descriptor.getRequestMarshaller()).getMessagePrototype());
+        var method = new GrpcCall.Method<>(operation, (Parser<Q>) prototype.getParserForType(), maxMessageBytes);
+        if (operation.isSheddable()) {
+            sheddableOperations.put("/" + descriptor.getFullMethodName(), operation);
+        }
+        return ServerMethodDefinition.create(descriptor, (call, headers) -> {
+            Objects.requireNonNull(call.getAttributes().get(GrpcStreams.KEY))
+                    .startCall(method, call, headers.get(AUTHORIZATION_KEY));
+            return new ServerCall.Listener<>() {};
+        });
     }
 
     private ServerServiceDefinition protectReflection(BindableService service) {
@@ -76,10 +103,10 @@ final class GrpcServices {
             public <Q, R> ServerCall.Listener<Q> interceptCall(
                     ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
                 try {
-                    access.checkAccess(
-                            AccessControl.Level.OPEN_ON_LOOPBACK, headers.get(GrpcCallHandler.AUTHORIZATION_KEY));
+                    access.checkAccess(AccessControl.Level.OPEN_ON_LOOPBACK, headers.get(AUTHORIZATION_KEY));
                 } catch (TuvaluException error) {
-                    return GrpcCallHandler.refuseCall(call, error);
+                    GrpcCall.closeWithError(call, error);
+                    return new ServerCall.Listener<>() {};
                 }
                 return next.startCall(call, headers);
             }

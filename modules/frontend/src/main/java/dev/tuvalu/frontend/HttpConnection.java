@@ -1,12 +1,16 @@
 package dev.tuvalu.frontend;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.ChannelPromise;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -35,7 +39,8 @@ import org.slf4j.LoggerFactory;
  * <p>An exchange ends when its request has been read and its response written, in either order: a refusal is written at
  * once, but the body is still read and discarded, because closing with unread input resets the connection before a
  * simple client has seen the response. Reading is suspended between the end of a request and the end of its exchange.
- * A timeout runs at all times, except while the service is computing the response.
+ * A timeout runs at all times, except while the service is computing the response. A client that shuts down its output
+ * still gets the responses to its complete requests.
  */
 final class HttpConnection extends ChannelDuplexHandler {
     static final long IDLE_NANOS = MINUTES.toNanos(10);
@@ -43,7 +48,14 @@ final class HttpConnection extends ChannelDuplexHandler {
     private static final Logger LOGGER = LoggerFactory.getLogger(HttpConnection.class);
     private static final int MAX_CHUNK_BYTES = 64 << 10;
 
+    private static final long PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
+
+    /** The heap of a decoded request head or chunk, apart from its content. */
+    private static final int MESSAGE_OVERHEAD_BYTES = 512;
+
     private final HttpDispatcher dispatcher;
+    private final ConnectionGuard guard;
+    private final DisconnectProbe probe = new DisconnectProbe();
     private final long transferTimeoutNanos;
     private @Nullable HttpExchange exchange;
     private @Nullable Future<?> timer;
@@ -51,17 +63,24 @@ final class HttpConnection extends ChannelDuplexHandler {
     private boolean requestRead;
     private boolean responseStarted;
     private boolean responseWritten;
+    private boolean inputClosed;
+    private long queuedBytes;
 
-    private HttpConnection(HttpDispatcher dispatcher, Duration transferTimeout) {
+    private HttpConnection(HttpDispatcher dispatcher, ConnectionGuard guard, Duration transferTimeout) {
         this.dispatcher = dispatcher;
+        this.guard = guard;
         transferTimeoutNanos = transferTimeout.toNanos();
     }
 
-    static void initializePipeline(ChannelPipeline pipeline, HttpDispatcher dispatcher, Duration transferTimeout) {
+    static void initializePipeline(
+            ChannelPipeline pipeline, ConnectionGuard guard, HttpDispatcher dispatcher, Duration transferTimeout) {
+        pipeline.channel().config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+        var connection = new HttpConnection(dispatcher, guard, transferTimeout);
         pipeline.addLast(
+                connection.probe,
                 new HttpServerCodec(new HttpDecoderConfig().setMaxChunkSize(MAX_CHUNK_BYTES)),
-                new FlowControlHandler(),
-                new HttpConnection(dispatcher, transferTimeout));
+                connection.new PipelinedRequests(),
+                connection);
     }
 
     @Override
@@ -71,6 +90,7 @@ final class HttpConnection extends ChannelDuplexHandler {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
+        queuedBytes -= computeMessageBytes(message);
         try {
             if (!context.channel().isActive()) {
                 return;
@@ -82,11 +102,10 @@ final class HttpConnection extends ChannelDuplexHandler {
             if (message instanceof HttpRequest request) {
                 startExchange(context, request);
             }
-            if (message instanceof HttpContent content && exchange != null) {
-                exchange.appendBody(content.content());
-            }
-            if (message instanceof LastHttpContent && exchange != null) {
-                endRequest(context, exchange);
+            if (message instanceof LastHttpContent content && exchange != null) {
+                endRequest(context, exchange, content.content());
+            } else if (message instanceof HttpContent content && exchange != null) {
+                exchange.appendBody(content.content(), false);
             }
         } finally {
             ReferenceCountUtil.release(message);
@@ -105,6 +124,14 @@ final class HttpConnection extends ChannelDuplexHandler {
     }
 
     @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof ChannelInputShutdownEvent) {
+            inputClosed = true;
+            closeIfInputEnded(context);
+        }
+    }
+
+    @Override
     public void channelInactive(ChannelHandlerContext context) {
         cancelTimer();
         releaseExchange();
@@ -119,7 +146,7 @@ final class HttpConnection extends ChannelDuplexHandler {
     }
 
     private void startExchange(ChannelHandlerContext context, HttpRequest request) {
-        HttpExchange started = dispatcher.startExchange(request);
+        HttpExchange started = dispatcher.startExchange(request, guard);
         exchange = started;
         keepAlive = HttpUtil.isKeepAlive(request);
         requestRead = false;
@@ -145,11 +172,11 @@ final class HttpConnection extends ChannelDuplexHandler {
         });
     }
 
-    private void endRequest(ChannelHandlerContext context, HttpExchange current) {
+    private void endRequest(ChannelHandlerContext context, HttpExchange current, ByteBuf lastContent) {
+        current.appendBody(lastContent, true);
         if (!responseStarted) {
-            cancelTimer();
+            scheduleProbe(context, true);
         }
-        current.endBody();
         requestRead = true;
         if (responseWritten) {
             endExchange(context);
@@ -180,9 +207,40 @@ final class HttpConnection extends ChannelDuplexHandler {
         if (keepAlive) {
             setTimer(context, IDLE_NANOS);
             context.channel().config().setAutoRead(true);
+            closeIfInputEnded(context);
         } else {
             closeConnection(context);
         }
+    }
+
+    /** Closes a half-closed connection once its complete requests have their responses. */
+    private void closeIfInputEnded(ChannelHandlerContext context) {
+        if (inputClosed) {
+            // Pipelined requests that are already decoded start before this task.
+            context.executor().execute(() -> {
+                if (exchange == null || !requestRead) {
+                    closeConnection(context);
+                }
+            });
+        }
+    }
+
+    /** Watches for a disconnect while the service computes a response, so that an abandoned wait ends. */
+    private void scheduleProbe(ChannelHandlerContext context, boolean isFirst) {
+        cancelTimer();
+        timer = context.executor()
+                .schedule(
+                        () -> {
+                            scheduleProbe(context, false);
+                            if (inputClosed) {
+                                probe.sendProbe(context.pipeline());
+                            } else if (isFirst) {
+                                // Without epoll, only a pending read sees the end of the input.
+                                context.pipeline().context(probe).read();
+                            }
+                        },
+                        PROBE_INTERVAL_NANOS,
+                        NANOSECONDS);
     }
 
     private void refuseMalformedRequest(ChannelHandlerContext context) {
@@ -205,7 +263,7 @@ final class HttpConnection extends ChannelDuplexHandler {
 
     private void releaseExchange() {
         if (exchange != null) {
-            exchange.releaseResources();
+            exchange.closeCall();
             exchange = null;
         }
     }
@@ -218,6 +276,25 @@ final class HttpConnection extends ChannelDuplexHandler {
     private void cancelTimer() {
         if (timer != null) {
             timer.cancel(false);
+        }
+    }
+
+    private static int computeMessageBytes(Object message) {
+        return MESSAGE_OVERHEAD_BYTES
+                + (message instanceof HttpContent content ? content.content().readableBytes() : 0);
+    }
+
+    /** Holds the requests behind the current one. After a FIN the socket is read to its end, even while suspended. */
+    private final class PipelinedRequests extends FlowControlHandler {
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
+            queuedBytes += computeMessageBytes(message);
+            if (guard.isAnonymous() && queuedBytes > ConnectionGuard.MAX_BUFFER_BYTES) {
+                ReferenceCountUtil.release(message);
+                guard.closeConnection();
+            } else {
+                super.channelRead(context, message);
+            }
         }
     }
 }

@@ -10,33 +10,33 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Routes, authenticates and admits an HTTP request from its head alone. Thread-safe. */
+/** Routes and authenticates an HTTP request from its head alone. Thread-safe. */
 final class HttpDispatcher {
     private static final Logger LOGGER = LoggerFactory.getLogger(HttpDispatcher.class);
 
     private final HttpRoutes routes;
-    private final AccessControl access;
-    private final BulkExecutor bulkExecutor;
+    private final Admission admission;
 
-    HttpDispatcher(HttpRoutes routes, AccessControl access, BulkExecutor bulkExecutor) {
+    HttpDispatcher(HttpRoutes routes, Admission admission) {
         this.routes = routes;
-        this.access = access;
-        this.bulkExecutor = bulkExecutor;
+        this.admission = admission;
     }
 
-    HttpExchange startExchange(HttpRequest request) {
+    HttpExchange startExchange(HttpRequest request, ConnectionGuard connection) {
         String path = new QueryStringDecoder(request.uri()).rawPath();
         HttpRoute route = routes.findRoute(path);
         try {
-            access.checkAccess(
-                    route instanceof HttpRoute.Resource resource ? resource.level() : AccessControl.Level.TOKEN,
-                    request.headers().get(HttpHeaderNames.AUTHORIZATION));
+            AccessControl.Level level =
+                    route instanceof HttpRoute.Resource resource ? resource.level() : AccessControl.Level.TOKEN;
+            admission.access.checkAccess(level, request.headers().get(HttpHeaderNames.AUTHORIZATION));
+            if (level == AccessControl.Level.TOKEN) {
+                connection.markAuthenticated();
+            }
             return switch (route) {
                 case null -> refusePath(path);
                 case HttpRoute.Resource resource ->
@@ -45,7 +45,7 @@ final class HttpDispatcher {
                             : refuseMethod(request, path, HttpMethod.GET);
                 case HttpRoute.Call<?, ?> call ->
                     hasMethod(request, call.method())
-                            ? startCall(request, call)
+                            ? new JsonExchange<>(request, call, admission, connection)
                             : refuseMethod(request, path, call.method());
             };
         } catch (TuvaluException error) {
@@ -56,14 +56,9 @@ final class HttpDispatcher {
         }
     }
 
-    private HttpExchange startCall(HttpRequest request, HttpRoute.Call<?, ?> call) {
-        JsonExchange.validateBodySize(HttpUtil.getContentLength(request, 0L));
-        return new JsonExchange<>(call, bulkExecutor);
-    }
-
     private HttpExchange serveResource(String path, HttpRoute.Resource resource) {
         CompletableFuture<FullHttpResponse> response = CompletableFuture.supplyAsync(
-                        resource.supplier(), resource.isSlow() ? bulkExecutor : Runnable::run)
+                        resource.supplier(), resource.isSlow() ? admission.bulkExecutor : Runnable::run)
                 .exceptionally(error -> {
                     LOGGER.error("GET {} failed unexpectedly", path, error);
                     return createErrorResponse(

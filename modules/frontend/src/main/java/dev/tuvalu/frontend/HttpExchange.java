@@ -10,12 +10,10 @@ interface HttpExchange {
     CompletableFuture<FullHttpResponse> getResponse();
 
     /** Consumes a part of the body, without retaining the buffer. */
-    default void appendBody(ByteBuf content) {}
-
-    default void endBody() {}
+    default void appendBody(ByteBuf content, boolean isLast) {}
 
     /** Called once, when the response has been written or the connection has closed. */
-    default void releaseResources() {}
+    default void closeCall() {}
 
     /** Returns an exchange that discards the body. */
     static HttpExchange respondWith(FullHttpResponse response) {

@@ -27,7 +27,13 @@ final class HttpResponses {
     }
 
     static FullHttpResponse createErrorResponse(HttpResponseStatus status, String code, String message) {
-        return createResponse(status, HttpHeaderValues.APPLICATION_JSON, JsonResponses.encodeError(code, message));
+        FullHttpResponse response =
+                createResponse(status, HttpHeaderValues.APPLICATION_JSON, JsonResponses.encodeError(code, message));
+        if (status.equals(HttpResponseStatus.TOO_MANY_REQUESTS)
+                || status.equals(HttpResponseStatus.SERVICE_UNAVAILABLE)) {
+            response.headers().set(HttpHeaderNames.RETRY_AFTER, Admission.MAX_REFUSAL_DELAY.toSeconds());
+        }
+        return response;
     }
 
     static FullHttpResponse createErrorResponse(TuvaluException error) {

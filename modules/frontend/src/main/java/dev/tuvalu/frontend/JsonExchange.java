@@ -1,35 +1,39 @@
 package dev.tuvalu.frontend;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.tuvalu.api.ErrorMessages;
 import dev.tuvalu.api.Limits;
 import dev.tuvalu.api.TuvaluException;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
+import java.io.IOException;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 
-/** Serves one operation over HTTP. The body is charged as it arrives, so a declared length alone reserves nothing. */
-final class JsonExchange<Q, R extends Message> implements HttpExchange {
+/** Serves one call of an operation over HTTP. */
+final class JsonExchange<Q, R extends Message> extends OperationCall<Q, R> implements HttpExchange {
     private final HttpRoute.Call<Q, R> route;
-    private final BulkExecutor bulkExecutor;
-    private final Reservation reservation;
-    private final long startNanos = System.nanoTime();
+    private final long contentLength;
+    private final boolean isGzip;
     private final CompletableFuture<FullHttpResponse> response = new CompletableFuture<>();
-    private ByteBuf body = Unpooled.buffer(0);
-    private boolean isExecuting;
 
-    /** Throws {@code OVERLOADED} if the request is not admitted. */
-    JsonExchange(HttpRoute.Call<Q, R> route, BulkExecutor bulkExecutor) {
+    /** Throws if the head of {@code request} already shows that its body cannot be served. */
+    JsonExchange(HttpRequest request, HttpRoute.Call<Q, R> route, Admission admission, ConnectionGuard connection) {
+        super(route.operation(), admission, connection);
         this.route = route;
-        this.bulkExecutor = bulkExecutor;
-        reservation = route.operation().reserveCapacity();
-    }
-
-    static void validateBodySize(long sizeBytes) {
-        if (sizeBytes > Limits.MAX_REQUEST_BYTES) {
-            throw ErrorMessages.createRequestTooLarge(sizeBytes);
-        }
+        contentLength = HttpUtil.getContentLength(request, 0L);
+        validateLength(ByteString.EMPTY);
+        String encoding = request.headers().get(HttpHeaderNames.CONTENT_ENCODING, "identity");
+        isGzip = switch (encoding.toLowerCase(Locale.ROOT)) {
+            case "gzip", "x-gzip" -> true;
+            case "identity", "" -> false;
+            default ->
+                throw ErrorMessages.createInvalidArgument(
+                        "Content-Encoding", "is " + ErrorMessages.quoteValue(encoding) + "; expected gzip or identity");
+        };
     }
 
     @Override
@@ -38,65 +42,41 @@ final class JsonExchange<Q, R extends Message> implements HttpExchange {
     }
 
     @Override
-    public void appendBody(ByteBuf content) {
-        if (response.isDone()) {
-            return;
+    long validateLength(ByteString receivedBody) {
+        long sizeBytes = Math.max(contentLength, receivedBody.size());
+        if (sizeBytes > Limits.MAX_REQUEST_BYTES) {
+            throw ErrorMessages.createRequestTooLarge(sizeBytes, Limits.MAX_REQUEST_BYTES);
         }
-        try {
-            validateBodySize((long) body.readableBytes() + content.readableBytes());
-            reservation.addBytes(content.readableBytes());
-            body.writeBytes(content);
-        } catch (TuvaluException error) {
-            body = Unpooled.EMPTY_BUFFER;
-            reservation.releaseBytes();
-            failRequest(error);
-        }
+        return sizeBytes;
     }
 
     @Override
-    public void endBody() {
-        if (!response.isDone()) {
-            isExecuting = true;
-            bulkExecutor.executeBySize(body.readableBytes(), this::executeRequest);
-        }
+    boolean isCompressed(ByteString completeBody) {
+        return isGzip && !completeBody.isEmpty();
     }
 
     @Override
-    public void releaseResources() {
-        if (isExecuting) {
-            // A disconnect does not stop the service, which holds the request until it responds.
-            var _ = response.thenRun(reservation::releaseBytes);
-        } else {
-            reservation.releaseBytes();
-        }
+    Q decodeRequest(ByteString completeBody) throws IOException {
+        return JsonReader.decodeBody(
+                isCompressed(completeBody)
+                        ? decompressBody(completeBody, Limits.MAX_REQUEST_BYTES)
+                        : completeBody.newInput(),
+                route.decoder());
     }
 
-    private void executeRequest() {
-        try {
-            Q request = JsonReader.decodeBody(body.array(), body.readableBytes(), route.decoder());
-            var _ = route.operation().executeRequest(request).whenComplete((result, error) -> {
-                if (error == null) {
-                    bulkExecutor.executeBySize(result.getSerializedSize(), () -> completeRequest(request, result));
-                } else {
-                    failRequest(error);
-                }
-            });
-        } catch (RuntimeException error) {
-            failRequest(error);
-        }
+    @Override
+    boolean isJson() {
+        return true;
     }
 
-    private void completeRequest(Q request, R result) {
-        try {
-            byte[] json = JsonResponses.encodeResponse(route.encoder(), request, result);
-            route.operation().recordSuccess(startNanos);
-            response.complete(HttpResponses.createJsonResponse(json));
-        } catch (RuntimeException error) {
-            failRequest(error);
-        }
+    @Override
+    void sendResponse(Q request, R result) {
+        response.complete(
+                HttpResponses.createJsonResponse(JsonResponses.encodeResponse(route.encoder(), request, result)));
     }
 
-    private void failRequest(Throwable error) {
-        response.complete(HttpResponses.createErrorResponse(route.operation().recordFailure(error)));
+    @Override
+    void sendError(TuvaluException error) {
+        response.complete(HttpResponses.createErrorResponse(error));
     }
 }

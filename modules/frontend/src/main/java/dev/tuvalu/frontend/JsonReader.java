@@ -10,8 +10,11 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonStreamContext;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import dev.tuvalu.api.TuvaluException;
+import java.io.CharConversionException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.Arrays;
 import java.util.List;
 
@@ -20,7 +23,14 @@ import java.util.List;
  * is {@code INVALID_ARGUMENT} or {@code TOO_LARGE} and names the path of the value, such as {@code events[3].clip}.
  */
 final class JsonReader {
-    private static final JsonFactory FACTORY = new JsonFactory();
+    /** Far above the longest token. It bounds what a small compressed body can make the parser allocate. */
+    private static final int MAX_STRING_LENGTH = 1 << 20;
+
+    private static final JsonFactory FACTORY = JsonFactory.builder()
+            .streamReadConstraints(StreamReadConstraints.builder()
+                    .maxStringLength(MAX_STRING_LENGTH)
+                    .build())
+            .build();
     private static final long MAX_UNSIGNED_LONG = -1L;
     private static final long MAX_VALUE_BEFORE_DIGIT = Long.divideUnsigned(MAX_UNSIGNED_LONG, 10);
     private static final int MAX_LAST_DIGIT = (int) Long.remainderUnsigned(MAX_UNSIGNED_LONG, 10);
@@ -53,8 +63,8 @@ final class JsonReader {
         this.parser = parser;
     }
 
-    static <Q> Q decodeBody(byte[] body, int length, Decoder<Q> decoder) {
-        try (JsonParser parser = FACTORY.createParser(body, 0, length)) {
+    static <Q> Q decodeBody(InputStream body, Decoder<Q> decoder) throws IOException {
+        try (JsonParser parser = FACTORY.createParser(body)) {
             var reader = new JsonReader(parser);
             try {
                 parser.nextToken();
@@ -66,7 +76,7 @@ final class JsonReader {
             } catch (JsonProcessingException error) {
                 throw reader.createSyntaxError(error);
             }
-        } catch (IOException _) {
+        } catch (CharConversionException _) {
             throw createInvalidArgument("body", "is not UTF-8 text");
         }
     }
@@ -116,6 +126,13 @@ final class JsonReader {
     String readString() throws IOException {
         requireToken(JsonToken.VALUE_STRING, "a string");
         return parser.getText();
+    }
+
+    /** Skips a number or a string. */
+    void skipScalar() throws IOException {
+        if (!parser.currentToken().isNumeric()) {
+            requireToken(JsonToken.VALUE_STRING, "a number or a string");
+        }
     }
 
     boolean readBoolean() throws IOException {

@@ -24,6 +24,9 @@ final class JsonRequests {
             List.of("feature", "ids", "min_token", "max_wait_ms", "allow_stale");
     private static final List<String> DIGEST_FIELDS = List.of("shard", "start_version");
 
+    /** Accepted because the objects of event files have it, and ignored because events train in order of arrival. */
+    private static final String TIMESTAMP_FIELD = "timestamp_ms";
+
     private final RequestValidator validator;
     private final RequestLimits limits;
     private final List<String> features;
@@ -38,7 +41,9 @@ final class JsonRequests {
         features = listFeatures(schema, _ -> true);
         requestFeatures = listFeatures(schema, feature -> feature.side() == Schema.Side.REQUEST);
         candidateFeatures = listFeatures(schema, feature -> feature.side() == Schema.Side.CANDIDATE);
-        eventFields = appendNames(features, "action");
+        eventFields = features.contains(TIMESTAMP_FIELD)
+                ? appendNames(features, "action")
+                : appendNames(features, "action", TIMESTAMP_FIELD);
         scoreFields = appendNames(requestFeatures, "candidates", "min_token", "max_wait_ms", "allow_stale");
     }
 
@@ -109,12 +114,14 @@ final class JsonRequests {
         Column.Builder[] columns = createColumns(features);
         var actionNames = new ArrayList<String>();
         ByteString.Output actions = ByteString.newOutput();
-        var fields = new Fields(eventFields, eventFields.size());
+        var fields = new Fields(eventFields, columns.length + 1);
         ValueReader fieldReader = field -> {
             if (field < columns.length) {
                 columns[field].addIds(reader.readUnsignedLong());
-            } else {
+            } else if (field == columns.length) {
                 actions.write(readActionIndex(reader, actionNames));
+            } else {
+                reader.skipScalar();
             }
         };
         reader.readArray(limits.maxEvents(), _ -> reader.readObject(fields, fieldReader));

@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,15 +22,30 @@ import org.slf4j.LoggerFactory;
 final class Operation<Q, R> {
     private static final Logger LOGGER = LoggerFactory.getLogger(Operation.class);
 
+    /** Validates a request, and returns the memory that its rows and its response will take. */
+    interface Validator<Q> {
+        long validateRequest(Q request, boolean isJson);
+    }
+
     private final String name;
     private final ByteBudget budget;
-    private final Function<Q, CompletableFuture<R>> handler;
+    private final boolean isSheddable;
+    private final Validator<Q> validator;
+    private final BiFunction<Q, Reservation, CompletableFuture<R>> handler;
     private final Timer successTimer;
     private final Map<ErrorCode, Counter> errorCounters = new EnumMap<>(ErrorCode.class);
 
-    Operation(String name, ByteBudget budget, MeterRegistry metrics, Function<Q, CompletableFuture<R>> handler) {
+    Operation(
+            String name,
+            ByteBudget budget,
+            boolean isSheddable,
+            MeterRegistry metrics,
+            Validator<Q> validator,
+            BiFunction<Q, Reservation, CompletableFuture<R>> handler) {
         this.name = name;
         this.budget = budget;
+        this.isSheddable = isSheddable;
+        this.validator = validator;
         this.handler = handler;
         successTimer = LatencyHistogram.buildTimer("tuvalu.api.request.duration")
                 .description("Time from the start of a successful request to its response")
@@ -46,18 +61,19 @@ final class Operation<Q, R> {
         }
     }
 
-    /** Admits a request, or throws {@code OVERLOADED}. */
-    Reservation reserveCapacity() {
+    /** Returns whether a queue in front of the I/O thread refuses this operation's calls. */
+    boolean isSheddable() {
+        return isSheddable;
+    }
+
+    Reservation createReservation() {
         return new Reservation(budget);
     }
 
-    /** Validates and runs a request. Every failure is reported through the result. */
-    CompletableFuture<R> executeRequest(Q request) {
-        try {
-            return handler.apply(request);
-        } catch (RuntimeException error) {
-            return CompletableFuture.failedFuture(error);
-        }
+    /** Validates a request, reserves its memory and runs it. A failure is thrown or reported through the result. */
+    CompletableFuture<R> executeRequest(Q request, Reservation reservation, boolean isJson) {
+        reservation.addBytes(validator.validateRequest(request, isJson));
+        return handler.apply(request, reservation);
     }
 
     void recordSuccess(long startNanos) {

@@ -1,5 +1,6 @@
 package dev.tuvalu.frontend;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.Empty;
@@ -26,11 +27,10 @@ import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.api.v1.TopologyRequest;
 import dev.tuvalu.core.proto.Overview;
 import dev.tuvalu.core.service.AdminService;
-import dev.tuvalu.core.service.IngestService;
-import dev.tuvalu.core.service.RowService;
-import dev.tuvalu.core.service.ScoringService;
-import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Every call of the public interface, bound to one node's services. Both protocols dispatch to these. */
@@ -46,52 +46,96 @@ final class Operations {
     final Operation<ExportShardRequest, ExportShardResponse> export;
     final Operation<DrainRequest, DrainResponse> drain;
 
+    /** Covers the status or the topology of a large cluster. */
+    private static final int ADMIN_RESPONSE_BYTES = 64 << 10;
+
+    /** A part of a shard, the steps that precede it, and their serialized copy. */
+    private static final int EXPORT_RESPONSE_BYTES = 16 << 20;
+
     private final AdminService admin;
+    private final MeterRegistry metrics;
+    private final ByteBudget dataBudget;
 
-    Operations(NodeServices services, RequestValidator validator, long maxInFlightBytes, MeterRegistry metrics) {
+    /** A separate budget keeps an overloaded node observable. */
+    private final ByteBudget adminBudget =
+            new ByteBudget("the limit of administrative calls", Limits.MAX_REQUEST_BYTES);
+
+    Operations(
+            NodeServices services,
+            RequestValidator validator,
+            RequestMemory memory,
+            TokenWaits waits,
+            ByteBudget dataBudget,
+            MeterRegistry metrics) {
         admin = services.admin();
-        var dataBudget = new ByteBudget("frontend.max_in_flight_size", maxInFlightBytes);
-        Gauge.builder("tuvalu.api.in.flight", dataBudget, ByteBudget::getUsedBytes)
-                .description("The admitted size of pending requests")
-                .baseUnit("bytes")
-                .register(metrics);
-        events = new Operation<>("events", dataBudget, metrics, request -> {
-            IngestService ingest = requireService(services.ingest(), "Events", "an ingest node");
-            validator.validateEvents(request);
-            return ingest.sendEvents(request);
-        });
-        barrier = new Operation<>("barrier", dataBudget, metrics, _ -> {
-            IngestService ingest = requireService(services.ingest(), "Barrier requests", "an ingest node");
-            return ingest.createBarrier();
-        });
-        score = new Operation<>("score", dataBudget, metrics, request -> {
-            ScoringService scoring = requireService(services.scoring(), "Score requests", "a replica");
-            validator.validateScore(request);
-            return scoring.scoreCandidates(request);
-        });
-        rows = new Operation<>("rows", dataBudget, metrics, request -> {
-            RowService rowService = requireService(services.rows(), "Row requests", "a replica or a trainer");
-            validator.validateRows(request);
-            return rowService.getRows(request);
-        });
+        this.metrics = metrics;
+        this.dataBudget = dataBudget;
+        events = createDataOperation(
+                "events",
+                (request, _) -> {
+                    requireService(services.ingest(), "Events", "an ingest node");
+                    validator.validateEvents(request);
+                    return RequestMemory.estimateEvents(request);
+                },
+                (request, _) -> requireNonNull(services.ingest()).sendEvents(request));
+        barrier = createDataOperation(
+                "barrier",
+                (_, _) -> {
+                    requireService(services.ingest(), "Barrier requests", "an ingest node");
+                    return 0;
+                },
+                (_, _) -> requireNonNull(services.ingest()).createBarrier());
+        score = createDataOperation(
+                "score",
+                (request, _) -> {
+                    requireService(services.scoring(), "Score requests", "a replica");
+                    validator.validateScore(request);
+                    return memory.estimateScore(request);
+                },
+                (request, reservation) ->
+                        waits.scoreCandidates(requireNonNull(services.scoring()), request, reservation));
+        rows = createDataOperation(
+                "rows",
+                (request, isJson) -> {
+                    requireService(services.rows(), "Row requests", "a replica or a trainer");
+                    validator.validateRows(request);
+                    return memory.estimateRows(request, isJson);
+                },
+                (request, reservation) -> waits.getRows(requireNonNull(services.rows()), request, reservation));
+        export = createDataOperation(
+                "export",
+                (request, _) -> {
+                    validator.validateExport(request);
+                    return EXPORT_RESPONSE_BYTES;
+                },
+                (request, _) -> admin.exportShard(request));
 
-        // A separate budget keeps an overloaded node observable.
-        var adminBudget = new ByteBudget("the limit of administrative calls", Limits.MAX_REQUEST_BYTES);
-        status = new Operation<>("status", adminBudget, metrics, _ -> completedFuture(admin.getStatus()));
-        topology = new Operation<>("topology", adminBudget, metrics, _ -> completedFuture(admin.getTopology()));
-        overview = new Operation<>("overview", adminBudget, metrics, _ -> admin.getOverview());
-        drain = new Operation<>("drain", adminBudget, metrics, _ -> completedFuture(admin.drainNode()));
-        digest = new Operation<>("digest", adminBudget, metrics, request -> {
+        status = createAdminOperation("status", _ -> completedFuture(admin.getStatus()));
+        topology = createAdminOperation("topology", _ -> completedFuture(admin.getTopology()));
+        overview = createAdminOperation("overview", _ -> admin.getOverview());
+        drain = createAdminOperation("drain", _ -> completedFuture(admin.drainNode()));
+        digest = createAdminOperation("digest", request -> {
             validator.validateDigest(request);
             return admin.getDigest(request);
         });
-        export = new Operation<>("export", adminBudget, metrics, request -> {
-            validator.validateExport(request);
-            return admin.exportShard(request);
-        });
     }
 
-    private <S> S requireService(@Nullable S service, String callName, String expectedNode) {
+    private <Q, R> Operation<Q, R> createDataOperation(
+            String name, Operation.Validator<Q> validator, BiFunction<Q, Reservation, CompletableFuture<R>> handler) {
+        return new Operation<>(name, dataBudget, true, metrics, validator, handler);
+    }
+
+    private <Q, R> Operation<Q, R> createAdminOperation(String name, Function<Q, CompletableFuture<R>> handler) {
+        return new Operation<>(
+                name,
+                adminBudget,
+                false,
+                metrics,
+                (_, _) -> ADMIN_RESPONSE_BYTES,
+                (request, _) -> handler.apply(request));
+    }
+
+    private void requireService(@Nullable Object service, String callName, String expectedNode) {
         if (service == null) {
             StatusResponse node = admin.getStatus();
             throw new TuvaluException(
@@ -99,6 +143,5 @@ final class Operations {
                     "%s must be sent to %s, but %s has the role %s; GET /v1/topology lists the nodes"
                             .formatted(callName, expectedNode, node.getName(), node.getRole()));
         }
-        return service;
     }
 }

@@ -3,12 +3,14 @@ package dev.tuvalu.frontend;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.tuvalu.api.Limits;
+import dev.tuvalu.api.ByteBudget;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.service.IngestService;
 import io.grpc.Server;
+import io.grpc.ServerServiceDefinition;
 import io.grpc.netty.InternalNettyServerCredentials;
 import io.grpc.netty.NettyServerBuilder;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
@@ -22,49 +24,67 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
 
 /** The public listener of an ingest node, a trainer or a replica. */
 public final class PublicServer implements AutoCloseable {
     private static final int HEALTH_INTERVAL_MILLIS = 100;
+    private static final int TOKEN_RELOAD_SECONDS = 1;
     private static final int SHUTDOWN_GRACE_SECONDS = 1;
     private static final int KEEPALIVE_SECONDS = 60;
     private static final int MIN_CLIENT_KEEPALIVE_SECONDS = 5;
 
-    /** Fixed, because requests inside the window queue in socket buffers, where no limit sees them. */
-    private static final int FLOW_CONTROL_WINDOW_BYTES = 512 << 10;
-
     private final EventLoopGroup ioThreads;
     private final BulkExecutor bulkExecutor;
+
+    /** Reads the token file and continues long waits, neither of which may delay an I/O thread. */
+    private final ScheduledExecutorService timer = new ScheduledThreadPoolExecutor(
+            1, new DefaultThreadFactory("tuvalu-api-timer", true), new ThreadPoolExecutor.DiscardPolicy());
+
     private final Server server;
 
     private PublicServer(
             FrontendSettings settings, Schema schema, PrometheusMeterRegistry metrics, NodeServices services) {
         var address = new InetSocketAddress(settings.host(), settings.port());
         var access = new AccessControl(
-                settings.security().readApiToken(),
+                settings.security(),
                 !address.isUnresolved() && address.getAddress().isLoopbackAddress());
+        bulkExecutor = new BulkExecutor(Math.ceilDiv(settings.ioThreadCount(), 2));
+        var admission = new Admission(settings, access, bulkExecutor);
+        var dataBudget = new ByteBudget("frontend.max_in_flight_size", settings.maxInFlightBytes());
+        Gauge.builder("tuvalu.api.in.flight", () -> dataBudget.getUsedBytes() + admission.uploads.getUsedBytes())
+                .description("The memory of running requests and of partly received bodies")
+                .baseUnit("bytes")
+                .register(metrics);
         IngestService ingest = services.ingest();
         var validator =
                 new RequestValidator(schema, ingest == null ? schema.actionLabels()::keySet : ingest::getActionNames);
-        var operations = new Operations(services, validator, settings.maxInFlightBytes(), metrics);
-        bulkExecutor = new BulkExecutor(Math.ceilDiv(settings.ioThreadCount(), 2));
+        var memory = new RequestMemory(schema);
+        var operations = new Operations(
+                services, validator, memory, new TokenWaits(settings.maxInFlightBytes(), timer), dataBudget, metrics);
         var routes = new HttpRoutes(operations, new JsonRequests(schema, validator), services.admin(), metrics);
-        var dispatcher = new HttpDispatcher(routes, access, bulkExecutor);
+        var grpcServices = new GrpcServices(operations, access, memory.computeMaxMessageBytes());
+        List<ServerServiceDefinition> definitions = grpcServices.createDefinitions();
         var negotiator = new SharedPortNegotiator(
                 settings.security().tls(),
-                pipeline -> HttpConnection.initializePipeline(pipeline, dispatcher, settings.transferTimeout()));
-        var grpcServices = new GrpcServices(operations, access, bulkExecutor);
+                new HttpDispatcher(routes, admission),
+                admission,
+                grpcServices.getSheddableOperations());
         ioThreads = new MultiThreadIoEventLoopGroup(
                 settings.ioThreadCount(),
                 new DefaultThreadFactory("tuvalu-api", true),
                 Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
         server = configureTransport(
                         NettyServerBuilder.forAddress(address, InternalNettyServerCredentials.create(negotiator)))
-                .addServices(grpcServices.createDefinitions())
+                .addServices(definitions)
                 .build();
         grpcServices.updateHealth(false);
         var _ = ioThreads.scheduleWithFixedDelay(
                 () -> grpcServices.updateHealth(services.admin().isReady()), 0, HEALTH_INTERVAL_MILLIS, MILLISECONDS);
+        var _ = timer.scheduleWithFixedDelay(access::reloadTokens, TOKEN_RELOAD_SECONDS, TOKEN_RELOAD_SECONDS, SECONDS);
     }
 
     /** Binds the port and returns once it accepts connections. The services must already be callable. */
@@ -103,11 +123,12 @@ public final class PublicServer implements AutoCloseable {
                 .workerEventLoopGroup(ioThreads)
                 .withOption(ChannelOption.SO_REUSEADDR, true)
                 .directExecutor()
-                .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
-                .addTransportFilter(BacklogInterceptor.TRANSPORT_FILTER)
+                .flowControlWindow(StreamShedder.WINDOW_BYTES)
+                .maxConcurrentCallsPerConnection(GrpcStreams.MAX_STREAMS)
                 // HTTP/1.1 connections never complete the gRPC handshake.
                 .handshakeTimeout(Long.MAX_VALUE, MILLISECONDS)
-                .maxInboundMessageSize(Limits.MAX_REQUEST_BYTES)
+                // Only health and reflection requests reach gRPC's own decoder, which applies this after decompression.
+                .maxInboundMessageSize(GrpcStreams.MAX_SERVICE_REQUEST_BYTES)
                 .keepAliveTime(KEEPALIVE_SECONDS, SECONDS)
                 .permitKeepAliveTime(MIN_CLIENT_KEEPALIVE_SECONDS, SECONDS)
                 .permitKeepAliveWithoutCalls(true);
@@ -115,6 +136,7 @@ public final class PublicServer implements AutoCloseable {
 
     private void stopThreads() {
         bulkExecutor.close();
+        timer.shutdownNow();
         ioThreads.shutdownGracefully(0, SHUTDOWN_GRACE_SECONDS, SECONDS).awaitUninterruptibly();
     }
 }

@@ -2,7 +2,9 @@ package dev.tuvalu.frontend;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.tuvalu.core.security.AnonymousMemory;
 import dev.tuvalu.core.security.TlsSettings;
+import io.grpc.Attributes;
 import io.grpc.netty.GrpcHttp2ConnectionHandler;
 import io.grpc.netty.InternalProtocolNegotiationEvent;
 import io.grpc.netty.InternalProtocolNegotiator;
@@ -20,9 +22,9 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import io.netty.util.AsciiString;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Future;
-import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -35,11 +37,20 @@ final class SharedPortNegotiator implements InternalProtocolNegotiator.ProtocolN
     private static final int HTTP2_PREFIX = 0x50524920;
 
     private final @Nullable SslContext sslContext;
-    private final Consumer<ChannelPipeline> httpInitializer;
+    private final HttpDispatcher dispatcher;
+    private final Admission admission;
+    private final Map<String, Operation<?, ?>> sheddableOperations;
+    private final AnonymousMemory anonymousMemory = new AnonymousMemory();
 
-    SharedPortNegotiator(Optional<TlsSettings> tls, Consumer<ChannelPipeline> httpInitializer) {
+    SharedPortNegotiator(
+            Optional<TlsSettings> tls,
+            HttpDispatcher dispatcher,
+            Admission admission,
+            Map<String, Operation<?, ?>> sheddableOperations) {
         sslContext = tls.map(SharedPortNegotiator::createSslContext).orElse(null);
-        this.httpInitializer = httpInitializer;
+        this.dispatcher = dispatcher;
+        this.admission = admission;
+        this.sheddableOperations = sheddableOperations;
     }
 
     @Override
@@ -85,6 +96,7 @@ final class SharedPortNegotiator implements InternalProtocolNegotiator.ProtocolN
             if (sslContext != null) {
                 context.pipeline().addFirst(sslContext.newHandler(context.alloc()));
             }
+            context.pipeline().addFirst(new ConnectionGuard(context.channel(), anonymousMemory, sslContext != null));
             idleTimer = context.executor()
                     .schedule(() -> HttpConnection.closeConnection(context), HttpConnection.IDLE_NANOS, NANOSECONDS);
         }
@@ -110,16 +122,20 @@ final class SharedPortNegotiator implements InternalProtocolNegotiator.ProtocolN
                 return;
             }
             ChannelPipeline pipeline = context.pipeline();
+            ConnectionGuard guard = pipeline.get(ConnectionGuard.class);
             if (input.getInt(input.readerIndex()) == HTTP2_PREFIX) {
                 pipeline.addAfter(
                         context.name(),
                         null,
                         InternalProtocolNegotiators.serverPlaintext().newHandler(grpcHandler));
-                context.fireUserEventTriggered(InternalProtocolNegotiationEvent.getDefault());
+                var connection = new GrpcStreams(grpcHandler, context.channel(), guard, admission, sheddableOperations);
+                context.fireUserEventTriggered(InternalProtocolNegotiationEvent.withAttributes(
+                        InternalProtocolNegotiationEvent.getDefault(),
+                        Attributes.newBuilder().set(GrpcStreams.KEY, connection).build()));
             } else {
                 // The last handler buffers the writes of gRPC until its handshake ends.
                 pipeline.removeLast();
-                httpInitializer.accept(pipeline);
+                HttpConnection.initializePipeline(pipeline, guard, dispatcher, admission.transferTimeout);
             }
             pipeline.remove(this);
         }

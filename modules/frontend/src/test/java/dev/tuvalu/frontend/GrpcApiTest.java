@@ -2,6 +2,7 @@ package dev.tuvalu.frontend;
 
 import static dev.tuvalu.frontend.ServerFixture.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
@@ -10,6 +11,7 @@ import dev.tuvalu.api.Limits;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.Column;
 import dev.tuvalu.api.v1.DigestRequest;
+import dev.tuvalu.api.v1.IngestGrpc;
 import dev.tuvalu.api.v1.RowsRequest;
 import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.api.v1.SendEventsRequest;
@@ -19,14 +21,17 @@ import dev.tuvalu.client.EventBatchBuilder;
 import dev.tuvalu.client.NodeClient;
 import dev.tuvalu.client.ScoreRequestBuilder;
 import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
 import io.grpc.health.v1.HealthCheckRequest;
 import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
 import io.grpc.health.v1.HealthGrpc;
 import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.reflection.v1.ServerReflectionGrpc;
 import io.grpc.reflection.v1.ServerReflectionRequest;
+import io.grpc.stub.MetadataUtils;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -114,6 +119,25 @@ class GrpcApiTest {
     void acceptsBatchAtTheLimitAndRefusesOneMoreEvent() {
         assertThat(fixture.grpc.sendEvents(createBatch(Limits.MAX_EVENTS))).succeedsWithin(TIMEOUT);
         assertFailure(fixture.grpc.sendEvents(createBatch(Limits.MAX_EVENTS + 1)), ErrorCode.TOO_LARGE, "events:");
+    }
+
+    @Test
+    void decodesCompressedMessagesAndBoundsWhatASmallOneExpandsTo() {
+        var headers = new Metadata();
+        headers.put(
+                Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER),
+                "Bearer " + ServerFixture.API_TOKEN);
+        var ingest = IngestGrpc.newBlockingStub(channel)
+                .withInterceptors(MetadataUtils.newAttachHeadersInterceptor(headers))
+                .withCompression("gzip");
+
+        assertThat(ingest.sendEvents(BATCH).getToken()).isEqualTo(FakeNode.TOKEN);
+        assertThatThrownBy(() -> ingest.sendEvents(createBatch(200_000))).hasMessageContaining("when decompressed");
+        SendEventsRequest emptyColumns = BATCH.toBuilder()
+                .addAllColumns(Collections.nCopies(1_000_000, Column.getDefaultInstance()))
+                .build();
+        assertThatThrownBy(() -> ingest.sendEvents(emptyColumns)).hasMessageContaining("more than 1024 columns");
+        assertThat(fixture.node.requests).containsExactly(BATCH);
     }
 
     @Test

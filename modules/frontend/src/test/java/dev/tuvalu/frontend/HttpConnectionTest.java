@@ -95,6 +95,20 @@ class HttpConnectionTest {
     }
 
     @Test
+    void respondsToEveryCompleteRequestOfAHalfClosedConnection() throws Exception {
+        fixture.node.precondition = new CompletableFuture<>();
+        try (Socket socket = fixture.openSocket(BARRIER_REQUEST.repeat(2) + formatPostHead("/v1/barrier", 2, ""))) {
+            socket.shutdownOutput();
+            waitForRequestCount(1);
+            // Gives the server a round of its event loop in which to see the end of the input.
+            fixture.getPath("/v1/status");
+            fixture.node.precondition.complete(null);
+            assertThat(readUntilClosed(socket).lines().filter(line -> line.equals("HTTP/1.1 200 OK")))
+                    .hasSize(2);
+        }
+    }
+
+    @Test
     void closesAfterHttp10Request() throws Exception {
         try (Socket socket = fixture.openSocket("GET /healthz HTTP/1.0\r\n\r\n")) {
             assertThat(readUntilClosed(socket)).startsWith("HTTP/1.1 200");

@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.client.ClientSettings;
 import dev.tuvalu.client.NodeClient;
+import dev.tuvalu.core.security.SecretFiles;
+import dev.tuvalu.core.security.SecuritySettings;
 import dev.tuvalu.testkit.TestCertificate;
 import java.io.IOException;
 import java.net.URI;
@@ -17,6 +19,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Optional;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.Test;
@@ -28,7 +31,10 @@ class SecurityTest {
 
     @Test
     void requiresTokenForMetricsAndReflectionBeyondLoopback() {
-        var access = new AccessControl(API_TOKEN, false);
+        Path tokenFile = directory.resolve("api-token");
+        SecretFiles.writePrivateFile(tokenFile, API_TOKEN);
+        var access = new AccessControl(
+                new SecuritySettings(Optional.empty(), Optional.of(tokenFile), Optional.empty()), false);
         assertThatThrownBy(() -> access.checkAccess(AccessControl.Level.OPEN_ON_LOOPBACK, null))
                 .isInstanceOf(TuvaluException.class);
         access.checkAccess(AccessControl.Level.OPEN_ON_LOOPBACK, "bearer " + API_TOKEN);

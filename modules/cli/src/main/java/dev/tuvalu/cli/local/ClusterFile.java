@@ -72,6 +72,10 @@ record ClusterFile(int formatVersion, String directory, int basePort, String api
         return new ClusterFile(formatVersion, directory, basePort, apiToken, updated);
     }
 
+    ClusterFile withApiToken(String newApiToken) {
+        return new ClusterFile(formatVersion, directory, basePort, newApiToken, nodes);
+    }
+
     @Override
     public String toString() {
         return "ClusterFile[" + directory + "]";

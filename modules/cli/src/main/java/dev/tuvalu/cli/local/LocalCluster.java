@@ -63,15 +63,23 @@ public final class LocalCluster {
         return directory.root();
     }
 
+    /** Uses the first line of the API token file, and updates {@code cluster.json} if that line has changed. */
     public ClusterEndpoint getEndpoint() throws IOException {
         ClusterFile file = ClusterFile.readFile(directory);
         var security = SecuritySettings.fromConfig(StoredConfig.loadConfig(directory));
+        String apiToken = security.readApiToken();
+        if (!apiToken.equals(file.apiToken())) {
+            directory.runLocked(() -> {
+                ClusterFile.readFile(directory).withApiToken(apiToken).writeFile(directory);
+                return true;
+            });
+        }
         return new ClusterEndpoint(
                 file.nodes().stream()
                         .map(LocalNode::url)
                         .filter(Objects::nonNull)
                         .toList(),
-                file.apiToken(),
+                apiToken,
                 security.tls().map(TlsSettings::createTrustManagerFactory).orElse(null));
     }
 

@@ -6,6 +6,7 @@ import dev.tuvalu.api.v1.ShardStatus;
 import dev.tuvalu.api.v1.StatusResponse;
 import dev.tuvalu.client.ClientSettings;
 import dev.tuvalu.client.NodeClient;
+import dev.tuvalu.core.runtime.EventLoop;
 import java.io.IOException;
 import java.net.Socket;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +24,16 @@ public final class NodeProbe {
         CompletableFuture<StatusResponse> status = client.getStatus();
         status.whenComplete((_, _) -> client.close());
         return status;
+    }
+
+    /** Reports a refused API token as such, because the node is reachable and no retry helps. */
+    public static void throwIfUnauthenticated(String url, Throwable error) {
+        if (EventLoop.unwrapFailure(error) instanceof TuvaluException failure
+                && failure.getCode() == ErrorCode.UNAUTHENTICATED) {
+            throw new TuvaluException(
+                    ErrorCode.UNAUTHENTICATED,
+                    url + " refused the API token; expected a line of its security.api_token_file");
+        }
     }
 
     /** Returns whether the port through which clients use the node accepts connections. */
@@ -44,7 +55,10 @@ public final class NodeProbe {
             return isListening;
         }
         StatusResponse status = fetchStatus(url, settings)
-                .exceptionally(_ -> StatusResponse.getDefaultInstance())
+                .exceptionally(error -> {
+                    throwIfUnauthenticated(url, error);
+                    return StatusResponse.getDefaultInstance();
+                })
                 .join();
         for (ShardStatus shard : status.getShardsList()) {
             if (!status.getReady()

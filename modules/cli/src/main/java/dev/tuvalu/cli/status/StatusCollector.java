@@ -62,6 +62,7 @@ public final class StatusCollector {
                     NodeClient.connect(url, endpoint.createSettingsBuilder().build())) {
                 return client.getTopology().join();
             } catch (CompletionException e) {
+                NodeProbe.throwIfUnauthenticated(url, e);
                 failures.add(String.valueOf(EventLoop.unwrapFailure(e).getMessage()));
             }
         }
@@ -103,6 +104,9 @@ public final class StatusCollector {
                     State reportedState = response.getReady() ? State.READY : State.NOT_READY;
                     return target.createStatus(assumedState == State.DRAINING ? assumedState : reportedState, response);
                 })
-                .exceptionallyCompose(_ -> target.reportState(State.UNREACHABLE));
+                .exceptionallyCompose(error -> {
+                    NodeProbe.throwIfUnauthenticated(url, error);
+                    return target.reportState(State.UNREACHABLE);
+                });
     }
 }

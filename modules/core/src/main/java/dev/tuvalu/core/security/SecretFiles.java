@@ -10,7 +10,9 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
+import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 
 /** Creates and reads files that other users of the machine must not read. */
 public final class SecretFiles {
@@ -31,7 +33,17 @@ public final class SecretFiles {
 
     /** Reads a secret from a private file, without surrounding whitespace. */
     public static String readSecret(Path file) {
-        String secret = readPrivateFile(file);
+        return validateSecret(readPrivateFile(file), file);
+    }
+
+    /** Reads one or more tokens from a private file: one per line, ignoring blank lines and surrounding whitespace. */
+    public static List<String> readTokens(Path file) {
+        return Arrays.stream(readPrivateFile(file).split("\\s*\\R\\s*", -1))
+                .map(token -> validateSecret(token, file))
+                .toList();
+    }
+
+    private static String validateSecret(String secret, Path file) {
         if (secret.length() < MIN_SECRET_CHARACTERS) {
             throw new IllegalArgumentException("The secret in %s has %d characters; the minimum is %d"
                     .formatted(file, secret.length(), MIN_SECRET_CHARACTERS));

@@ -3,13 +3,14 @@ package dev.tuvalu.core.security;
 import com.typesafe.config.Config;
 import com.typesafe.config.ConfigException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 
 /**
  * The locations of a cluster's credentials. It holds no secret, so it is safe to log.
  *
  * @param secretFile the cluster secret, which authenticates every connection between nodes
- * @param apiTokenFile the bearer token of the public interface
+ * @param apiTokenFile the bearer tokens of the public interface, one per line
  * @param tls present when every connection uses TLS
  */
 public record SecuritySettings(Optional<Path> secretFile, Optional<Path> apiTokenFile, Optional<TlsSettings> tls) {
@@ -30,9 +31,14 @@ public record SecuritySettings(Optional<Path> secretFile, Optional<Path> apiToke
         return SecretFiles.readSecret(requirePath(secretFile, SECRET_FILE_KEY));
     }
 
-    /** Reads the API token; fails when its file is not configured or not private. */
+    /** Reads every valid API token; fails when their file is not configured or not private. */
+    public List<String> readApiTokens() {
+        return SecretFiles.readTokens(requirePath(apiTokenFile, API_TOKEN_FILE_KEY));
+    }
+
+    /** Reads the API token that commands use, which is the first. */
     public String readApiToken() {
-        return SecretFiles.readSecret(requirePath(apiTokenFile, API_TOKEN_FILE_KEY));
+        return readApiTokens().getFirst();
     }
 
     static Optional<Path> getOptionalPath(Config config, String key) {

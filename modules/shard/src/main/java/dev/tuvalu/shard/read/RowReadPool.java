@@ -9,6 +9,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 public final class RowReadPool {
     private static final int MAX_IDLE_READS = 64;
 
+    /** A larger buffer would be held by the pool, or by a small request, outside every budget. */
+    private static final int MAX_IDLE_WEIGHTS = 256 << 10;
+
     private final Schema schema;
     private final Deque<RowRead> idleReads = new ConcurrentLinkedDeque<>();
     private final AtomicInteger idleCount = new AtomicInteger();
@@ -29,7 +32,7 @@ public final class RowReadPool {
     }
 
     public void releaseRead(RowRead read) {
-        if (idleCount.get() < MAX_IDLE_READS) {
+        if (idleCount.get() < MAX_IDLE_READS && read.getRows().getWeights().length <= MAX_IDLE_WEIGHTS) {
             idleCount.incrementAndGet();
             idleReads.addFirst(read);
         }

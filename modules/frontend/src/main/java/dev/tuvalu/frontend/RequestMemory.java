@@ -1,0 +1,51 @@
+package dev.tuvalu.frontend;
+
+import dev.tuvalu.api.v1.Column;
+import dev.tuvalu.api.v1.RowsRequest;
+import dev.tuvalu.api.v1.ScoreRequest;
+import dev.tuvalu.api.v1.SendEventsRequest;
+import dev.tuvalu.core.data.RequestLimits;
+import dev.tuvalu.core.data.Schema;
+
+/** Estimates the memory that a valid request takes beside its body, from its decoding until its response is sent. */
+record RequestMemory(Schema schema) {
+    /** The decoded ID, and a read's key, hash, shard, index and presence flag. */
+    private static final int KEY_BYTES = 40;
+
+    /** The floats of a response are in a list that grows by half, and then in the serialized message. */
+    private static final int RESPONSE_WEIGHT_BYTES = 14;
+
+    /** Above the batch_id, token and names of any valid request. */
+    private static final int MAX_TEXT_BYTES = 1 << 20;
+
+    /** Returns a size that no valid gRPC message exceeds, even with unpacked IDs. */
+    int computeMaxMessageBytes() {
+        RequestLimits limits = RequestLimits.fromSchema(schema);
+        int maxIdCount = Math.max(limits.maxEvents() * schema.getFeatureCount(), limits.maxRowIds());
+        return maxIdCount * (Byte.BYTES + Long.BYTES) + MAX_TEXT_BYTES;
+    }
+
+    /** The stored form of the batch is not included, because ingest.max_pending bounds it. */
+    static long estimateEvents(SendEventsRequest request) {
+        return request.getSerializedSize();
+    }
+
+    long estimateScore(ScoreRequest request) {
+        long idCount = 0;
+        for (Column column : request.getColumnsList()) {
+            idCount += column.getIdsCount();
+        }
+        return idCount * computeReadBytes();
+    }
+
+    /** JSON is encoded into chunks, which are then joined. */
+    long estimateRows(RowsRequest request, boolean isJson) {
+        long responseBytes = (schema.dimension() + 1L) * RESPONSE_WEIGHT_BYTES
+                + (isJson ? 2 * RequestLimits.computeMaxJsonRowBytes(schema) : 0);
+        return request.getIdsCount() * (computeReadBytes() + responseBytes);
+    }
+
+    private int computeReadBytes() {
+        return KEY_BYTES + (schema.dimension() + 1) * Short.BYTES;
+    }
+}
