@@ -18,6 +18,11 @@
   <dependencies>
     <dependency>
       <groupId>dev.tuvalu</groupId>
+      <artifactId>tuvalu-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.tuvalu</groupId>
       <artifactId>tuvalu-table</artifactId>
       <version>${project.version}</version>
     </dependency>
@@ -45,6 +50,10 @@
       <groupId>org.openjdk.jmh</groupId>
       <artifactId>jmh-core</artifactId>
       <version>${jmh.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.hdrhistogram</groupId>
+      <artifactId>HdrHistogram</artifactId>
     </dependency>
   </dependencies>
 
