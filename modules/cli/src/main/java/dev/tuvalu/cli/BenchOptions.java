@@ -7,12 +7,15 @@ import dev.tuvalu.workload.TrafficMix;
 import dev.tuvalu.workload.TrafficMix.Popularity;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options that all generators of one benchmark run share. Rates are totals over the generators. */
 final class BenchOptions {
+    private static final double DEFAULT_UNIFORM_SHARE = 0.005;
+
     @Option(names = "--rows", paramLabel = "N", description = "Users, clips and authors to preload.")
     private long rows = 1_000_000;
 
@@ -34,8 +37,15 @@ final class BenchOptions {
     @Option(names = "--candidates", paramLabel = "N", description = "Candidates per scoring request.")
     private int candidates = 200;
 
-    @Option(names = "--popularity", paramLabel = "NAME", description = "zipf, uniform or shifting.")
+    @Option(names = "--popularity", paramLabel = "NAME", description = "zipf, uniform, shifting or active-set.")
     private Popularity popularity = Popularity.ZIPF;
+
+    @Option(
+            names = "--uniform-share",
+            paramLabel = "F",
+            description = "With active-set: the fraction of IDs that are uniform over all rows. Without it: "
+                    + DEFAULT_UNIFORM_SHARE + ".")
+    private @Nullable Double uniformShare;
 
     @Option(
             names = "--viral-rate",
@@ -97,10 +107,16 @@ final class BenchOptions {
                 runId != null || generatorCount == 1,
                 "--generator-count is %s, which requires --run-id",
                 generatorCount);
+        checkArgument(
+                uniformShare == null || popularity == Popularity.ACTIVE_SET,
+                "--popularity is %s, but --uniform-share requires active-set",
+                popularity);
         var mix = new TrafficMix(
                 popularity,
                 computeShare("--viral-rate", viralRate, TrafficMix.PEAK.viralShare()),
-                computeShare("--new-id-rate", newIdRate, TrafficMix.PEAK.newIdShare()));
+                computeShare("--new-id-rate", newIdRate, TrafficMix.PEAK.newIdShare()),
+                Objects.requireNonNullElse(
+                        uniformShare, popularity == Popularity.ACTIVE_SET ? DEFAULT_UNIFORM_SHARE : 0));
         return new BenchSettings(
                 runId == null ? UUID.randomUUID().toString() : runId,
                 generatorCount,

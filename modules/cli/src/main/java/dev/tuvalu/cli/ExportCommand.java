@@ -101,7 +101,8 @@ final class ExportCommand extends Subcommand {
     /** Only the state "serving" proves that a copy is within {@code serving.max_lag} of its owner. */
     private static Topology.Node selectReplica(GrpcConnection connection, int shard) {
         List<ShardCopies.Copy> copies = ShardCopies.fetchCopies(connection).byShard().get(shard).stream()
-                .filter(copy -> copy.status().getState().equals("serving"))
+                .filter(copy -> copy.status().getState().equals("serving")
+                        && !copy.node().getScorer())
                 .toList();
         Calls.checkAvailable(!copies.isEmpty(), "No replica serves shard %d", shard);
         return copies.get(ThreadLocalRandom.current().nextInt(copies.size())).node();

@@ -30,6 +30,8 @@ record ResolvedTopology(
         Predicate<Topology.Node> isReady = node -> node.getReady() && !node.getDraining();
         Predicate<Topology.Node> isIngest = node -> node.getRole().equals("ingest");
         Predicate<Topology.Node> isReplica = node -> node.getRole().equals("replica");
+        Predicate<Topology.Node> isScorer = Topology.Node::getScorer;
+        Predicate<Topology.Node> receivesReads = nodes.stream().anyMatch(isScorer.and(isReady)) ? isScorer : isReplica;
         // The controller takes every partition from a slow ingest node, which would delay forwarded batches as well.
         Predicate<Topology.Node> isLeader =
                 node -> topology.getPartitionLeadersList().contains(node.getName());
@@ -41,7 +43,7 @@ record ResolvedTopology(
                 topology,
                 endpointsByName,
                 new EndpointGroup(runtime, selectNodes.apply(isLeader.and(isReady)), selectNodes.apply(isIngest)),
-                new EndpointGroup(runtime, selectNodes.apply(isReplica.and(isReady)), selectNodes.apply(isReplica)),
+                new EndpointGroup(runtime, selectNodes.apply(receivesReads.and(isReady)), selectNodes.apply(isReplica)),
                 new EndpointGroup(runtime, selectNodes.apply(isReady), membersAndSeeds));
     }
 

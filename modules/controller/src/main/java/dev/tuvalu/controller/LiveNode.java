@@ -33,6 +33,10 @@ final class LiveNode {
         return member.getName();
     }
 
+    boolean isScorer() {
+        return member.getScorer();
+    }
+
     boolean isSlow() {
         return slow;
     }

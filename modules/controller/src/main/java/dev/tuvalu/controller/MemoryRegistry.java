@@ -1,6 +1,5 @@
 package dev.tuvalu.controller;
 
-import com.google.common.collect.Lists;
 import dev.tuvalu.controller.proto.NodeMemory;
 import dev.tuvalu.core.proto.Role;
 import java.time.Duration;
@@ -28,7 +27,11 @@ final class MemoryRegistry {
         Map<String, NodeMemory> registered = new TreeMap<>();
         previous.forEach(node -> registered.put(node.getName(), node));
         liveNodes.forEach(node -> node.getReport().getRemovedMembersList().forEach(registered::remove));
-        List<NodeMemory> reported = Lists.transform(liveNodes, MemoryRegistry::describeNode).stream()
+        // A scorer stores as many rows as fit, and therefore limits nothing.
+        liveNodes.stream().filter(LiveNode::isScorer).map(LiveNode::getName).forEach(registered::remove);
+        List<NodeMemory> reported = liveNodes.stream()
+                .filter(node -> !node.isScorer())
+                .map(MemoryRegistry::describeNode)
                 .filter(node -> node.getRole() == Role.TRAINER || node.getRole() == Role.REPLICA)
                 .toList();
         Set<String> activeNames = reported.stream()

@@ -54,6 +54,7 @@ record PlacementPlanner(ControllerSettings settings, int shardCount, int partiti
                 .setVersion(previous.getVersion())
                 .setController(observation.controller())
                 .setReplicaShardBytes(settings.servingCopies() > 0 ? memory.shardBytes() : 0)
+                .setActiveRowLimit(replicas.findActiveRowLimit())
                 .setCapacityError(replicas.getCapacityError());
         for (LiveNode node : observation.nodes()) {
             placement.addMembers(node.getMember().toBuilder()

@@ -22,6 +22,7 @@ record ReplicaMemory(int shardCount, long shardBytes) {
     /** Uses the largest reported size. The previous one remains while no node has a complete copy, as after a restart. */
     static ReplicaMemory estimateFromReports(List<LiveNode> nodes, int shardCount, long previousShardBytes) {
         long reportedBytes = nodes.stream()
+                .filter(node -> !node.isScorer())
                 .mapToLong(node -> node.getReport().getReplicaShardBytes())
                 .max()
                 .orElse(0);

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Decides which replicas hold each shard, and which of them their peers may read.
@@ -29,12 +30,15 @@ import java.util.function.Predicate;
  * <p>Those retained copies take memory too, so a replica starts loading a shard of its share only when it fits beside
  * them. Meanwhile it gives up each retained copy that some share's replica has loaded, so that two full replicas do not
  * wait for each other.
+ *
+ * <p>Scorers have no share. They follow every shard, and are spread over the serving groups whose holders they prefer.
  */
 final class ReplicaPlanner {
     /** The replicas that hold a shard, in order of name, and those of them that are offered to peers once loaded. */
     record ShardReplicas(List<LiveNode> holders, List<LiveNode> offered) {}
 
     private final List<LiveNode> replicas;
+    private final List<LiveNode> scorers;
     private final NodePool pool;
     private final boolean partitioned;
     private final int denseShard;
@@ -46,11 +50,13 @@ final class ReplicaPlanner {
 
     ReplicaPlanner(
             Plan previous,
-            List<LiveNode> replicas,
+            List<LiveNode> replicasAndScorers,
             Set<String> reserved,
             ControllerSettings settings,
             ReplicaMemory memory) {
-        this.replicas = replicas;
+        this.replicas =
+                replicasAndScorers.stream().filter(node -> !node.isScorer()).toList();
+        this.scorers = replicasAndScorers.stream().filter(LiveNode::isScorer).toList();
         this.partitioned = settings.servingCopies() > 0;
         this.denseShard = memory.shardCount();
         this.memory = memory;
@@ -58,17 +64,19 @@ final class ReplicaPlanner {
         previous.placement().getShardsList().stream()
                 .limit(1)
                 .forEach(shard -> assigned.addAll(shard.getReplicasList()));
+        var previousView = new ClusterView(previous.placement());
+        assigned.removeIf(previousView::isScorer);
         this.pool = NodePool.classifyNodes(replicas, Set.of(), assigned, settings);
         this.result = partitioned
                 ? new SharePlanner(pool, settings, memory).assignShares(previous.shares(), reserved)
                 : new SharePlanner.Result(List.of(), "");
-        var previousView = new ClusterView(previous.placement());
         for (ServingShare share : result.shares()) {
             deferLoads(share, previousView);
             servingGroups.put(share.getReplica(), share.getServingGroup());
             share.getShardsList().forEach(shard -> shareHolders.put(shard, share.getReplica()));
         }
         assignRemainingGroups(previous.placement().getMembersList());
+        assignScorerGroups();
     }
 
     List<ServingShare> getShares() {
@@ -83,7 +91,32 @@ final class ReplicaPlanner {
         return servingGroups.getOrDefault(name, 0);
     }
 
+    /** Returns the number of rows per segment that every scorer with an active set stores, or 0 without one. */
+    int findActiveRowLimit() {
+        return scorers.stream()
+                .mapToInt(scorer -> scorer.getMember().getActiveRowLimit())
+                .filter(limit -> limit > 0)
+                .min()
+                .orElse(0);
+    }
+
     ShardReplicas assignShard(int shard, ShardAssignment previous) {
+        ShardReplicas holders = assignHolders(shard, previous);
+        List<LiveNode> following = scorers.stream()
+                .filter(scorer -> shard == denseShard || scorer.getMember().getActiveRowLimit() > 0)
+                .toList();
+        return new ShardReplicas(
+                Stream.concat(holders.holders().stream(), following.stream())
+                        .sorted(Comparator.comparing(LiveNode::getName))
+                        .toList(),
+                Stream.concat(
+                                holders.offered().stream(),
+                                following.stream()
+                                        .filter(scorer -> !scorer.getMember().getDraining()))
+                        .toList());
+    }
+
+    private ShardReplicas assignHolders(int shard, ShardAssignment previous) {
         if (!partitioned || shard == denseShard) {
             Predicate<LiveNode> isStaying = replica -> !replica.getMember().getDraining();
             boolean isReplaced = replicas.stream().anyMatch(isStaying.and(replica -> replica.hasLoaded(shard)));
@@ -135,11 +168,24 @@ final class ReplicaPlanner {
                         .set(shard));
     }
 
+    private void assignScorerGroups() {
+        int[] groups = replicas.stream()
+                .mapToInt(replica -> getServingGroup(replica.getName()))
+                .distinct()
+                .sorted()
+                .toArray();
+        for (int index = 0; index < scorers.size() && groups.length > 0; index++) {
+            servingGroups.put(scorers.get(index).getName(), groups[index % groups.length]);
+        }
+    }
+
     /** A replica without a share keeps its group. When it holds every shard, that group has no other member. */
     private void assignRemainingGroups(List<Member> previousMembers) {
         var usedGroups = new BitSet();
         for (Member member : previousMembers) {
-            if (member.getRole() == Role.REPLICA && (partitioned || !usedGroups.get(member.getServingGroup()))) {
+            if (member.getRole() == Role.REPLICA
+                    && !member.getScorer()
+                    && (partitioned || !usedGroups.get(member.getServingGroup()))) {
                 servingGroups.putIfAbsent(member.getName(), member.getServingGroup());
                 usedGroups.set(member.getServingGroup());
             }

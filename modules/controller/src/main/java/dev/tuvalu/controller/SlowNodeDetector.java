@@ -7,7 +7,7 @@ import dev.tuvalu.core.cluster.PeerHealth;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.Role;
 import java.time.Duration;
-import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -15,15 +15,21 @@ import java.util.TreeSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Compares the delay that each node reports with those of the other nodes of its role. */
+/** Compares the delay that each node reports with those of the other nodes of its role. Scorers count as a role. */
 final class SlowNodeDetector {
     private static final Logger LOGGER = LoggerFactory.getLogger(SlowNodeDetector.class);
 
     /** Machines that need a longer failure timeout also have larger delays while they are healthy. */
     private static final int FAILURE_TIMEOUT_PER_EXCESS_DELAY = 60;
 
+    private record PeerGroup(Role role, boolean isScorer) {
+        PeerGroup(Member member) {
+            this(member.getRole(), member.getScorer());
+        }
+    }
+
     private final Duration minExcessDelay;
-    private final Map<Role, PeerHealth<String>> healthByRole = new EnumMap<>(Role.class);
+    private final Map<PeerGroup, PeerHealth<String>> healthByGroup = new HashMap<>();
     private Set<String> slowNames = Set.of();
 
     SlowNodeDetector(Duration failureTimeout) {
@@ -34,15 +40,15 @@ final class SlowNodeDetector {
     void recordHeartbeat(HeartbeatRequest heartbeat, long nowNanos) {
         if (heartbeat.getReport().getReady()) {
             Member member = heartbeat.getMember();
-            getHealth(member.getRole()).recordDelay(member.getName(), heartbeat.getDelayNanos(), nowNanos);
+            getHealth(new PeerGroup(member)).recordDelay(member.getName(), heartbeat.getDelayNanos(), nowNanos);
         }
     }
 
     /** Returns the names of the slow nodes among the live {@code nodes}. */
     Set<String> findSlowNodes(List<LiveNode> nodes, long nowNanos) {
         var found = new TreeSet<String>();
-        Multimaps.index(nodes, node -> node.getMember().getRole()).asMap().forEach((role, peers) -> {
-            PeerHealth<String> health = getHealth(role);
+        Multimaps.index(nodes, node -> new PeerGroup(node.getMember())).asMap().forEach((group, peers) -> {
+            PeerHealth<String> health = getHealth(group);
             for (String name : health.updateQuarantines(
                     peers.stream().map(LiveNode::getName).toList(), nowNanos)) {
                 found.add(name);
@@ -59,7 +65,7 @@ final class SlowNodeDetector {
         return found;
     }
 
-    private PeerHealth<String> getHealth(Role role) {
-        return healthByRole.computeIfAbsent(role, _ -> new PeerHealth<>(minExcessDelay));
+    private PeerHealth<String> getHealth(PeerGroup group) {
+        return healthByGroup.computeIfAbsent(group, _ -> new PeerHealth<>(minExcessDelay));
     }
 }

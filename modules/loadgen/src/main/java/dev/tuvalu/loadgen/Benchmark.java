@@ -10,6 +10,7 @@ import dev.tuvalu.loadgen.audit.AuditLedger;
 import dev.tuvalu.loadgen.audit.AuditSample;
 import dev.tuvalu.loadgen.audit.CounterReader;
 import dev.tuvalu.loadgen.audit.DigestVerifier;
+import dev.tuvalu.loadgen.audit.Visibility;
 import dev.tuvalu.loadgen.connection.Calls;
 import dev.tuvalu.loadgen.connection.ClusterConnection;
 import dev.tuvalu.loadgen.load.LoadContext;
@@ -22,6 +23,7 @@ import dev.tuvalu.loadgen.report.NodeUsage;
 import dev.tuvalu.loadgen.report.PartialReport;
 import dev.tuvalu.loadgen.report.TimedInterval;
 import dev.tuvalu.workload.Population;
+import dev.tuvalu.workload.TrafficMix;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -74,6 +76,13 @@ public final class Benchmark {
         if (!skipPreload && !preloader.isLoaded()) {
             preloader.sendEvents(progress);
         }
+        if (!skipPreload && settings.mix().popularity() == TrafficMix.Popularity.ACTIVE_SET) {
+            // A backlog of the preload would be trained, together with these events, faster than rows are activated.
+            rendezvous.announcePhase(Phase.ALLOCATED);
+            rendezvous.waitForPhase(Phase.ALLOCATED, settings.generatorCount(), PRELOAD_TIMEOUT);
+            new Visibility(connection).waitForAcknowledgedEvents(PRELOAD_TIMEOUT);
+            preloader.activateRows(progress);
+        }
         rendezvous.announcePhase(Phase.PRELOADED);
         progress.accept("Waiting until the preload of every generator is trained");
         if (generatorIndex > 0) {
@@ -111,7 +120,10 @@ public final class Benchmark {
                 generatorIndex);
     }
 
-    /** Every replica that the test does not fault is healthy, so one that lags must not drop out of the measurement. */
+    /**
+     * Returns the healthy replicas that receive requests. Every replica that the test does not fault is healthy, so one that
+     * lags must not drop out of the measurement.
+     */
     private List<Topology.Node> waitForHealthyReplicas() {
         return Calls.retryUntilSuccess(PRELOAD_TIMEOUT, () -> {
             List<Topology.Node> replicas = connection.getTopology().getNodesList().stream()
@@ -120,7 +132,9 @@ public final class Benchmark {
                     .toList();
             Calls.checkAvailable(!replicas.isEmpty(), "No replica is alive, apart from %s", settings.faultedNodes());
             replicas.forEach(node -> Calls.checkAvailable(node.getReady(), "%s is not ready", node.getName()));
-            return replicas;
+            List<Topology.Node> scorers =
+                    replicas.stream().filter(Topology.Node::getScorer).toList();
+            return scorers.isEmpty() ? replicas : scorers;
         });
     }
 

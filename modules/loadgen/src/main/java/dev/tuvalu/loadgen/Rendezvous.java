@@ -21,6 +21,8 @@ import java.util.stream.IntStream;
  */
 final class Rendezvous {
     enum Phase {
+        /** With an active set: the generator's rows are allocated, and it waits for the others before it activates any. */
+        ALLOCATED,
         /** The generator's preload is acknowledged, and it sends nothing until generator 0 announces the start. */
         PRELOADED,
         /** Generator 0 has read the audit's initial counts. */

@@ -39,6 +39,10 @@ final class ColdReplicaGate {
 
     private boolean isReadyPeer(ClusterView view, String holder) {
         Member member = view.findMember(holder);
-        return member != null && member.getRole() == Role.REPLICA && member.getReady() && !holder.equals(name);
+        return member != null
+                && member.getRole() == Role.REPLICA
+                && !member.getScorer()
+                && member.getReady()
+                && !holder.equals(name);
     }
 }

@@ -74,7 +74,8 @@ record NodeAdmin(
                     .setRole(formatRole(member.getRole()))
                     .setUrl(member.getUrl())
                     .setReady(member.getReady())
-                    .setDraining(member.getDraining()));
+                    .setDraining(member.getDraining())
+                    .setScorer(member.getScorer()));
         }
         for (int partition = 0; partition < schema.partitionCount(); partition++) {
             topology.addPartitionLeaders(view.getPartition(partition).getLeader());

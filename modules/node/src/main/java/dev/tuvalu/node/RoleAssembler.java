@@ -19,6 +19,7 @@ import dev.tuvalu.monitoring.NodeSampler;
 import dev.tuvalu.monitoring.OverviewCollector;
 import dev.tuvalu.node.proto.FixedSettings;
 import dev.tuvalu.serving.ReplicaNode;
+import dev.tuvalu.serving.ScorerSettings;
 import dev.tuvalu.shard.CapacityReporter;
 import dev.tuvalu.shard.ShardStore;
 import dev.tuvalu.table.TableMemory;
@@ -47,7 +48,9 @@ public final class RoleAssembler {
         this.unboundContext = unboundContext;
         this.transport = new ClusterTransport(unboundContext.transport());
         this.context = unboundContext.withTransport(transport);
-        this.self = self;
+        this.self = self.getRole() == Role.REPLICA
+                ? ScorerSettings.fromContext(context).describeMember(self)
+                : self;
         this.coordinators = coordinators;
         this.cluster = new Cluster(transport);
     }

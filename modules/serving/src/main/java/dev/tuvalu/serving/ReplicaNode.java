@@ -7,6 +7,7 @@ import dev.tuvalu.core.proto.NodeReport;
 import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.core.service.RowService;
 import dev.tuvalu.shard.ShardCopy;
+import dev.tuvalu.shard.ShardSnapshot;
 import dev.tuvalu.shard.ShardStore;
 import dev.tuvalu.shard.read.FreshnessProof;
 import dev.tuvalu.shard.read.ShardReader;
@@ -39,6 +40,7 @@ public final class ReplicaNode {
     private final NodeContext context;
     private final Cluster cluster;
     private final Supplier<ServingSettings> settings;
+    private final ScorerSettings scorerSettings;
     private final ShardStore store;
     private final ShardReader reader;
     private final ReplicaService service;
@@ -54,7 +56,8 @@ public final class ReplicaNode {
         this.shardCount = context.schema().getDenseShard() + 1;
 
         this.peersByShard = Collections.nCopies(shardCount, List.of());
-        this.store = new ShardStore(context, memory, false);
+        this.scorerSettings = ScorerSettings.fromContext(context);
+        this.store = new ShardStore(context, memory, false, scorerSettings.activeRowLimit());
         this.reader = new ShardReader(context, cluster, store, shard -> peersByShard.get(shard), this::expectVersion);
         this.service = new ReplicaService(context, reader);
     }
@@ -105,11 +108,22 @@ public final class ReplicaNode {
     }
 
     private boolean isShardReady(int shard) {
-        return reader.hasFloor(shard)
-                && (reader.hasProvedCopy(shard)
-                        ? !reader.hasLaggingCopy(shard)
-                        : settings.get().isPartitioned()
-                                && !peersByShard.get(shard).isEmpty());
+        if (!reader.hasFloor(shard)) {
+            return false;
+        }
+        boolean hasPeer = !peersByShard.get(shard).isEmpty();
+        if (reader.hasProvedCopy(shard)) {
+            return !reader.hasLaggingCopy(shard) && (hasPeer || !hasDormantRows(shard));
+        }
+        return hasPeer
+                && (scorerSettings.isScorer()
+                        ? scorerSettings.activeRowLimit() == 0
+                        : settings.get().isPartitioned());
+    }
+
+    private boolean hasDormantRows(int shard) {
+        ShardSnapshot snapshot = store.findSnapshot(shard);
+        return snapshot != null && snapshot.table() != null && snapshot.table().hasDormantRows();
     }
 
     private void applyPlacement() {

@@ -4,15 +4,18 @@ import dev.tuvalu.core.cluster.ClusterView;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.ShardAssignment;
 import dev.tuvalu.shard.replication.FollowRoute;
+import dev.tuvalu.table.ShardTable;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 
 /** Derives from a placement where one replica gets steps, segments and rows. Every replica derives the same trees. */
 final class Routes {
@@ -29,8 +32,9 @@ final class Routes {
     FollowRoute findRoute(int shard) {
         ShardAssignment assignment = view.getShard(shard);
         List<String> holders = listHolders(shard);
-        List<String> peers =
-                holders.stream().filter(holder -> !holder.equals(self)).toList();
+        List<String> peers = holders.stream()
+                .filter(holder -> !holder.equals(self) && getActiveRowLimit(holder) >= getActiveRowLimit(self))
+                .toList();
         return new FollowRoute(
                 assignment.getOwner(),
                 listSources(shard, assignment, holders),
@@ -38,7 +42,7 @@ final class Routes {
     }
 
     /**
-     * Lists the other replicas with a complete copy: ready ones first, then those that are not slow, then those of the nearest serving group first.
+     * Lists the other replicas with all rows of the shard: ready ones first, then those that are not slow, then those of the nearest serving group first.
      */
     List<String> listPeers(int shard) {
         Member member = view.findMember(self);
@@ -47,6 +51,7 @@ final class Routes {
                 .filter(holder -> !holder.equals(self))
                 .map(view::findMember)
                 .filter(Objects::nonNull)
+                .filter(peer -> !peer.getScorer())
                 .sorted(Comparator.comparing((Member peer) -> !peer.getReady())
                         .thenComparing(Member::getSlow)
                         .thenComparingLong(peer -> Integer.toUnsignedLong(peer.getServingGroup() - ownGroup)))
@@ -59,7 +64,7 @@ final class Routes {
      * own children, because it could not serve every replica.
      */
     private List<String> listSources(int shard, ShardAssignment assignment, List<String> holders) {
-        List<String> positions = rotateForShard(assignment.getReplicasList(), shard);
+        List<String> positions = orderReplicas(assignment.getReplicasList(), shard);
         String owner = assignment.getOwner();
         int fanout = relayFanout == 0 ? Math.max(1, positions.size()) : relayFanout;
         var tree = RelayTree.createTree(shard, countSparseShards(), positions.size(), fanout);
@@ -100,10 +105,23 @@ final class Routes {
         }
     }
 
+    /** Holders precede scorers, so that a holder normally has a step before a scorer requests rows at its version. */
+    private List<String> orderReplicas(List<String> replicas, int shard) {
+        Map<Boolean, List<String>> byIsScorer = replicas.stream().collect(Collectors.partitioningBy(view::isScorer));
+        List<String> positions = rotateForShard(byIsScorer.getOrDefault(false, List.of()), shard);
+        positions.addAll(rotateForShard(byIsScorer.getOrDefault(true, List.of()), shard));
+        return positions;
+    }
+
     private List<String> rotateForShard(List<String> replicas, int shard) {
         var rotated = new ArrayList<>(replicas);
         Collections.rotate(rotated, -RelayTree.findFirstIndex(shard, countSparseShards(), rotated.size()));
         return rotated;
+    }
+
+    private int getActiveRowLimit(String replica) {
+        Member member = view.findMember(replica);
+        return member != null && member.getScorer() ? member.getActiveRowLimit() : ShardTable.ALL_ROWS;
     }
 
     /** The dense shard's steps are too small to count as relay work. */

@@ -66,7 +66,7 @@ public final class DenseState implements ShardState {
     }
 
     @Override
-    public ByteString exportSegment(int segment, boolean withOptimizer) {
+    public ByteString exportSegment(int segment, boolean withOptimizer, int activeRowLimit) {
         return DenseSegment.newBuilder()
                 .setVersion(version)
                 .setNetwork(encodedNetwork)
@@ -82,7 +82,7 @@ public final class DenseState implements ShardState {
     }
 
     @Override
-    public SegmentDigest digestSegment(int segment) {
+    public SegmentDigest digestSegment(int segment, int activeRowLimit) {
         return new SegmentDigest(hashBytes(encodedNetwork), hashBytes(trainingState), 0);
     }
 

@@ -15,15 +15,17 @@ final class DigestJob {
 
     private final long startVersion;
     private final boolean withOptimizer;
+    private final int activeRowLimit;
     private final CompletableFuture<DigestResponse> result;
     private int nextSegment;
     private long rowDigest;
     private long optimizerDigest;
     private long rowCount;
 
-    DigestJob(long startVersion, boolean withOptimizer, CompletableFuture<DigestResponse> result) {
+    DigestJob(long startVersion, boolean withOptimizer, int activeRowLimit, CompletableFuture<DigestResponse> result) {
         this.startVersion = startVersion;
         this.withOptimizer = withOptimizer;
+        this.activeRowLimit = activeRowLimit;
         this.result = result;
     }
 
@@ -34,7 +36,7 @@ final class DigestJob {
         }
         int endSegment = Math.min(nextSegment + SEGMENTS_PER_VERSION, state.getSegmentCount());
         for (; nextSegment < endSegment; nextSegment++) {
-            SegmentDigest digest = state.digestSegment(nextSegment);
+            SegmentDigest digest = state.digestSegment(nextSegment, activeRowLimit);
             rowDigest = rowDigest * 31 + digest.rowDigest();
             optimizerDigest = optimizerDigest * 31 + digest.optimizerDigest();
             rowCount += digest.rowCount();

@@ -8,6 +8,7 @@ import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.log.EntryWindow;
 import dev.tuvalu.shard.proto.SegmentChunk;
 import dev.tuvalu.shard.proto.Step;
+import dev.tuvalu.table.ShardTable;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -108,6 +109,10 @@ public final class ShardCopy {
         return stateFactory.hasOptimizerState();
     }
 
+    public int getActiveRowLimit() {
+        return stateFactory.activeRowLimit();
+    }
+
     /** Returns the latest snapshot, or null unless the copy is complete. */
     public @Nullable ShardSnapshot getSnapshot() {
         return snapshot;
@@ -115,6 +120,12 @@ public final class ShardCopy {
 
     public boolean isComplete() {
         return snapshot != null;
+    }
+
+    /** Returns whether the copy is complete and stores the first {@code activeRowLimit} rows of each segment. */
+    public boolean coversRows(int activeRowLimit) {
+        ShardSnapshot current = snapshot;
+        return current != null && (current.table() == null || current.table().coversRows(activeRowLimit));
     }
 
     public boolean isUnset() {
@@ -173,11 +184,16 @@ public final class ShardCopy {
 
     /** Exports segments from {@code firstSegment}, up to {@code endSegment} or until the chunk is full. */
     public SegmentChunk exportChunk(int firstSegment, int endSegment, boolean withOptimizer) {
+        return exportChunk(firstSegment, endSegment, withOptimizer, ShardTable.ALL_ROWS);
+    }
+
+    /** Exports only the first {@code activeRowLimit} rows of each segment. */
+    public SegmentChunk exportChunk(int firstSegment, int endSegment, boolean withOptimizer, int activeRowLimit) {
         var chunk =
                 SegmentChunk.newBuilder().setFormatVersion(ShardFormat.VERSION).setFirstSegment(firstSegment);
         long sizeBytes = 0;
         for (int segment = firstSegment; segment < endSegment && sizeBytes < CHUNK_BYTES; segment++) {
-            ByteString bytes = getState().exportSegment(segment, withOptimizer);
+            ByteString bytes = getState().exportSegment(segment, withOptimizer, activeRowLimit);
             chunk.addSegments(bytes);
             sizeBytes += bytes.size();
         }

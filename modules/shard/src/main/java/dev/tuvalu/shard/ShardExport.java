@@ -6,6 +6,7 @@ import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.ExportShardRequest;
 import dev.tuvalu.api.v1.ExportShardResponse;
 import dev.tuvalu.shard.ShardCopy.TimedStep;
+import dev.tuvalu.table.ShardTable;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -31,7 +32,7 @@ public final class ShardExport {
     }
 
     private static ExportShardResponse buildPart(ShardCopy copy, ExportShardRequest request) {
-        if (!copy.isComplete()) {
+        if (!copy.coversRows(ShardTable.ALL_ROWS)) {
             throw new TuvaluException(ErrorCode.UNAVAILABLE, "No complete copy: shard=" + copy.getShard());
         }
         int segmentCount = copy.getState().getSegmentCount();

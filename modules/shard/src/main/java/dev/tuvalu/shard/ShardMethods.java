@@ -8,6 +8,8 @@ import dev.tuvalu.shard.proto.FollowRequest;
 import dev.tuvalu.shard.proto.GetShardHeadsRequest;
 import dev.tuvalu.shard.proto.GetShardHeadsResponse;
 import dev.tuvalu.shard.proto.LagReport;
+import dev.tuvalu.shard.proto.ReadBatchRequest;
+import dev.tuvalu.shard.proto.ReadBatchResponse;
 import dev.tuvalu.shard.proto.ReadRowsRequest;
 import dev.tuvalu.shard.proto.ReadRowsResponse;
 import dev.tuvalu.shard.proto.ReadStepsRequest;
@@ -41,6 +43,9 @@ public final class ShardMethods {
 
     public static final RpcMethod<ReadRowsRequest, ReadRowsResponse> READ_ROWS =
             new RpcMethod<>("ReadRows", ReadRowsRequest.parser(), ReadRowsResponse.parser(), TrafficClass.CONTROL);
+
+    public static final RpcMethod<ReadBatchRequest, ReadBatchResponse> READ_BATCH =
+            new RpcMethod<>("ReadBatch", ReadBatchRequest.parser(), ReadBatchResponse.parser(), TrafficClass.CONTROL);
 
     private ShardMethods() {}
 }

@@ -23,11 +23,11 @@ public sealed interface ShardState permits SparseState, DenseState {
 
     void applyStep(Step step);
 
-    ByteString exportSegment(int segment, boolean withOptimizer);
+    ByteString exportSegment(int segment, boolean withOptimizer, int activeRowLimit);
 
     void importSegment(ByteString segment);
 
-    SegmentDigest digestSegment(int segment);
+    SegmentDigest digestSegment(int segment, int activeRowLimit);
 
     long getRowCount();
 

@@ -9,7 +9,11 @@ import java.util.function.Function;
 
 /** Creates the states of one node's copies. */
 record ShardStateFactory(
-        int denseShard, TableLayout layout, TableMemory memory, Function<ByteString, DenseNetwork> networkDecoder) {
+        int denseShard,
+        TableLayout layout,
+        int activeRowLimit,
+        TableMemory memory,
+        Function<ByteString, DenseNetwork> networkDecoder) {
     boolean hasOptimizerState() {
         return layout.hasOptimizerState();
     }
@@ -23,6 +27,6 @@ record ShardStateFactory(
     ShardState createUnloaded(int shard) {
         return shard == denseShard
                 ? new DenseState(ShardState.ABSENT_VERSION, networkDecoder)
-                : new SparseState(ShardTable.createUnloaded(layout, memory));
+                : new SparseState(ShardTable.createUnloaded(layout, memory, activeRowLimit));
     }
 }

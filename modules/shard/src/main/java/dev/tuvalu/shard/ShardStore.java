@@ -46,6 +46,11 @@ public final class ShardStore {
 
     /** Creates a store whose copies keep optimizer state (a trainer's) or do not (a replica's). */
     public ShardStore(NodeContext context, TableMemory memory, boolean hasOptimizerState) {
+        this(context, memory, hasOptimizerState, ShardTable.ALL_ROWS);
+    }
+
+    /** Creates a store whose tables keep only the first {@code activeRowLimit} rows of each segment. */
+    public ShardStore(NodeContext context, TableMemory memory, boolean hasOptimizerState, int activeRowLimit) {
         Schema schema = context.schema();
         var settings = ShardSettings.fromConfig(context.config());
         var modelSettings = ModelSettings.fromConfig(context.config());
@@ -53,7 +58,11 @@ public final class ShardStore {
         var layout = tableSettings.createLayout(schema, hasOptimizerState);
         this.context = context;
         this.stateFactory = new ShardStateFactory(
-                schema.getDenseShard(), layout, memory, encoded -> DenseNetwork.decode(schema, modelSettings, encoded));
+                schema.getDenseShard(),
+                layout,
+                activeRowLimit,
+                memory,
+                encoded -> DenseNetwork.decode(schema, modelSettings, encoded));
         this.windowBytesPerShard = Math.max(1, settings.windowBytes() / schema.shardCount());
         this.budget = new MemoryGuard.NodeBudget(memory, tableSettings.maxMemoryBytes(), this::sumFollowerBytes);
         this.copies = new AtomicReferenceArray<>(schema.shardCount() + 1);
@@ -139,6 +148,9 @@ public final class ShardStore {
             if (copy.getShard() == stateFactory.denseShard()) {
                 status.setDense(shardStatus);
             } else {
+                if (copy.getActiveRowLimit() != ShardTable.ALL_ROWS) {
+                    shardStatus.setActiveRowLimit(copy.getActiveRowLimit());
+                }
                 status.addShards(shardStatus);
             }
         });
@@ -147,9 +159,12 @@ public final class ShardStore {
 
     public CompletableFuture<DigestResponse> getDigest(DigestRequest request) {
         return runOnCopy(request.getShard(), (copy, result) -> {
-            var job = new DigestJob(request.getStartVersion(), copy.hasOptimizerState(), result);
+            int activeRowLimit = ShardTable.decodeActiveRowLimit(request.getActiveRowLimit());
+            var job = new DigestJob(request.getStartVersion(), copy.hasOptimizerState(), activeRowLimit, result);
             if (!copy.isComplete()) {
                 job.fail("the copy is loading");
+            } else if (!copy.coversRows(activeRowLimit)) {
+                job.fail("the copy has only the rows within active_row_limit=" + copy.getActiveRowLimit());
             } else if (copy.getVersion() >= request.getStartVersion()) {
                 job.fail("the copy is already at version " + copy.getVersion());
             } else {

@@ -35,8 +35,8 @@ public record SparseState(ShardTable table) implements ShardState {
     }
 
     @Override
-    public ByteString exportSegment(int segment, boolean withOptimizer) {
-        return table.exportSegment(segment, withOptimizer);
+    public ByteString exportSegment(int segment, boolean withOptimizer, int activeRowLimit) {
+        return table.exportSegment(segment, withOptimizer, activeRowLimit);
     }
 
     @Override
@@ -45,8 +45,8 @@ public record SparseState(ShardTable table) implements ShardState {
     }
 
     @Override
-    public SegmentDigest digestSegment(int segment) {
-        return table.digestSegment(segment);
+    public SegmentDigest digestSegment(int segment, int activeRowLimit) {
+        return table.digestSegment(segment, activeRowLimit);
     }
 
     @Override

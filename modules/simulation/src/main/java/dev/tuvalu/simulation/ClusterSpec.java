@@ -40,7 +40,9 @@ public record ClusterSpec(int ingestCount, int trainerCount, int replicaCount, L
                 drawOverride(random, "ingest.max_backlog", "8KiB", "10GiB", "10GiB"),
                 drawOverride(random, "log.ledger_max_age", "500ms", "3s", "30s"),
                 drawOverride(random, "log.orphan_delay", "6s", "3m"),
-                drawOverride(random, "controller.replica_grace", "3s", "20s"));
+                drawOverride(random, "controller.replica_grace", "3s", "20s"),
+                drawOverride(random, "serving.scorers", "\"\"", "\"replica-[1358]\""),
+                drawOverride(random, "serving.active_rows", "0", "10", "40", "100", "auto"));
         // One or two pages of rows per shard, at which two of three trainers cannot hold every standby.
         return random.nextInt(8) == 0
                 ? spec.withOverrides(

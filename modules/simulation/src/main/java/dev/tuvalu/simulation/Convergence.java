@@ -135,11 +135,17 @@ public final class Convergence {
                     .setShard(shard)
                     .setStartVersion(cluster.getHistory().getShard(shard).getHead() + DIGEST_LEAD_VERSIONS)
                     .build();
-            digestsByShard.add(Stream.of(
+            List<String> nodes = Stream.of(
                             List.of(assignment.getOwner()), assignment.getStandbysList(), assignment.getReplicasList())
                     .flatMap(List::stream)
-                    .map(holder -> cluster.getNode(holder).getAdmin().getDigest(request))
-                    .toList());
+                    .toList();
+            digestsByShard.add(requestDigests(nodes.stream().filter(node -> !view.isScorer(node)), request));
+            if (assignment.getReplicasList().stream().anyMatch(view::isScorer)) {
+                int activeRowLimit = view.getPlacement().getActiveRowLimit();
+                digestsByShard.add(requestDigests(
+                        nodes.stream(),
+                        request.toBuilder().setActiveRowLimit(activeRowLimit).build()));
+            }
         }
         cluster.runUntil(
                 "every digest",
@@ -166,6 +172,11 @@ public final class Convergence {
             }
         }
         return true;
+    }
+
+    private List<CompletableFuture<DigestResponse>> requestDigests(Stream<String> nodes, DigestRequest request) {
+        return nodes.map(node -> cluster.getNode(node).getAdmin().getDigest(request))
+                .toList();
     }
 
     private Stream<SimulatedNode> streamLiveNodes() {

@@ -53,6 +53,10 @@ final class NativeMemory {
         ADDRESS_SPACE.set(INT64, address, value);
     }
 
+    static void copyBytes(long sourceAddress, long targetAddress, long byteCount) {
+        MemorySegment.copy(ADDRESS_SPACE, sourceAddress, ADDRESS_SPACE, targetAddress, byteCount);
+    }
+
     static void clearBytes(long address, long byteCount) {
         ADDRESS_SPACE.asSlice(address, byteCount).fill((byte) 0);
     }

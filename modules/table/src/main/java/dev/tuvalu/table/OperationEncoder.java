@@ -70,7 +70,7 @@ public final class OperationEncoder {
         int insertionBudget = insertedCount;
         for (int index = 0; index < positions.length; index++) {
             if (positions[index] != RowStore.NO_POSITION || insertionBudget-- > 0) {
-                writer.writeWholeRow(rows, index);
+                writer.writeWholeRow(rows, index, positions[index] != RowStore.NO_POSITION);
             }
         }
         int evictedCount =

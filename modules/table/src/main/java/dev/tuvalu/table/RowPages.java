@@ -4,7 +4,7 @@ import java.util.Arrays;
 
 /**
  * Maps row positions to addresses. A <i>run</i> is {@link #ROWS_PER_RUN} consecutive rows of one segment, and a
- * <i>page</i> holds the same run of each segment of a group. Rows never move. One thread writes; {@link #getAddress} is
+ * <i>page</i> holds the same run of each segment of a group. Pages never move. One thread writes; {@link #getAddress} is
  * safe on any thread and for any position.
  *
  * <p>Larger groups make the page table small enough to stay in the cache, but every segment then takes the memory of the

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RowReader {
     private static final int NO_KEY = -1;
+    private static final long[] NO_MAX_VERSIONS = {};
     /** Keeps the chains sparse, so that the branch for an undo entry of another key is predictable. */
     private static final int MIN_CHAIN_COUNT = 2048;
 
@@ -29,6 +30,7 @@ public final class RowReader {
     private @Nullable RowStore[] stores = new RowStore[0];
     private @Nullable ReadView[] views = new ReadView[0];
     private boolean[] shardsRead = new boolean[0];
+    private long[] maxVersions = NO_MAX_VERSIONS;
     private int[] chainHeads = new int[0];
 
     /**
@@ -47,6 +49,21 @@ public final class RowReader {
             RowBatch rows,
             long[] versions,
             boolean withEventCounts) {
+        readRows(tablesByShard, NO_MAX_VERSIONS, keys, rows, versions, withEventCounts);
+    }
+
+    /**
+     * Reads a table that is past its element of {@code maxVersionsByShard} at that version, from its undo log. The version
+     * is {@link ShardTable#NO_VERSION} if the log no longer reaches back to it.
+     */
+    public void readRows(
+            @Nullable ShardTable[] tablesByShard,
+            long[] maxVersionsByShard,
+            KeyBatch keys,
+            RowBatch rows,
+            long[] versions,
+            boolean withEventCounts) {
+        maxVersions = maxVersionsByShard;
         reserveBuffers(tablesByShard.length);
         RowFormat format = loadReadViews(tablesByShard, rows);
         if (format == null) {
@@ -86,7 +103,7 @@ public final class RowReader {
             shardsRead[shard] = false;
             stores[shard] = table == null ? null : table.getStore();
             if (table != null) {
-                views[shard] = table.getReadView();
+                views[shard] = findReadView(table, shard);
                 firstStore = firstStore == null ? table.getStore() : firstStore;
                 checkArgument(
                         table.getLayout().equals(firstStore.getLayout()),
@@ -105,6 +122,10 @@ public final class RowReader {
                 rows.getRowLength(),
                 format.weightCount());
         return format;
+    }
+
+    private @Nullable ReadView findReadView(ShardTable table, int shard) {
+        return table.getReadView(shard < maxVersions.length ? maxVersions[shard] : Long.MAX_VALUE);
     }
 
     private void copyBlock(RowFormat format, RowBatch rows, int start, int count, boolean withEventCounts) {
@@ -132,7 +153,7 @@ public final class RowReader {
             return view.version();
         }
         for (int attempt = 0; ; attempt++) {
-            view = table.getReadView();
+            view = findReadView(table, shard);
             if (view == null) {
                 return ShardTable.NO_VERSION;
             }

@@ -144,6 +144,11 @@ final class RowStore {
         return row;
     }
 
+    long insertRowAt(int position, long hash, int feature, long id) {
+        rowCount++;
+        return selectSegment(position).insertRowAt(pages.getRowIndex(position), hash, feature, id);
+    }
+
     void removeRow(int position) {
         long row = getAddress(position);
         eventCountsByFeature[format.getFeature(row)] -= format.getEventCount(row);

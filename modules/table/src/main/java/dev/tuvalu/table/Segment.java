@@ -78,15 +78,22 @@ final class Segment {
 
     /** Allocates the lowest free row for an absent key and returns its address. Its other fields are zero. */
     long insertRow(long hash, int feature, long id) {
-        if (rowCount >= SegmentIndex.getCapacity(descriptors.get(number))) {
-            replaceIndex();
-        }
-        int rowIndex = rowCount < rowIndexLimit ? takeFreeRow() : appendRow();
-        long row = getRowAddress(rowIndex);
-        format.writeKey(row, feature, id);
-        SegmentIndex.addEntry(descriptors.get(number), hash, rowIndex);
-        rowCount++;
-        return row;
+        return occupyRow(rowCount < rowIndexLimit ? takeFreeRow() : appendRow(), hash, feature, id);
+    }
+
+    /** Allocates the free row at {@code rowIndex}, which is below the row index limit, and returns its address. */
+    long insertRowAt(int rowIndex, long hash, int feature, long id) {
+        freeRows.clear(rowIndex);
+        return occupyRow(rowIndex, hash, feature, id);
+    }
+
+    /** Exchanges two rows, either of which may be free. {@code buffer} is the address of memory for two rows. */
+    void swapRows(int firstIndex, int secondIndex, long buffer) {
+        long secondBuffer = buffer + format.rowBytes();
+        detachRow(firstIndex, buffer);
+        detachRow(secondIndex, secondBuffer);
+        attachRow(secondIndex, buffer);
+        attachRow(firstIndex, secondBuffer);
     }
 
     void removeRow(int rowIndex) {
@@ -121,6 +128,31 @@ final class Segment {
         lowestFreeRow = 0;
         rowIndexLimit = 0;
         rowCount = 0;
+    }
+
+    private long occupyRow(int rowIndex, long hash, int feature, long id) {
+        if (rowCount >= SegmentIndex.getCapacity(descriptors.get(number))) {
+            replaceIndex();
+        }
+        long row = getRowAddress(rowIndex);
+        format.writeKey(row, feature, id);
+        SegmentIndex.addEntry(descriptors.get(number), hash, rowIndex);
+        rowCount++;
+        return row;
+    }
+
+    private void detachRow(int rowIndex, long buffer) {
+        NativeMemory.copyBytes(getRowAddress(rowIndex), buffer, format.rowBytes());
+        if (format.getFeature(buffer) != RowFormat.NO_FEATURE) {
+            removeRow(rowIndex);
+        }
+    }
+
+    private void attachRow(int rowIndex, long buffer) {
+        if (format.getFeature(buffer) != RowFormat.NO_FEATURE) {
+            long row = insertRowAt(rowIndex, hashRowKey(buffer), format.getFeature(buffer), format.getId(buffer));
+            NativeMemory.copyBytes(buffer, row, format.rowBytes());
+        }
     }
 
     private int takeFreeRow() {

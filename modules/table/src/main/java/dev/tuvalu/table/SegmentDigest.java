@@ -10,13 +10,13 @@ import dev.tuvalu.core.data.KeyBatch;
 public record SegmentDigest(long rowDigest, long optimizerDigest, int rowCount) {
     private static final long ODD_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
-    static SegmentDigest computeDigest(RowStore store, int number) {
+    static SegmentDigest computeDigest(RowStore store, int number, int activeRowLimit) {
         RowFormat format = store.getFormat();
         Segment segment = store.getSegment(number);
         long rowDigest = 0;
         long optimizerDigest = 0;
         int rowCount = 0;
-        for (int rowIndex = 0; rowIndex < segment.getRowIndexLimit(); rowIndex++) {
+        for (int rowIndex = 0; rowIndex < Math.min(segment.getRowIndexLimit(), activeRowLimit); rowIndex++) {
             long row = segment.getRowAddress(rowIndex);
             if (format.getFeature(row) != RowFormat.NO_FEATURE) {
                 // Steps refer to rows by position, so copies that differ only in positions have diverged too.

@@ -26,10 +26,11 @@ import java.nio.ByteBuffer;
 record SegmentImage(long version, int number, int rowIndexLimit, RowFormat format, MemorySegment rows) {
     private static final int HEADER_BYTES = Long.BYTES + 3 * Short.BYTES + 2 * Byte.BYTES + Integer.BYTES;
 
-    static ByteString encodeSegment(RowStore store, int number, long version, boolean withOptimizerState) {
+    static ByteString encodeSegment(
+            RowStore store, int number, long version, boolean withOptimizerState, int activeRowLimit) {
         TableLayout layout = store.getLayout();
         Segment segment = store.getSegment(number);
-        int limit = segment.getRowIndexLimit();
+        int limit = Math.min(segment.getRowIndexLimit(), activeRowLimit);
         int rowBytes =
                 RowFormat.createFormat(layout.dimension(), withOptimizerState).rowBytes();
         ByteBuffer frame = SEGMENT.startFrame(Math.toIntExact(HEADER_BYTES + (long) limit * rowBytes))

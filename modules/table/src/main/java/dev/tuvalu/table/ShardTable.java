@@ -24,9 +24,13 @@ public final class ShardTable implements AutoCloseable {
     /** The version of an absent segment, and of a read that got no rows. */
     public static final long NO_VERSION = -1;
 
+    /** The active row limit of a full table. */
+    public static final int ALL_ROWS = Integer.MAX_VALUE;
+
     private final TableMemory memory;
     private final RowStore store;
     private final SegmentVersions segmentVersions;
+    private final ActiveRegion activeRegion;
     private final StepApplier applier;
     private final ReadViewPublisher publisher;
     private volatile long minVersion;
@@ -34,23 +38,34 @@ public final class ShardTable implements AutoCloseable {
     private volatile long rowCount;
     private boolean closed;
 
-    private ShardTable(TableLayout layout, TableMemory memory, long version) {
+    private ShardTable(TableLayout layout, TableMemory memory, long version, int activeRowLimit) {
         this.memory = memory;
         this.store = new RowStore(layout, memory);
         this.segmentVersions = new SegmentVersions(layout.segmentCount(), version);
-        this.applier = new StepApplier(store, segmentVersions);
+        this.activeRegion = new ActiveRegion(activeRowLimit, layout.segmentCount());
+        this.applier = new StepApplier(store, segmentVersions, activeRegion);
         this.publisher = new ReadViewPublisher(store.getFormat());
         publishState();
     }
 
     /** Creates a readable table without rows, at version 0. */
     public static ShardTable createEmpty(TableLayout layout, TableMemory memory) {
-        return new ShardTable(layout, memory, 0);
+        return new ShardTable(layout, memory, 0, ALL_ROWS);
     }
 
     /** Creates a table in which every segment is absent. */
     public static ShardTable createUnloaded(TableLayout layout, TableMemory memory) {
-        return new ShardTable(layout, memory, NO_VERSION);
+        return createUnloaded(layout, memory, ALL_ROWS);
+    }
+
+    /** Creates a table without segments, which will store only the first {@code activeRowLimit} rows of each. */
+    public static ShardTable createUnloaded(TableLayout layout, TableMemory memory, int activeRowLimit) {
+        return new ShardTable(layout, memory, NO_VERSION, activeRowLimit);
+    }
+
+    /** Converts the {@code active_row_limit} field of a message, in which 0 stands for all rows. */
+    public static int decodeActiveRowLimit(int value) {
+        return value <= 0 ? ALL_ROWS : value;
     }
 
     /**
@@ -73,27 +88,58 @@ public final class ShardTable implements AutoCloseable {
 
     /** Returns a self-describing copy of a present segment at its current version. */
     public ByteString exportSegment(int segment, boolean withOptimizerState) {
+        return exportSegment(segment, withOptimizerState, ALL_ROWS);
+    }
+
+    /** Exports only the first {@code activeRowLimit} rows, which the table must {@linkplain #coversRows cover}. */
+    public ByteString exportSegment(int segment, boolean withOptimizerState, int activeRowLimit) {
         checkPresent(segment);
         checkArgument(
                 !withOptimizerState || getLayout().hasOptimizerState(),
                 "withOptimizerState is true, but the table has no optimizer state");
-        return SegmentImage.encodeSegment(store, segment, getSegmentVersion(segment), withOptimizerState);
+        return SegmentImage.encodeSegment(
+                store, segment, getSegmentVersion(segment), withOptimizerState, activeRowLimit);
     }
 
     /** Adds or replaces a segment with an exported one, and returns its number. */
     public int importSegment(ByteString bytes) {
         checkOpen();
         SegmentImage image = SegmentImage.parseSegment(bytes, getLayout());
+        FrameFormat.SEGMENT.checkRange("number of rows", image.rowIndexLimit(), activeRegion.getRowLimit());
         publisher.invalidateReadView();
         changeRowsOrClose(() -> image.restoreSegment(store));
+        activeRegion.recordChange(image.number(), image.version());
         segmentVersions.setVersion(image.number(), image.version());
         publishState();
         return image.number();
     }
 
     public SegmentDigest digestSegment(int segment) {
+        return digestSegment(segment, ALL_ROWS);
+    }
+
+    /** Hashes only the first {@code activeRowLimit} rows, which the table must {@linkplain #coversRows cover}. */
+    public SegmentDigest digestSegment(int segment, int activeRowLimit) {
         checkPresent(segment);
-        return SegmentDigest.computeDigest(store, segment);
+        return SegmentDigest.computeDigest(store, segment, activeRowLimit);
+    }
+
+    /** Returns whether the table stores the first {@code activeRowLimit} rows of each segment. Safe on any thread. */
+    public boolean coversRows(int activeRowLimit) {
+        return activeRowLimit <= activeRegion.getRowLimit();
+    }
+
+    /** Returns whether a key that an earlier read has not found may have a row in a full table. Safe on any thread. */
+    public boolean hasDormantRows() {
+        return store.getMaxRowIndexLimit() >= activeRegion.getRowLimit();
+    }
+
+    /**
+     * For a key that the table lacks at {@code version}, returns a version from which up to {@code version} a full table
+     * has one value for it. Safe on any thread.
+     */
+    public long findUnchangedSince(long keyHash, long version) {
+        return Math.min(activeRegion.getChangeVersion(keyHash), version);
     }
 
     /** Appends the keys of a present segment's rows to {@code keys}. */
@@ -178,7 +224,12 @@ public final class ShardTable implements AutoCloseable {
 
     /** Returns the version to read, or null unless the table is readable. Safe on any thread. */
     ReadViewPublisher.@Nullable ReadView getReadView() {
-        return memory.isClosed() ? null : publisher.getReadView();
+        return getReadView(Long.MAX_VALUE);
+    }
+
+    /** Returns the latest version up to {@code maxVersion}, or null if it cannot be read. Safe on any thread. */
+    ReadViewPublisher.@Nullable ReadView getReadView(long maxVersion) {
+        return memory.isClosed() ? null : publisher.getReadView(maxVersion);
     }
 
     boolean isMemoryClosed() {

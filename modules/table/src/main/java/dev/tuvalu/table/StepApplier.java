@@ -2,6 +2,8 @@ package dev.tuvalu.table;
 
 import com.google.protobuf.ByteString;
 import dev.tuvalu.core.data.KeyBatch;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 
 /**
  * Applies steps to a store, on its writer thread. {@link #prepareStep} rejects an invalid step and changes nothing;
@@ -12,6 +14,8 @@ final class StepApplier {
     private final RowStore[] singleStore;
     private final RowFormat format;
     private final SegmentVersions segmentVersions;
+    private final ActiveRegion activeRegion;
+    private final MemorySegment swapBuffer;
     private final StepColumns columns;
     private final KeyLookup lookup = new KeyLookup();
     private final long[] selectedRows = new long[KeyLookup.BLOCK_SIZE];
@@ -19,11 +23,13 @@ final class StepApplier {
     private long baseVersion;
 
     /** {@code segmentVersions} selects the segments that a step applies to. */
-    StepApplier(RowStore store, SegmentVersions segmentVersions) {
+    StepApplier(RowStore store, SegmentVersions segmentVersions, ActiveRegion activeRegion) {
         this.store = store;
         this.singleStore = new RowStore[] {store};
         this.format = store.getFormat();
         this.segmentVersions = segmentVersions;
+        this.activeRegion = activeRegion;
+        this.swapBuffer = Arena.ofAuto().allocate(2L * format.rowBytes());
         this.columns = new StepColumns(store.getLayout());
     }
 
@@ -33,18 +39,34 @@ final class StepApplier {
         columns.parseStep(version, rows, optimizer);
         return columns.getKeys().getSize()
                 + columns.getUpdatePositions().getSize()
-                + columns.getTombstonePositions().getSize();
+                + columns.getTombstonePositions().getSize()
+                + 2 * columns.getActivatedKeys().getSize();
     }
 
     /** Applies the prepared step. Tombstones precede insertions, so a full table reuses rows instead of growing. */
     void applyStep(UndoLog undoLog, long clockMillis) {
         KeyLookup.forEachBlock(
-                columns.getUpdatePositions().getSize(),
+                skipDormantRows(columns.getUpdatePositions()),
                 (start, count) -> applyUpdates(undoLog, clockMillis, start, count));
         KeyLookup.forEachBlock(
-                columns.getTombstonePositions().getSize(), (start, count) -> applyTombstones(undoLog, start, count));
+                skipDormantRows(columns.getTombstonePositions()),
+                (start, count) -> applyTombstones(undoLog, start, count));
         KeyLookup.forEachBlock(
                 columns.getKeys().getSize(), (start, count) -> applyKeyedRows(undoLog, clockMillis, start, count));
+        KeyLookup.forEachBlock(
+                columns.getActivatedKeys().getSize(), (start, count) -> applyActivations(undoLog, start, count));
+    }
+
+    /** Records the changes at those of the ascending {@code positions} that are dormant, and counts the others. */
+    private int skipDormantRows(IntList positions) {
+        int activeCount = positions.getSize();
+        while (activeCount > 0 && !activeRegion.containsPosition(positions.getValue(activeCount - 1))) {
+            int position = positions.getValue(--activeCount);
+            if (isSelected(position)) {
+                recordDormantChange(position);
+            }
+        }
+        return activeCount;
     }
 
     private void applyUpdates(UndoLog undoLog, long clockMillis, int start, int count) {
@@ -65,7 +87,9 @@ final class StepApplier {
         undoLog.recordKeyChange();
         undoLog.appendEntries(selectedRows, selectedCount);
         for (int offset = 0; offset < selectedCount; offset++) {
-            store.removeRow(positions.getValue(selectedIndexes[offset]));
+            int removedPosition = positions.getValue(selectedIndexes[offset]);
+            recordDormantChange(removedPosition);
+            store.removeRow(removedPosition);
         }
     }
 
@@ -110,6 +134,10 @@ final class StepApplier {
                     // An earlier row of this block may have inserted the same key.
                     row = store.getAddress(store.findPosition(hash, feature, id));
                 }
+                if (row == RowFormat.ABSENT_ROW && isDormant(start + offset, hash)) {
+                    recordDormantChange(hash);
+                    continue;
+                }
                 undoLog.appendEntry(feature, id, row);
                 if (row == RowFormat.ABSENT_ROW) {
                     row = store.insertRow(hash, feature, id);
@@ -122,6 +150,54 @@ final class StepApplier {
                 }
             }
         }
+    }
+
+    /** Returns whether a full table has a keyed row, which this table lacks, outside the active region. */
+    private boolean isDormant(int keyedIndex, long hash) {
+        return columns.isResident(keyedIndex) || store.selectSegment(hash).getRowCount() == activeRegion.getRowLimit();
+    }
+
+    /** A row leaves the region only for a dormant row of its segment, whose update has recorded a change already. */
+    private void applyActivations(UndoLog undoLog, int start, int count) {
+        // Only prefetches: an earlier activation of the block may change a position.
+        lookup.findRows(singleStore, format, columns.getActivatedKeys(), start, count);
+        for (int offset = 0; offset < count; offset++) {
+            selectedRows[offset] = store.getAddress(columns.getActivationTarget(start + offset));
+        }
+        lookup.prefetchRows(selectedRows, count, format);
+        undoLog.recordKeyChange();
+        for (int index = start; index < start + count; index++) {
+            int target = columns.getActivationTarget(index);
+            if (isSelected(target) && activeRegion.containsPosition(target)) {
+                activateRow(undoLog, index, target);
+            }
+        }
+    }
+
+    private void activateRow(UndoLog undoLog, int index, int target) {
+        KeyBatch keys = columns.getActivatedKeys();
+        int source = store.findPosition(keys.getHash(index), keys.getFeature(index), keys.getId(index));
+        long targetRow = store.getAddress(target);
+        boolean isOccupied = format.getFeature(targetRow) != RowFormat.NO_FEATURE;
+        if (isOccupied) {
+            undoLog.appendEntry(format.getFeature(targetRow), format.getId(targetRow), targetRow);
+        }
+        undoLog.appendEntry(keys.getFeature(index), keys.getId(index), store.getAddress(source));
+        if (source != RowStore.NO_POSITION) {
+            RowPages pages = store.getPages();
+            store.selectSegment(target)
+                    .swapRows(pages.getRowIndex(source), pages.getRowIndex(target), swapBuffer.address());
+            return;
+        }
+        if (isOccupied) {
+            store.removeRow(target);
+        }
+        columns.copyActivatedWeights(
+                index, store.insertRowAt(target, keys.getHash(index), keys.getFeature(index), keys.getId(index)));
+    }
+
+    private void recordDormantChange(long positionOrHash) {
+        activeRegion.recordChange(positionOrHash, baseVersion + 1);
     }
 
     private void recordTraining(long row, int change, long clockMillis) {

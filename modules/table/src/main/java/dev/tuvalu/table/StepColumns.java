@@ -20,9 +20,14 @@ import java.nio.ByteBuffer;
  * per keyed row:         int8 feature, int64 ID, int16[] weights; replaces the row, or inserts it
  * per quantized update:  varint position gap, then the update as specified by {@link UpdateCodec}
  * per tombstone:         varint position gap
+ * int32     the number of activations; omitted if it is 0
+ * per activation:        a keyed row with its value after the step, and the int32 position that it moves to
  * </pre>
  *
- * <p>Positions ascend in each list; a gap is the number of positions skipped. The optimizer column:
+ * <p>From format version 2 on, the feature's highest bit is set if the key had a row before the step. Activations apply
+ * last and in order; each exchanges the row with the contents of its target position.
+ *
+ * <p>The positions of updates and tombstones ascend; a gap is the number of positions skipped. The optimizer column:
  *
  * <pre>
  * int8      the kind of the entries; absent in format version 1, which has only kind 0
@@ -37,6 +42,7 @@ final class StepColumns {
     static final byte TRAINING_ENTRIES = 0;
     static final byte WHOLE_ENTRIES = 1;
     static final int WHOLE_ENTRY_BYTES = Integer.BYTES + 2 * Long.BYTES;
+    static final int RESIDENT_FLAG = 0x80;
 
     private final TableLayout layout;
     private final int keyedRowBytes;
@@ -45,6 +51,7 @@ final class StepColumns {
     private final IntList updateOffsets = new IntList();
     private final IntList tombstonePositions = new IntList();
     private final IntList tombstoneOffsets = new IntList();
+    private final KeyBatch activatedKeys = new KeyBatch();
     private final IntList optimizerStates = new IntList();
     private final IntList eventCounts = new IntList();
     private ByteBuffer rowColumn = ByteBuffer.allocate(0);
@@ -53,6 +60,7 @@ final class StepColumns {
     private int keyedRowsOffset;
     private boolean hasWholeEntries;
     private int entriesOffset;
+    private int activationsOffset;
 
     StepColumns(TableLayout layout) {
         this.layout = layout;
@@ -120,8 +128,32 @@ final class StepColumns {
                 clockMillis - idleMillis);
     }
 
+    KeyBatch getActivatedKeys() {
+        return activatedKeys;
+    }
+
+    int getActivationTarget(int index) {
+        return rowColumn.getInt(getActivationOffset(index) + keyedRowBytes);
+    }
+
+    /** Returns whether the key of a keyed row had a row before the step. */
+    boolean isResident(int index) {
+        return (rowColumn.array()[keyedRowsOffset + index * keyedRowBytes] & RESIDENT_FLAG) != 0;
+    }
+
     void copyKeyedWeights(int index, long row) {
-        int offset = keyedRowsOffset + index * keyedRowBytes + KEY_BYTES;
+        copyWeights(keyedRowsOffset + index * keyedRowBytes + KEY_BYTES, row);
+    }
+
+    void copyActivatedWeights(int index, long row) {
+        copyWeights(getActivationOffset(index) + KEY_BYTES, row);
+    }
+
+    private int getActivationOffset(int index) {
+        return activationsOffset + index * (keyedRowBytes + Integer.BYTES);
+    }
+
+    private void copyWeights(int offset, long row) {
         long address = row + RowFormat.WEIGHTS_OFFSET;
         int byteCount = keyedRowBytes - KEY_BYTES;
         byte[] input = rowColumn.array();
@@ -151,22 +183,37 @@ final class StepColumns {
         int keyedRowCount = input.getInt();
         int updateCount = input.getInt();
         int tombstoneCount = input.getInt();
-        parseKeyedRows(keyedRowCount);
+        keyedRowsOffset = parseKeys(keyedRowCount, keyedRowBytes, keys);
         parseRecords(updateCount, codec.getUpdateBytes(), updatePositions, updateOffsets);
         parseRecords(tombstoneCount, 0, tombstonePositions, tombstoneOffsets);
+        parseActivations(input.remaining() > Integer.BYTES ? input.getInt() : 0);
         ROW_COLUMN.checkField("number of trailing bytes", input.remaining(), 0);
     }
 
-    private void parseKeyedRows(int count) {
-        ByteBuffer input = rowColumn;
-        ROW_COLUMN.checkRange("keyed row count", count, input.remaining() / keyedRowBytes);
-        keys.clear();
-        keyedRowsOffset = input.position();
-        input.position(keyedRowsOffset + count * keyedRowBytes);
-        for (int offset = keyedRowsOffset; offset < input.position(); offset += keyedRowBytes) {
-            ROW_COLUMN.checkRange("feature", input.get(offset), layout.featureCount() - 1);
-            keys.add(input.get(offset), input.getLong(offset + Byte.BYTES));
+    private void parseActivations(int count) {
+        activationsOffset = parseKeys(count, keyedRowBytes + Integer.BYTES, activatedKeys);
+        int segmentMask = layout.segmentCount() - 1;
+        for (int index = 0; index < count; index++) {
+            int target = getActivationTarget(index);
+            ROW_COLUMN.checkRange("activation target", target, Integer.MAX_VALUE);
+            ROW_COLUMN.checkField(
+                    "activation segment", target & segmentMask, activatedKeys.getHash(index) & segmentMask);
         }
+    }
+
+    /** Parses records that start with a keyed row, and returns the offset of the first one. */
+    private int parseKeys(int count, int recordBytes, KeyBatch parsedKeys) {
+        ByteBuffer input = rowColumn;
+        ROW_COLUMN.checkRange("keyed row count", count, input.remaining() / recordBytes);
+        parsedKeys.clear();
+        int startOffset = input.position();
+        input.position(startOffset + count * recordBytes);
+        for (int offset = startOffset; offset < input.position(); offset += recordBytes) {
+            int feature = input.get(offset) & (RESIDENT_FLAG - 1);
+            ROW_COLUMN.checkRange("feature", feature, layout.featureCount() - 1);
+            parsedKeys.add(feature, input.getLong(offset + Byte.BYTES));
+        }
+        return startOffset;
     }
 
     /** Parses records that consist of a position gap and a body, whose offset goes to {@code bodyOffsets}. */

@@ -25,6 +25,7 @@ public final class StepEncoder {
     private final UpdateEncoding encoding;
     private final long maxRowCount;
     private final TombstoneSelector tombstoneSelector;
+    private final ActivationSelector activationSelector;
     private final KeyLookup lookup = new KeyLookup();
     private final StepWriter writer;
     private final IntList updatedPositions = new IntList();
@@ -32,6 +33,7 @@ public final class StepEncoder {
     private final short[][] blockWeights;
     private final float[][] blockUpdates;
     private long rowCapacity = Long.MAX_VALUE;
+    private int activeRowLimit = ShardTable.ALL_ROWS;
 
     /** The number of further rows that the current step may insert. */
     private long insertionBudget;
@@ -40,6 +42,7 @@ public final class StepEncoder {
         encoding = settings.updateEncoding();
         maxRowCount = settings.getMaxShardRows(schema.shardCount());
         tombstoneSelector = new TombstoneSelector(schema);
+        activationSelector = new ActivationSelector(schema.shardCount());
         writer = new StepWriter(UpdateCodec.createCodec(schema.dimension(), encoding.getBitsPerWeight()));
         dimension = schema.dimension();
         blockWeights = new short[BLOCK_ROWS][dimension + 1];
@@ -52,6 +55,11 @@ public final class StepEncoder {
      */
     public void setRowCapacity(long rowCapacity) {
         this.rowCapacity = rowCapacity;
+    }
+
+    /** Sets the number of rows per segment that scorers store, into which later steps move the trained rows. */
+    public void setActiveRowLimit(int activeRowLimit) {
+        this.activeRowLimit = activeRowLimit;
     }
 
     /**
@@ -77,6 +85,7 @@ public final class StepEncoder {
         int keyCount = updates.getKeys().getSize();
         writer.startStep(keyCount, random.nextInt());
         updatedPositions.clear();
+        activationSelector.startStep(activeRowLimit, table.getLayout().segmentCount(), clockMillis);
         RowStore[] singleStore = {store};
         long rowLimit = Math.max(rowCapacity, store.getRowCount());
         // The rows that a step updates cannot be evicted, so a step with more keys than rowLimit omits new rows.
@@ -101,6 +110,8 @@ public final class StepEncoder {
         if (keyCount + expiredCount + evictedCount == 0) {
             return EMPTY_STEP;
         }
+        activationSelector.writeActivations(
+                store, row -> tombstoneSelector.isExpired(store.getFormat(), row, clockMillis), random, writer);
         StepWriter.Columns columns =
                 writer.finishStep(table.getLayout(), version, tombstoneSelector.getSortedTombstones());
         return new EncodedStep(
@@ -155,8 +166,15 @@ public final class StepEncoder {
                 }
                 insertionBudget--;
             }
+            activationSelector.recordUpdate(index, position);
             if (position == RowStore.NO_POSITION || encoding == UpdateEncoding.ABSOLUTE) {
-                writer.writeKeyedRow(index, keys.getFeature(index), keys.getId(index), weights, update);
+                writer.writeKeyedRow(
+                        index,
+                        keys.getFeature(index),
+                        keys.getId(index),
+                        position != RowStore.NO_POSITION,
+                        weights,
+                        update);
             } else {
                 writer.writeUpdate(index, position, weights, update);
             }

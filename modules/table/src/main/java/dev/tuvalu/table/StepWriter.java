@@ -1,10 +1,13 @@
 package dev.tuvalu.table;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tuvalu.api.v1.RowValues;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import jdk.incubator.vector.ByteVector;
@@ -32,6 +35,9 @@ final class StepWriter {
     /** For each change: its optimizer state in the upper half and its event count in the lower half. */
     private long[] optimizerEntries = new long[0];
 
+    private final MemorySegment activatedWeights;
+    private byte[] activations = new byte[0];
+    private int activationCount;
     private int keyedCount;
     private int updateCount;
 
@@ -40,6 +46,7 @@ final class StepWriter {
         this.rounder = new UpdateRounder(codec.dimension());
         this.keyedRowBytes = StepColumns.getKeyedRowBytes(codec.dimension());
         this.updateBytes = codec.getUpdateBytes();
+        this.activatedWeights = Arena.ofAuto().allocate(keyedRowBytes);
     }
 
     /** Starts a step whose changes are numbered from 0 to {@code changeCount - 1}. */
@@ -55,24 +62,26 @@ final class StepWriter {
         rounder.setSeed(seed);
         keyedCount = 0;
         updateCount = 0;
+        activationCount = 0;
     }
 
-    void writeKeyedRow(int change, int feature, long id, short[] weights, float[] update) {
+    void writeKeyedRow(int change, int feature, long id, boolean isResident, short[] weights, float[] update) {
         rounder.loadUpdate(update);
         short[] levels = rounder.roundUpdate(weights, 1);
-        int offset = startKeyedRow(change, feature, id);
+        int offset = startKeyedRow(change, feature, id, isResident);
         for (int index = 0; index < weights.length; index++) {
             Bytes.putShort(keyedRows, offset + index * Short.BYTES, weights[index] + levels[index]);
         }
     }
 
     /** Writes the row at {@code index} of {@code rows} as a keyed row, whose change number is that index. */
-    void writeWholeRow(RowValues rows, int index) {
+    void writeWholeRow(RowValues rows, int index, boolean isResident) {
         int weightBytes = keyedRowBytes - StepColumns.KEY_BYTES;
         int offset = startKeyedRow(
                 index,
                 rows.getKeys().getFeatures().byteAt(index),
-                rows.getKeys().getIds(index));
+                rows.getKeys().getIds(index),
+                isResident);
         rows.getWeights()
                 .substring(index * weightBytes, (index + 1) * weightBytes)
                 .copyTo(keyedRows, offset);
@@ -81,6 +90,26 @@ final class StepWriter {
     void writeUpdate(int change, int position, short[] weights, float[] update) {
         updateOrder[updateCount++] = joinHalves(position, change);
         codec.writeUpdate(rounder, weights, update, updateSlots, change * updateBytes);
+    }
+
+    /** Moves the resident {@code row}, whose change has been written, to {@code targetPosition}. */
+    void writeActivation(int change, int targetPosition, RowFormat format, long row) {
+        int offset = activationCount++ * getActivationBytes();
+        if (offset == activations.length) {
+            activations = Arrays.copyOf(activations, 2 * activationCount * getActivationBytes());
+        }
+        Bytes.putInt(activations, offset + keyedRowBytes, targetPosition);
+        int keyedIndex = Arrays.binarySearch(keyedChanges, 0, keyedCount, change);
+        if (keyedIndex >= 0) {
+            System.arraycopy(keyedRows, keyedIndex * keyedRowBytes, activations, offset, keyedRowBytes);
+            return;
+        }
+        int weightBytes = keyedRowBytes - StepColumns.KEY_BYTES;
+        NativeMemory.copyBytes(row + RowFormat.WEIGHTS_OFFSET, activatedWeights.address(), weightBytes);
+        codec.applyUpdate(updateSlots, change * updateBytes, activatedWeights.address());
+        activations[offset] = (byte) (format.getFeature(row) | StepColumns.RESIDENT_FLAG);
+        Bytes.putLong(activations, offset + Byte.BYTES, format.getId(row));
+        MemorySegment.copy(activatedWeights, JAVA_BYTE, 0, activations, offset + StepColumns.KEY_BYTES, weightBytes);
     }
 
     void writeOptimizerEntry(int change, int optimizerState, int eventCount) {
@@ -112,10 +141,10 @@ final class StepWriter {
     }
 
     /** Writes the key of the next keyed row, and returns the offset of its weights. */
-    private int startKeyedRow(int change, int feature, long id) {
+    private int startKeyedRow(int change, int feature, long id, boolean isResident) {
         int offset = keyedCount * keyedRowBytes;
         keyedChanges[keyedCount++] = change;
-        keyedRows[offset] = (byte) feature;
+        keyedRows[offset] = (byte) (isResident ? feature | StepColumns.RESIDENT_FLAG : feature);
         Bytes.putLong(keyedRows, offset + Byte.BYTES, id);
         return offset + StepColumns.KEY_BYTES;
     }
@@ -126,6 +155,8 @@ final class StepWriter {
                 .startFrame(StepColumns.HEADER_BYTES
                         + keyedCount * keyedRowBytes
                         + updateCount * updateBytes
+                        + Integer.BYTES
+                        + activationCount * getActivationBytes()
                         + (updateCount + sortedTombstones.getSize()) * Varints.MAX_BYTES
                         + PADDING_BYTES)
                 .putLong(version)
@@ -142,7 +173,15 @@ final class StepWriter {
             offset = writePosition(rows.array(), offset, position, previousPosition);
             previousPosition = position;
         }
-        return rows.position(offset);
+        rows.position(offset);
+        if (activationCount > 0) {
+            rows.putInt(activationCount).put(activations, 0, activationCount * getActivationBytes());
+        }
+        return rows;
+    }
+
+    private int getActivationBytes() {
+        return keyedRowBytes + Integer.BYTES;
     }
 
     /** Writes the updates in the order of their positions, and returns the offset after them. */

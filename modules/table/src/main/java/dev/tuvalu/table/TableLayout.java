@@ -48,6 +48,16 @@ public record TableLayout(int dimension, int featureCount, int segmentCount, boo
      * at least what one run of rows per segment holds, because a table under such traffic is never smaller than that.
      */
     public long computeRowCapacity(long maxBytes) {
+        int peakRowCount = computeSegmentCapacity(maxBytes);
+        double peakDeviations = getSegmentsPerPage() == 1 ? PEAK_DEVIATIONS : GROUP_PEAK_DEVIATIONS;
+        // Solves mean + peakDeviations * sqrt(mean) = peakRowCount for sqrt(mean).
+        double deviation = Math.sqrt(peakRowCount + peakDeviations * peakDeviations / 4) - peakDeviations / 2;
+        long meanRowCount = (long) (deviation * deviation);
+        return meanRowCount * segmentCount;
+    }
+
+    /** Returns the most rows that every segment can have within {@code maxBytes} in total, and at least one run. */
+    public int computeSegmentCapacity(long maxBytes) {
         int low = RowPages.ROWS_PER_RUN;
         // The margin keeps the largest segment, and not only the typical one, within its addressable rows.
         int high = Segment.getMaxRowCount(segmentCount) / 32 * 31;
@@ -59,11 +69,7 @@ public record TableLayout(int dimension, int featureCount, int segmentCount, boo
                 high = peakRowCount - 1;
             }
         }
-        double peakDeviations = getSegmentsPerPage() == 1 ? PEAK_DEVIATIONS : GROUP_PEAK_DEVIATIONS;
-        // Solves mean + peakDeviations * sqrt(mean) = low for sqrt(mean).
-        double deviation = Math.sqrt(low + peakDeviations * peakDeviations / 4) - peakDeviations / 2;
-        long meanRowCount = (long) (deviation * deviation);
-        return meanRowCount * segmentCount;
+        return low;
     }
 
     /** Returns the size of one row in memory, without its index entry. */

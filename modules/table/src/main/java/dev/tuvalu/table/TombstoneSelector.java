@@ -124,6 +124,12 @@ final class TombstoneSelector {
         return tombstones;
     }
 
+    boolean isExpired(RowFormat format, long row, long clockMillis) {
+        int feature = format.getFeature(row);
+        return feature != RowFormat.NO_FEATURE
+                && clockMillis - format.getUpdateMillis(row) > ttlMillisByFeature[feature];
+    }
+
     private int scanRun(RowStore store, int run, long clockMillis) {
         RowFormat format = store.getFormat();
         RowPages pages = store.getPages();
@@ -132,9 +138,7 @@ final class TombstoneSelector {
         int rowCount = Math.clamp(store.getSegment(segment).getRowIndexLimit() - firstRowIndex, 0, ROWS_PER_RUN);
         long row = store.getSegment(segment).getRowAddress(firstRowIndex);
         for (int offset = 0; offset < rowCount; offset++, row += format.rowBytes()) {
-            int feature = format.getFeature(row);
-            if (feature != RowFormat.NO_FEATURE
-                    && clockMillis - format.getUpdateMillis(row) > ttlMillisByFeature[feature]) {
+            if (isExpired(format, row, clockMillis)) {
                 int position = pages.getPosition(segment, firstRowIndex + offset);
                 if (!isExcluded(position)) {
                     addTombstone(position);

@@ -23,7 +23,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Replays recorded steps at full speed while readers compare what they read with the recorded state of its version. */
 class AtomicReadStressTest {
@@ -46,9 +46,11 @@ class AtomicReadStressTest {
     private volatile boolean finished;
 
     @ParameterizedTest
-    @EnumSource(names = {"INT4", "ABSOLUTE"})
-    void readsExactlyOneVersionDuringUpdateGrowthExpiryReuseAndClose(UpdateEncoding encoding) throws Exception {
+    @CsvSource({"INT4, 0", "ABSOLUTE, 0", "INT4, 200"})
+    void readsExactlyOneVersionDuringUpdateGrowthExpiryReuseAndClose(UpdateEncoding encoding, int activeRowLimit)
+            throws Exception {
         try (var shard = new TestShard(16, new TableSettings(2, 0, 0, encoding))) {
+            shard.getEncoder().setActiveRowLimit(ShardTable.decodeActiveRowLimit(activeRowLimit));
             recordHistory(shard);
             currentTable.set(shard.createUnloadedCopy(true));
             List<Future<?>> readers = new ArrayList<>();

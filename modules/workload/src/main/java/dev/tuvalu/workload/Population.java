@@ -20,12 +20,14 @@ public final class Population {
     public static final int CATEGORY_COUNT = 64;
     public static final long MIN_ROW_COUNT = 1_000;
 
+    private static final int ROWS_PER_ACTIVE_ROW = 10;
     private static final double AUTHOR_EXPONENT = 0.99;
     private static final double CATEGORY_EXPONENT = 0.8;
 
     private final long[] counts;
     private final long salt;
     private final ZipfDistribution authorDistribution;
+    private final ZipfDistribution activeAuthorDistribution;
     private final ZipfDistribution categoryDistribution = new ZipfDistribution(CATEGORY_COUNT, CATEGORY_EXPONENT);
 
     /** Creates {@code rowCount} users, clips and authors in all. Different seeds give unrelated IDs and preferences. */
@@ -38,6 +40,7 @@ public final class Population {
         counts = new long[] {userCount, rowCount - userCount - authorCount, authorCount, CATEGORY_COUNT};
         salt = KeyBatch.hashKey(0, seed);
         authorDistribution = new ZipfDistribution(authorCount, AUTHOR_EXPONENT);
+        activeAuthorDistribution = new ZipfDistribution(authorCount / ROWS_PER_ACTIVE_ROW, AUTHOR_EXPONENT);
     }
 
     /** Returns the number of a feature's rows that the preload allocates. */
@@ -48,6 +51,11 @@ public final class Population {
     /** Returns the number of users that send events and requests after the preload. */
     public long getActiveUserCount() {
         return counts[USER] / 2;
+    }
+
+    /** Returns the size of a feature's part of the active set, which consists of its lowest indexes. */
+    public long getActiveSetCount(int feature) {
+        return counts[feature] / ROWS_PER_ACTIVE_ROW;
     }
 
     /** Returns the length of the preload: each clip once, which is the shortest sequence that touches every row. */
@@ -66,6 +74,11 @@ public final class Population {
         return clipIndex >= 0 && distanceFromEnd < counts[AUTHOR]
                 ? distanceFromEnd
                 : authorDistribution.selectRank(KeyBatch.hashKey(AUTHOR, clipId));
+    }
+
+    /** Returns the index of a clip's author within the active set. */
+    long getActiveAuthorIndex(long clipId) {
+        return activeAuthorDistribution.selectRank(KeyBatch.hashKey(AUTHOR, clipId));
     }
 
     /** Returns the index of a clip's category. The last resident clips have one category each. */

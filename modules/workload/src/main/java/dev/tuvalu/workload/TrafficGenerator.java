@@ -25,6 +25,7 @@ public final class TrafficGenerator {
     private final SplittableRandom random;
     private final ZipfDistribution clipDistribution;
     private final long clipCount;
+    private final boolean hasActiveSet;
     private final long[] ids = new long[Population.FEATURES.size()];
     private long topClipIndex;
 
@@ -33,8 +34,10 @@ public final class TrafficGenerator {
         this.mix = mix;
         this.random = new SplittableRandom(seed);
         this.clipCount = population.getCount(CLIP);
-        this.clipDistribution =
-                new ZipfDistribution(clipCount, mix.popularity() == Popularity.UNIFORM ? 0 : CLIP_EXPONENT);
+        this.hasActiveSet = mix.popularity() == Popularity.ACTIVE_SET;
+        this.clipDistribution = new ZipfDistribution(
+                hasActiveSet ? population.getActiveSetCount(CLIP) : clipCount,
+                mix.popularity() == Popularity.UNIFORM ? 0 : CLIP_EXPONENT);
     }
 
     /** Sets the time since the start of the run, which selects the popular clips under shifting popularity. */
@@ -48,7 +51,7 @@ public final class TrafficGenerator {
     /** Appends {@code count} events of the steady-state stream. */
     public void addEvents(EventBatch batch, int count) {
         for (int event = 0; event < count; event++) {
-            long userIndex = random.nextLong(population.getActiveUserCount());
+            long userIndex = selectUserIndex();
             long clipIndex = selectClipIndex();
             double kind = random.nextDouble();
             if (kind < mix.newIdShare() * NEW_USER_SHARE) {
@@ -58,25 +61,39 @@ public final class TrafficGenerator {
             } else if (kind < mix.newIdShare() + mix.viralShare()) {
                 clipIndex = getViralClipIndex();
             }
-            addEvent(batch, userIndex, clipIndex);
+            setClipIds(clipIndex);
+            addEvent(batch, userIndex);
         }
     }
 
     /** Appends the preload's events from {@code fromIndex} up to, but not including, {@code toIndex}. */
     public void addPreloadEvents(EventBatch batch, long fromIndex, long toIndex) {
         for (long index = fromIndex; index < toIndex; index++) {
-            addEvent(batch, index % population.getCount(USER), index);
+            long clipId = population.getId(CLIP, index);
+            setClipIds(index, clipId, population.getAuthorIndex(index, clipId));
+            addEvent(batch, index % population.getCount(USER));
+        }
+    }
+
+    /** Appends one event for each active clip in a range. The events of all of them touch every row of the active set. */
+    public void addActivationEvents(EventBatch batch, long fromIndex, long toIndex) {
+        for (long index = fromIndex; index < toIndex; index++) {
+            double fraction = (double) index / population.getActiveSetCount(CLIP);
+            setClipIds(index, population.getId(CLIP, index), (long) (fraction * population.getActiveSetCount(AUTHOR)));
+            addEvent(batch, (long) (fraction * population.getActiveSetCount(USER)));
         }
     }
 
     /** Appends one event of a user and a clip that no other event has. */
     public void addUniqueEvent(EventBatch batch) {
-        addEvent(batch, createNewIndex(), createNewIndex());
+        long userIndex = createNewIndex();
+        setClipIds(createNewIndex());
+        addEvent(batch, userIndex);
     }
 
     /** Returns the ID of a random active user. */
     public long selectUserId() {
-        return population.getId(USER, random.nextLong(population.getActiveUserCount()));
+        return population.getId(USER, selectUserIndex());
     }
 
     /** Fills three columns of equal length with resident candidates, which have the same skew as events. */
@@ -98,7 +115,28 @@ public final class TrafficGenerator {
         return (topClipIndex == 0 ? clipCount : topClipIndex) - 1;
     }
 
+    private boolean drawIsUniform() {
+        return hasActiveSet && random.nextDouble() < mix.uniformShare();
+    }
+
+    private long selectUserIndex() {
+        if (drawIsUniform()) {
+            return random.nextLong(population.getCount(USER));
+        }
+        return random.nextLong(hasActiveSet ? population.getActiveSetCount(USER) : population.getActiveUserCount());
+    }
+
+    private long selectAuthorIndex(long clipIndex, long clipId) {
+        if (drawIsUniform()) {
+            return random.nextLong(population.getCount(AUTHOR));
+        }
+        return hasActiveSet ? population.getActiveAuthorIndex(clipId) : population.getAuthorIndex(clipIndex, clipId);
+    }
+
     private long selectClipIndex() {
+        if (drawIsUniform()) {
+            return random.nextLong(clipCount);
+        }
         long index = topClipIndex + clipDistribution.selectRank(random.nextLong());
         return index < clipCount ? index : index - clipCount;
     }
@@ -107,17 +145,20 @@ public final class TrafficGenerator {
         return random.nextLong() | Long.MIN_VALUE;
     }
 
-    private void addEvent(EventBatch batch, long userIndex, long clipIndex) {
+    private void addEvent(EventBatch batch, long userIndex) {
         ids[USER] = population.getId(USER, userIndex);
-        setClipIds(clipIndex);
         float probability = PreferenceModel.computeProbability(ids[USER], ids[CLIP], ids[AUTHOR], ids[CATEGORY]);
         batch.add(ids, random.nextFloat() < probability);
     }
 
     private void setClipIds(long clipIndex) {
         long clipId = population.getId(CLIP, clipIndex);
+        setClipIds(clipIndex, clipId, selectAuthorIndex(clipIndex, clipId));
+    }
+
+    private void setClipIds(long clipIndex, long clipId, long authorIndex) {
         ids[CLIP] = clipId;
-        ids[AUTHOR] = population.getId(AUTHOR, population.getAuthorIndex(clipIndex, clipId));
+        ids[AUTHOR] = population.getId(AUTHOR, authorIndex);
         ids[CATEGORY] = population.getId(CATEGORY, population.getCategoryIndex(clipIndex, clipId));
     }
 }

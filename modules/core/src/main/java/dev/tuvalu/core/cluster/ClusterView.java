@@ -39,6 +39,11 @@ public final class ClusterView {
         return member != null && member.getSlow();
     }
 
+    public boolean isScorer(String name) {
+        Member member = members.get(name);
+        return member != null && member.getScorer();
+    }
+
     public List<Member> listMembers(Role role) {
         return membersByRole.get(role);
     }

@@ -16,8 +16,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -28,10 +30,14 @@ import java.util.stream.Stream;
  *
  * <p>All copies must receive their request before they reach its start version. A shard for which one did not is
  * requested again with a larger lead over its newest copy.
+ *
+ * <p>A scorer stores only the active rows. A second pass therefore compares those rows on all copies.
  */
 public final class DigestVerifier {
     /** An idle shard advances 5 versions a second and a busy one up to 100. */
     private static final int[] LEADS_IN_VERSIONS = {3, 15, 60, 240};
+
+    private static final int ALL_ROWS = 0;
 
     private final ClusterConnection connection;
 
@@ -61,6 +67,27 @@ public final class DigestVerifier {
 
     /** Waits up to {@code loadingTimeout} in total for copies that are loading, except on {@code ignoredNodes}. */
     public Result verifyCopies(Duration loadingTimeout, List<String> ignoredNodes) {
+        var activeRowLimits = new TreeSet<Integer>();
+        Result full = compareCopies(loadingTimeout, ignoredNodes, ALL_ROWS, activeRowLimits);
+        Integer activeRowLimit = activeRowLimits.higher(ALL_ROWS);
+        if (activeRowLimit == null) {
+            return full;
+        }
+        Result active = compareCopies(Duration.ZERO, ignoredNodes, activeRowLimit, activeRowLimits);
+        var omissions = new TreeMap<>(full.omissions());
+        omissions.putAll(active.omissions());
+        return new Result(
+                active.shardCount(),
+                active.copyCount(),
+                Stream.concat(full.differences().stream(), active.differences().stream())
+                        .distinct()
+                        .toList(),
+                omissions);
+    }
+
+    /** Compares the first {@code activeRowLimit} rows of each segment, and adds the copies' own limits to {@code seenLimits}. */
+    private Result compareCopies(
+            Duration loadingTimeout, List<String> ignoredNodes, int activeRowLimit, Set<Integer> seenLimits) {
         Duration remainingTimeout = loadingTimeout;
         int shardCount = connection.getTopology().getShardCount() + 1;
         List<Integer> remainingShards = IntStream.range(0, shardCount).boxed().toList();
@@ -73,9 +100,12 @@ public final class DigestVerifier {
             ShardCopies copies = ShardCopies.waitForLoadedCopies(connection, remainingTimeout, ignoredNodes);
             remainingTimeout = remainingTimeout.minus(stopwatch.elapsed());
             omissions.putAll(copies.omissions());
+            copies.byShard()
+                    .values()
+                    .forEach(copy -> seenLimits.add(copy.status().getActiveRowLimit()));
             Maps.toMap(
                             remainingShards,
-                            shard -> requestDigests(shard, copies.byShard().get(shard), lead))
+                            shard -> requestDigests(shard, copies.byShard().get(shard), lead, activeRowLimit))
                     .forEach((shard, pending) -> {
                         ShardDigests result = collectDigests(pending);
                         results.put(shard, result);
@@ -97,7 +127,10 @@ public final class DigestVerifier {
         return new Result(shardCount, copyCount, differences, omissions);
     }
 
-    private PendingDigests requestDigests(int shard, List<Copy> copies, int lead) {
+    private PendingDigests requestDigests(int shard, List<Copy> allCopies, int lead, int activeRowLimit) {
+        List<Copy> copies = allCopies.stream()
+                .filter(copy -> activeRowLimit != ALL_ROWS || copy.status().getActiveRowLimit() == ALL_ROWS)
+                .toList();
         long newestVersion = copies.stream()
                 .mapToLong(copy -> copy.status().getVersion())
                 .max()
@@ -105,6 +138,7 @@ public final class DigestVerifier {
         DigestRequest request = DigestRequest.newBuilder()
                 .setShard(shard)
                 .setStartVersion(newestVersion + lead)
+                .setActiveRowLimit(activeRowLimit)
                 .build();
         return new PendingDigests(
                 request.getStartVersion(), Maps.toMap(copies, copy -> connection.getDigest(copy.node(), request)));

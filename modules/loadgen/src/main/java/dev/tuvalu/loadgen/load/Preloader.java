@@ -1,5 +1,6 @@
 package dev.tuvalu.loadgen.load;
 
+import com.google.common.util.concurrent.RateLimiter;
 import dev.tuvalu.api.v1.RowsResponse;
 import dev.tuvalu.core.data.EventBatch;
 import dev.tuvalu.loadgen.BenchSettings;
@@ -18,21 +19,30 @@ import java.util.stream.LongStream;
 public final class Preloader {
     private static final int BATCH_SIZE = 5_000;
     private static final int MAX_PENDING_BATCHES = 32;
+    /** Over all generators. Its rows stay below the rate at which owners activate rows. */
+    private static final double ACTIVATION_EVENTS_PER_SECOND = 300_000;
+
     private static final int SAMPLE_SIZE = 1_000;
     private static final long PROGRESS_INTERVAL_EVENTS = 2_000L * BATCH_SIZE;
+
+    private interface EventSource {
+        void addEvents(EventBatch events, long fromIndex, long toIndex);
+    }
 
     private final ClusterConnection connection;
     private final BenchSettings settings;
     private final Population population;
+    private final int generatorIndex;
     private final long fromIndex;
     private final long toIndex;
 
     public Preloader(ClusterConnection connection, BenchSettings settings, int generatorIndex) {
         this.connection = connection;
         this.settings = settings;
+        this.generatorIndex = generatorIndex;
         population = settings.createPopulation();
-        fromIndex = population.getPreloadEventCount() * generatorIndex / settings.generatorCount();
-        toIndex = population.getPreloadEventCount() * (generatorIndex + 1) / settings.generatorCount();
+        fromIndex = findShareStart(population.getPreloadEventCount(), generatorIndex);
+        toIndex = findShareStart(population.getPreloadEventCount(), generatorIndex + 1);
     }
 
     /** Returns whether evenly spaced clips of this share, the last included, all have rows. */
@@ -49,20 +59,46 @@ public final class Preloader {
     /** Returns when all events are acknowledged, which may be long before they are trained. */
     public void sendEvents(Consumer<String> progress) {
         var generator = new TrafficGenerator(population, settings.mix(), settings.seed() + fromIndex);
+        sendRange("Preloading", fromIndex, toIndex, generator::addPreloadEvents, progress);
+    }
+
+    /** Trains each row of the active set once. The traffic would take many minutes to reach its least popular rows. */
+    public void activateRows(Consumer<String> progress) {
+        var generator = new TrafficGenerator(population, settings.mix(), settings.seed() + fromIndex);
+        RateLimiter limiter = RateLimiter.create(ACTIVATION_EVENTS_PER_SECOND / settings.generatorCount());
+        EventSource source = (events, startIndex, endIndex) -> {
+            limiter.acquire(BATCH_SIZE);
+            generator.addActivationEvents(events, startIndex, endIndex);
+        };
+        long eventCount = population.getActiveSetCount(Population.CLIP);
+        sendRange(
+                "Activating",
+                findShareStart(eventCount, generatorIndex),
+                findShareStart(eventCount, generatorIndex + 1),
+                source,
+                progress);
+    }
+
+    private void sendRange(
+            String phase, long startIndex, long endIndex, EventSource source, Consumer<String> progress) {
         EventBatch events = Requests.createEventBatch();
         Queue<CompletableFuture<String>> pendingBatches = new ArrayDeque<>();
-        for (long index = fromIndex; index < toIndex; index += BATCH_SIZE) {
-            if ((index - fromIndex) % PROGRESS_INTERVAL_EVENTS == 0) {
-                progress.accept("Preloading: %,d of %,d events".formatted(index - fromIndex, toIndex - fromIndex));
+        for (long index = startIndex; index < endIndex; index += BATCH_SIZE) {
+            if ((index - startIndex) % PROGRESS_INTERVAL_EVENTS == 0) {
+                progress.accept("%s: %,d of %,d events".formatted(phase, index - startIndex, endIndex - startIndex));
             }
             events.clear();
-            generator.addPreloadEvents(events, index, Math.min(toIndex, index + BATCH_SIZE));
+            source.addEvents(events, index, Math.min(endIndex, index + BATCH_SIZE));
             if (pendingBatches.size() == MAX_PENDING_BATCHES) {
                 Calls.waitForResult(pendingBatches.remove());
             }
             pendingBatches.add(BatchSender.sendUntilAcknowledged(
-                    connection, Requests.createEventsRequest(settings.runId() + "-preload-" + index, events)));
+                    connection, Requests.createEventsRequest(settings.runId() + "-" + phase + "-" + index, events)));
         }
         pendingBatches.forEach(Calls::waitForResult);
+    }
+
+    private long findShareStart(long eventCount, int index) {
+        return eventCount * index / settings.generatorCount();
     }
 }

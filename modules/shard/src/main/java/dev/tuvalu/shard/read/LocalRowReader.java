@@ -47,6 +47,7 @@ public final class LocalRowReader {
     private final ShardStore store;
     private final IntFunction<FreshnessProof> proofs;
     private final Supplier<Duration> maxLag;
+    private final DormantRowCache dormantRows = new DormantRowCache();
     private final AtomicInteger waitingReadCount = new AtomicInteger();
 
     @SuppressWarnings("ThreadLocalUsage") // The buffers depend on this node's schema.
@@ -92,11 +93,13 @@ public final class LocalRowReader {
             ShardSnapshot snapshot = store.findSnapshot(shard);
             if (snapshot == null
                     || snapshot.version() < Math.max(proof.version(), read.getMinVersion(shard))
-                    || (!allowLag && isLagging(proof, nowNanos))) {
+                    || (!allowLag && !read.isPinned(shard) && isLagging(proof, nowNanos))) {
                 continue;
             }
-            long ageNanos = nowNanos - proof.ageProvedNanos();
-            boolean reflectsToken = read.getOptions().minToken().isCoveredBy(snapshot.watermarks());
+            // A shard that is pinned already is read for a scorer, which has its own proofs.
+            long ageNanos = read.isPinned(shard) ? 0 : nowNanos - proof.ageProvedNanos();
+            boolean reflectsToken =
+                    read.isPinned(shard) || read.getOptions().minToken().isCoveredBy(snapshot.watermarks());
             if (snapshot.table() == null) {
                 read.setNetwork(snapshot.network(), snapshot.encodedNetwork());
                 read.resolveShard(shard, snapshot.version(), ageNanos, reflectsToken);
@@ -117,21 +120,64 @@ public final class LocalRowReader {
         return store.findSnapshot(shard) != null && isLagging(proofs.apply(shard), context.getNanos());
     }
 
-    private static void readTables(RowRead read, Scratch scratch) {
+    DormantRowCache getDormantRows() {
+        return dormantRows;
+    }
+
+    private void readTables(RowRead read, Scratch scratch) {
         scratch.reader.readRows(
                 scratch.tables,
+                read.getMaxVersions(),
                 read.getKeys(),
                 read.getRows(),
                 scratch.versions,
                 read.getOptions().withEventCounts());
+        boolean hasDormantRows = false;
         for (int shard = 0; shard < scratch.tables.length; shard++) {
-            // A negative version means that the table was closed during the read; the shard stays pending.
-            if (scratch.tables[shard] != null && scratch.versions[shard] >= 0) {
-                read.resolveShard(
-                        shard, scratch.versions[shard], scratch.ageNanos[shard], scratch.reflectsToken[shard]);
+            ShardTable table = scratch.tables[shard];
+            // A negative version means that the table was closed, or has not retained a pinned version.
+            if (table == null || scratch.versions[shard] < 0) {
+                scratch.tables[shard] = null;
+            } else if (table.hasDormantRows()) {
+                hasDormantRows = true;
+            } else {
+                resolveShard(read, scratch, shard);
+            }
+        }
+        if (hasDormantRows) {
+            findDormantKeys(read, scratch);
+        }
+    }
+
+    /** Resolves the shards of the remaining tables, or pins those that have a key that is neither active nor cached. */
+    private void findDormantKeys(RowRead read, Scratch scratch) {
+        boolean[] presence = read.getRows().getPresence();
+        for (int index = 0; index < read.getKeys().getSize(); index++) {
+            int shard = read.getKeyShard(index);
+            ShardTable table = presence[index] ? null : scratch.tables[shard];
+            if (table == null) {
+                continue;
+            }
+            long version = scratch.versions[shard];
+            long unchangedSince = table.findUnchangedSince(read.getKeys().getHash(index), version);
+            if (!dormantRows.tryReadRow(read, index, unchangedSince, version)) {
+                if (!read.isPinned(shard)) {
+                    read.pinShard(shard, version, scratch.ageNanos[shard], scratch.reflectsToken[shard]);
+                }
+                read.addDormantKey(index, unchangedSince);
+            }
+        }
+        for (int shard = 0; shard < scratch.tables.length; shard++) {
+            if (scratch.tables[shard] != null && !read.isPinned(shard)) {
+                resolveShard(read, scratch, shard);
             }
             scratch.tables[shard] = null;
         }
+    }
+
+    private static void resolveShard(RowRead read, Scratch scratch, int shard) {
+        read.resolveShard(shard, scratch.versions[shard], scratch.ageNanos[shard], scratch.reflectsToken[shard]);
+        scratch.tables[shard] = null;
     }
 
     private void continueAfter(CompletableFuture<Boolean> wait, RowRead read, EventLoop loop, Runnable continuation) {
@@ -159,7 +205,7 @@ public final class LocalRowReader {
                 continue;
             }
             long minVersion = read.getMinVersion(shard);
-            boolean reflectsToken = token.isCoveredBy(snapshot.watermarks());
+            boolean reflectsToken = read.isPinned(shard) || token.isCoveredBy(snapshot.watermarks());
             if ((reflectsToken && snapshot.version() >= minVersion) || isLagging(proofs.apply(shard), nowNanos)) {
                 continue;
             }

@@ -7,26 +7,24 @@ import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.shard.PeerPenalties;
-import dev.tuvalu.shard.ShardMethods;
-import dev.tuvalu.shard.proto.ReadRowsRequest;
+import dev.tuvalu.shard.proto.ReadRowsResponse;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the pending shards of a {@link RowRead} from other nodes, with one call per peer.
+ * Reads the pending shards of a {@link RowRead} from other nodes, with one call per peer, which it shares with other reads.
  *
  * <p>When a call fails or outlasts the hedge delay within the {@link RetryBudget}, its shards are requested from their next peers as well, and the
  * first response supplies each shard. Peers that failed recently or have a late call are tried last. Confined to its loop.
  */
 public final class PeerRowReader {
     private static final int MAX_ATTEMPTS_PER_SHARD = 4;
-    private static final int MAX_HEDGE_BURST = 20;
+    private static final int MAX_HEDGE_BURST = 256;
     private static final int MIN_HEDGES_PER_SECOND = 20;
 
     /** A paused peer looks like one that waits for a token, but a token is normally reflected within this time. */
@@ -46,22 +44,28 @@ public final class PeerRowReader {
     private final Cluster cluster;
     private final IntFunction<List<String>> peersByShard;
     private final Duration hedgeDelay;
-    private final Duration callTimeout;
+    private final ReadBatcher batcher;
     private final PeerPenalties penalties;
     private final RetryBudget hedgeBudget;
 
-    /** Creates a reader; {@code peersByShard} lists the holders of a shard, the preferred one first. */
+    /**
+     * Creates a reader.
+     *
+     * @param peersByShard lists the holders of a shard, the preferred one first
+     * @param intervalPerCall the shortest mean time between calls; with zero, no read waits for others
+     */
     public PeerRowReader(
             EventLoop loop,
             Cluster cluster,
             IntFunction<List<String>> peersByShard,
             Duration hedgeDelay,
-            Duration callTimeout) {
+            Duration callTimeout,
+            Duration intervalPerCall) {
         this.loop = loop;
         this.cluster = cluster;
         this.peersByShard = peersByShard;
         this.hedgeDelay = hedgeDelay;
-        this.callTimeout = callTimeout;
+        this.batcher = new ReadBatcher(loop, cluster, callTimeout, intervalPerCall);
         this.penalties = new PeerPenalties(loop::getNanos, Duration.ofSeconds(1));
         this.hedgeBudget = new RetryBudget(MAX_HEDGE_BURST, MIN_HEDGES_PER_SECOND, loop::getNanos);
     }
@@ -71,7 +75,14 @@ public final class PeerRowReader {
      * peer refused because its copy lags. The read is not touched afterwards.
      */
     public void readShards(RowRead read, Mode mode, Consumer<Boolean> onFinished) {
-        var operation = new Operation(read, mode, onFinished);
+        var operation = new Operation(read, mode, sawLaggingCopy -> {
+            if (!read.isComplete() && read.unpinShards()) {
+                // No holder has the dormant rows at the scorer's version, so one of them must supply the whole shard.
+                readShards(read, mode, onFinished);
+            } else {
+                onFinished.accept(sawLaggingCopy);
+            }
+        });
         operation.requestShards(read.getPendingShards(), List.of());
         operation.finishIfDone();
     }
@@ -101,7 +112,7 @@ public final class PeerRowReader {
                     shardsByPeer.computeIfAbsent(peer, name -> new BitSet()).set(shard);
                 }
             }
-            shardsByPeer.forEach((peer, peerShards) -> callPeer(peer, peerShards, askedPeers));
+            shardsByPeer.forEach((peer, peerShards) -> new Call(peer, peerShards, askedPeers).sendRequest());
         }
 
         void finishIfDone() {
@@ -109,61 +120,6 @@ public final class PeerRowReader {
                 finished = true;
                 onFinished.accept(sawLaggingCopy);
             }
-        }
-
-        private void callPeer(String peer, BitSet shards, List<String> askedPeers) {
-            Duration wait = read.getRemainingWait(read.getOptions().maxWait(), loop.getNanos());
-            int[] keyIndexes = ReadRowsCodec.selectKeys(read, shards);
-            ReadRowsRequest request = ReadRowsCodec.encodeRequest(read, shards, keyIndexes, wait, mode == Mode.ANY);
-            var hasNextAttempt = new AtomicBoolean();
-            Runnable askNextPeers = () -> {
-                if (!hasNextAttempt.getAndSet(true)) {
-                    requestShards(
-                            shards,
-                            ImmutableList.<String>builder()
-                                    .addAll(askedPeers)
-                                    .add(peer)
-                                    .build());
-                }
-            };
-            Duration unhedgedWait = Comparators.min(wait, MAX_UNHEDGED_WAIT);
-            EventLoop.Timer hedgeTimer = loop.schedule(unhedgedWait.plus(hedgeDelay), () -> {
-                if (!finished && hedgeBudget.tryAcquireAttempt()) {
-                    if (unhedgedWait.equals(wait)) {
-                        // The peer is overdue. Later reads avoid it until it answers, so a paused peer needs few
-                        // hedges.
-                        penalties.penalizePeer(peer);
-                    }
-                    askNextPeers.run();
-                }
-            });
-            hedgeBudget.recordCall();
-            openCallCount++;
-            loop.onComplete(
-                    cluster.call(peer, ShardMethods.READ_ROWS, request, wait.plus(callTimeout)),
-                    response -> {
-                        hedgeTimer.cancel();
-                        openCallCount--;
-                        if (!finished) {
-                            ReadRowsCodec.decodeResponse(response, read, shards, keyIndexes);
-                        }
-                        if (response.getVersionsList().contains(ReadRowsCodec.NOT_SUPPLIED)) {
-                            penalties.penalizePeer(peer);
-                            sawLaggingCopy |= response.getHasLaggingCopy();
-                            askNextPeers.run();
-                        } else {
-                            penalties.clearPenalty(peer);
-                        }
-                        finishIfDone();
-                    },
-                    error -> {
-                        hedgeTimer.cancel();
-                        openCallCount--;
-                        penalties.penalizePeer(peer);
-
-                        askNextPeers.run();
-                        finishIfDone();
-                    });
         }
 
         private @Nullable String selectPeer(int shard, List<String> askedPeers) {
@@ -180,6 +136,81 @@ public final class PeerRowReader {
         private boolean isHealthy(String peer) {
             Member member = cluster.getView().findMember(peer);
             return member != null && member.getReady() && !penalties.isPenalized(peer);
+        }
+
+        /** The request for some shards to one peer. */
+        private final class Call {
+            private final String peer;
+            private final BitSet shards;
+            private final List<String> askedPeers;
+            private EventLoop.Timer hedgeTimer = () -> {};
+            private boolean hasNextAttempt;
+
+            Call(String peer, BitSet shards, List<String> askedPeers) {
+                this.peer = peer;
+                this.shards = shards;
+                this.askedPeers = askedPeers;
+            }
+
+            void sendRequest() {
+                Duration maxWait = read.getOptions().maxWait();
+                Duration wait = maxWait.isZero() || shards.stream().allMatch(read::isPinned)
+                        ? Duration.ZERO
+                        : read.getRemainingWait(maxWait, loop.getNanos());
+                int[] keyIndexes = ReadRowsCodec.selectKeys(read, shards);
+                Duration sendDelay = batcher.sendRead(
+                        peer,
+                        ReadRowsCodec.encodeRequest(read, shards, keyIndexes, wait, mode == Mode.ANY),
+                        response -> handleResponse(response, keyIndexes),
+                        () -> finishCall(false));
+                Duration unhedgedWait = Comparators.min(wait, MAX_UNHEDGED_WAIT);
+                hedgeTimer = loop.schedule(
+                        sendDelay.plus(unhedgedWait).plus(hedgeDelay), () -> hedgeCall(unhedgedWait.equals(wait)));
+                hedgeBudget.recordCall();
+                openCallCount++;
+            }
+
+            private void hedgeCall(boolean isOverdue) {
+                if (!finished && hedgeBudget.tryAcquireAttempt()) {
+                    if (isOverdue) {
+                        // Later reads avoid the peer until it responds, so a paused peer needs few hedges.
+                        penalties.penalizePeer(peer);
+                    }
+                    askNextPeers();
+                }
+            }
+
+            private void handleResponse(ReadRowsResponse response, int[] keyIndexes) {
+                if (!finished) {
+                    ReadRowsCodec.decodeResponse(response, read, shards, keyIndexes);
+                }
+                sawLaggingCopy |= response.getHasLaggingCopy();
+                finishCall(!response.getVersionsList().contains(ReadRowsCodec.NOT_SUPPLIED));
+            }
+
+            private void finishCall(boolean isSupplied) {
+                hedgeTimer.cancel();
+                openCallCount--;
+                if (isSupplied) {
+                    penalties.clearPenalty(peer);
+                } else {
+                    penalties.penalizePeer(peer);
+                    askNextPeers();
+                }
+                finishIfDone();
+            }
+
+            private void askNextPeers() {
+                if (!hasNextAttempt) {
+                    hasNextAttempt = true;
+                    requestShards(
+                            shards,
+                            ImmutableList.<String>builder()
+                                    .addAll(askedPeers)
+                                    .add(peer)
+                                    .build());
+                }
+            }
         }
     }
 }

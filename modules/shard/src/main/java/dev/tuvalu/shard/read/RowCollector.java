@@ -15,6 +15,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -27,13 +28,19 @@ import java.util.function.Supplier;
 final class RowCollector {
     private static final Duration PEER_TIMEOUT = Duration.ofMillis(500);
 
+    /** Allows a loop 8,000 calls per second. See journal/active-set.md. */
+    private static final Duration INTERVAL_PER_CALL = Duration.ofNanos(125_000);
+
     /** Beyond this, a read would only wait for the loop, and the waiting reads would exhaust the heap. */
-    private static final int MAX_PEER_READS_PER_LOOP = 64;
+    private static final int MAX_PEER_READS_PER_LOOP = 256;
+
+    /** Only the reads of one loop share calls, so a loop receives this many before the next one is used. */
+    private static final int TARGET_PEER_READS_PER_LOOP = 24;
 
     /** Reads that may wait for a token are open for longer without using the loop. */
     private static final int MAX_WAITING_PEER_READS = 1024;
 
-    private record PeerLoop(EventLoop loop, PeerRowReader reader) {}
+    private record PeerLoop(EventLoop loop, PeerRowReader reader, AtomicInteger readCount) {}
 
     private final NodeContext context;
     private final LocalRowReader localReader;
@@ -41,6 +48,7 @@ final class RowCollector {
     private final Supplier<Duration> maxLag;
     private final List<PeerLoop> peerLoops;
     private final Counter peerReads;
+    private final Counter dormantKeys;
     private final Semaphore peerReadPermits;
     private final Semaphore waitingPeerReadPermits = new Semaphore(MAX_WAITING_PEER_READS);
 
@@ -56,10 +64,15 @@ final class RowCollector {
         this.maxLag = context.liveConfig().followConfig(Timing::getMaxLag);
         Duration hedgeDelay = context.config().getDuration("serving.hedge_delay");
         this.peerLoops = context.getModelLoops().stream()
-                .map(loop ->
-                        new PeerLoop(loop, new PeerRowReader(loop, cluster, peersByShard, hedgeDelay, PEER_TIMEOUT)))
+                .map(loop -> new PeerLoop(
+                        loop,
+                        new PeerRowReader(loop, cluster, peersByShard, hedgeDelay, PEER_TIMEOUT, INTERVAL_PER_CALL),
+                        new AtomicInteger()))
                 .toList();
         this.peerReadPermits = new Semaphore(MAX_PEER_READS_PER_LOOP * peerLoops.size());
+        this.dormantKeys = Counter.builder("tuvalu.serving.dormant.keys")
+                .description("Keys that a scorer had neither among its active rows nor cached, and read from holders")
+                .register(context.metrics());
         this.peerReads = Counter.builder("tuvalu.serving.peer.reads")
                 .description("Requests that needed rows from other nodes")
                 .register(context.metrics());
@@ -84,13 +97,15 @@ final class RowCollector {
             }
             result.complete(buildResponse.get());
         };
-        PeerLoop peers = peerLoops.get(Math.floorMod(read.getStartNanos() >> 10, peerLoops.size()));
-        localReader.awaitCopies(read, peers.loop(), result, () -> {
+        EventLoop loop = peerLoops
+                .get(Math.floorMod(read.getStartNanos() >> 10, peerLoops.size()))
+                .loop();
+        localReader.awaitCopies(read, loop, result, () -> {
             localReader.readShards(read, false);
             if (read.isComplete()) {
                 respond.run();
             } else {
-                admitPeerRead(peers, read, respond, result);
+                admitPeerRead(read, respond, result);
             }
         });
         return result;
@@ -100,7 +115,7 @@ final class RowCollector {
         return read.getAgeNanos() > maxLag.get().toNanos();
     }
 
-    private void admitPeerRead(PeerLoop peers, RowRead read, Runnable respond, CompletableFuture<?> result) {
+    private void admitPeerRead(RowRead read, Runnable respond, CompletableFuture<?> result) {
         Semaphore permits = read.getOptions().maxWait().isZero() ? peerReadPermits : waitingPeerReadPermits;
         if (!permits.tryAcquire()) {
             result.completeExceptionally(new TuvaluException(
@@ -109,15 +124,32 @@ final class RowCollector {
             return;
         }
         peerReads.increment();
+        dormantKeys.increment(read.getDormantKeys().cardinality());
+        PeerLoop peers = selectPeerLoop();
+        peers.readCount().incrementAndGet();
         peers.loop()
                 .execute(() -> readFromPeers(peers.reader(), read, sawLaggingCopy -> {
+                    peers.readCount().decrementAndGet();
                     permits.release();
                     if (read.isComplete()) {
+                        localReader.getDormantRows().addRows(read);
                         respond.run();
                     } else {
                         result.completeExceptionally(createFailure(read, sawLaggingCopy));
                     }
                 }));
+    }
+
+    private PeerLoop selectPeerLoop() {
+        PeerLoop selected = peerLoops.getFirst();
+        for (PeerLoop candidate : peerLoops) {
+            int selectedCount = selected.readCount().get();
+            if (selectedCount >= TARGET_PEER_READS_PER_LOOP
+                    && candidate.readCount().get() < selectedCount) {
+                selected = candidate;
+            }
+        }
+        return selected;
     }
 
     private void readFromPeers(PeerRowReader peers, RowRead read, Consumer<Boolean> finishRead) {

@@ -16,8 +16,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * One read of rows from several shards, each at one version: the query, its progress and its result. A shard is pending
  * until one copy, local or remote, has supplied all of its rows. Reusable; used by one thread at a time.
+ *
+ * <p>A pending shard is <em>pinned</em> once a scorer has read its active rows: its version, age and token are then those of
+ * the scorer's copy, and only its <em>dormant</em> keys remain to be read.
  */
 public final class RowRead {
+    private static final long NO_MAX_VERSION = Long.MAX_VALUE;
+
     private final Schema schema;
     private final int shardCount;
     private final KeyBatch keys;
@@ -26,6 +31,12 @@ public final class RowRead {
     private final BitSet pendingShards = new BitSet();
     private final long[] minVersions;
     private final long[] versions;
+    private final long[] maxVersions;
+
+    /** For each pinned shard, the lowest version at which its dormant keys have the values of the pinned version. */
+    private final long[] unchangedSinceVersions;
+
+    private final BitSet dormantKeys = new BitSet();
     private int[] keyShards = new int[0];
     private ReadOptions options = ReadOptions.DEFAULT;
     private long startNanos;
@@ -45,6 +56,8 @@ public final class RowRead {
         this.rows = rows;
         this.minVersions = new long[shardCount + 1];
         this.versions = new long[shardCount + 1];
+        this.maxVersions = new long[shardCount + 1];
+        this.unchangedSinceVersions = new long[shardCount + 1];
     }
 
     /** Starts a read of the current keys: each of their shards becomes pending, with no minimum version. */
@@ -56,6 +69,8 @@ public final class RowRead {
         }
         Arrays.fill(minVersions, 0);
         Arrays.fill(versions, 0);
+        Arrays.fill(maxVersions, NO_MAX_VERSION);
+        dormantKeys.clear();
         for (int index = 0; index < keyCount; index++) {
             int shard = keys.getShard(index, shardCount);
             keyShards[index] = shard;
@@ -146,6 +161,60 @@ public final class RowRead {
         return minVersions[shard];
     }
 
+    /** Returns the lowest version at which a peer may supply the shard's remaining keys. */
+    long getMinPeerVersion(int shard) {
+        return isPinned(shard) ? unchangedSinceVersions[shard] : minVersions[shard];
+    }
+
+    /** Returns the pinned version of each shard, or {@code Long.MAX_VALUE}. The caller must not modify the array. */
+    long[] getMaxVersions() {
+        return maxVersions;
+    }
+
+    boolean isPinned(int shard) {
+        return maxVersions[shard] != NO_MAX_VERSION;
+    }
+
+    /** Returns whether the key has yet to be read, provided that its shard is pending. */
+    boolean isKeyPending(int index) {
+        return !isPinned(keyShards[index]) || dormantKeys.get(index);
+    }
+
+    void pinShard(int shard, long version, long shardAgeNanos, boolean reflectsToken) {
+        maxVersions[shard] = version;
+        unchangedSinceVersions[shard] = 0;
+        addFreshness(shardAgeNanos, reflectsToken);
+    }
+
+    /** Adds a key of a pinned shard. */
+    void addDormantKey(int index, long unchangedSinceVersion) {
+        int shard = keyShards[index];
+        dormantKeys.set(index);
+        unchangedSinceVersions[shard] = Math.max(unchangedSinceVersions[shard], unchangedSinceVersion);
+    }
+
+    /** Returns the dormant keys of the pinned shards. The caller must not modify the set. */
+    BitSet getDormantKeys() {
+        return dormantKeys;
+    }
+
+    /** Makes all keys of the pending shards pending again, and returns whether one of those shards was pinned. */
+    boolean unpinShards() {
+        boolean wasPinned = false;
+        for (int index = dormantKeys.nextSetBit(0); index >= 0; index = dormantKeys.nextSetBit(index + 1)) {
+            if (pendingShards.get(keyShards[index])) {
+                dormantKeys.clear(index);
+                maxVersions[keyShards[index]] = NO_MAX_VERSION;
+                wasPinned = true;
+            }
+        }
+        return wasPinned;
+    }
+
+    void resolvePinnedShard(int shard) {
+        resolveShard(shard, maxVersions[shard], 0, true);
+    }
+
     /** Returns what is left of {@code limit}, counted from the start of the read. */
     Duration getRemainingWait(Duration limit, long nowNanos) {
         return Duration.ofNanos(Math.max(0, limit.toNanos() - (nowNanos - startNanos)));
@@ -160,6 +229,10 @@ public final class RowRead {
                 minVersions[shard]);
         pendingShards.clear(shard);
         versions[shard] = version;
+        addFreshness(shardAgeNanos, reflectsToken);
+    }
+
+    private void addFreshness(long shardAgeNanos, boolean reflectsToken) {
         ageNanos = Math.max(ageNanos, shardAgeNanos);
         tokenReflected &= reflectsToken;
     }

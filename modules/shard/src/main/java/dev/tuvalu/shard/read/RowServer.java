@@ -1,10 +1,14 @@
 package dev.tuvalu.shard.read;
 
+import com.google.common.collect.Lists;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.shard.ShardMethods;
+import dev.tuvalu.shard.proto.ReadBatchRequest;
+import dev.tuvalu.shard.proto.ReadBatchResponse;
 import dev.tuvalu.shard.proto.ReadRowsRequest;
 import dev.tuvalu.shard.proto.ReadRowsResponse;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Answers other nodes' reads from this node's copies, for each shard that has a suitable one. */
@@ -21,9 +25,20 @@ public final class RowServer {
         this.pool = new RowReadPool(context.schema());
     }
 
-    /** Registers the handler. Reads that had to wait continue on {@code loop}. */
+    /** Registers the handlers. Reads that had to wait continue on {@code loop}. */
     public static void registerHandler(NodeContext context, LocalRowReader reader, EventLoop loop) {
-        context.transport().register(ShardMethods.READ_ROWS, new RowServer(context, reader, loop)::readRows);
+        var server = new RowServer(context, reader, loop);
+        context.transport().register(ShardMethods.READ_ROWS, server::readRows);
+        context.transport().register(ShardMethods.READ_BATCH, server::readBatch);
+    }
+
+    private CompletableFuture<ReadBatchResponse> readBatch(ReadBatchRequest request) {
+        List<CompletableFuture<ReadRowsResponse>> reads =
+                request.getReadsList().stream().map(this::readRows).toList();
+        return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> ReadBatchResponse.newBuilder()
+                        .addAllReads(Lists.transform(reads, CompletableFuture::resultNow))
+                        .build());
     }
 
     private CompletableFuture<ReadRowsResponse> readRows(ReadRowsRequest request) {

@@ -8,6 +8,7 @@ import dev.tuvalu.shard.ShardSettings;
 import dev.tuvalu.shard.ShardStore;
 import dev.tuvalu.shard.proto.FetchSegmentsRequest;
 import dev.tuvalu.shard.proto.SegmentChunk;
+import dev.tuvalu.table.ShardTable;
 import io.micrometer.core.instrument.Counter;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -53,7 +54,8 @@ public final class SegmentDonor {
     private CompletableFuture<SegmentChunk> fetchSegments(FetchSegmentsRequest request) {
         return store.runOnCopy(request.getShard(), (copy, result) -> {
             long nowNanos = copy.getLoop().getNanos();
-            if (!copy.isComplete() || (request.getWithOptimizer() && !copy.hasOptimizerState())) {
+            int activeRowLimit = ShardTable.decodeActiveRowLimit(request.getActiveRowLimit());
+            if (!copy.coversRows(activeRowLimit) || (request.getWithOptimizer() && !copy.hasOptimizerState())) {
                 result.completeExceptionally(
                         new TuvaluException(ErrorCode.UNAVAILABLE, "No complete copy: shard=" + request.getShard()));
             } else if (nextSendNanos.get() - nowNanos > (request.getWithOptimizer() ? 2 : 1) * MAX_QUEUE_NANOS) {
@@ -67,7 +69,8 @@ public final class SegmentDonor {
                 SegmentChunk chunk = copy.exportChunk(
                         request.getFirstSegment(),
                         Math.min(request.getEndSegment(), request.getFirstSegment() + request.getMaxSegments()),
-                        request.getWithOptimizer());
+                        request.getWithOptimizer(),
+                        activeRowLimit);
                 long sendNanos = reserveSendTime(nowNanos, chunk.getSerializedSize());
                 if (chunk.getSegmentsCount() == request.getEndSegment() - request.getFirstSegment()) {
                     leases.releaseLease(request.getShard(), request.getReceiver());

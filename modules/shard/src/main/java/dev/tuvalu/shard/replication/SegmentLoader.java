@@ -69,6 +69,7 @@ final class SegmentLoader {
                 .setEndSegment(endSegment)
                 .setMaxSegments(maxChunkSegments)
                 .setWithOptimizer(copy.hasOptimizerState())
+                .setActiveRowLimit(copy.getActiveRowLimit())
                 .setReceiver(receiver)
                 .build();
         Runnable retry = () -> {

@@ -37,7 +37,7 @@ class PeerRowReaderTest {
     private final List<String> calledPeers = new ArrayList<>();
     private final List<Boolean> outcomes = new ArrayList<>();
     private final PeerRowReader reader =
-            new PeerRowReader(context.controlLoop(), cluster, _ -> peers, HEDGE_DELAY, ofMillis(500));
+            new PeerRowReader(context.controlLoop(), cluster, _ -> peers, HEDGE_DELAY, ofMillis(500), ofMillis(1));
 
     @Test
     void readsEveryShardOfOnePeerInOneCall() {

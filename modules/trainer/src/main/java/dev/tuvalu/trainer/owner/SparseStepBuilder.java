@@ -8,6 +8,7 @@ import dev.tuvalu.shard.CapacityReporter;
 import dev.tuvalu.shard.SparseState;
 import dev.tuvalu.shard.proto.Step;
 import dev.tuvalu.table.EncodedStep;
+import dev.tuvalu.table.ShardTable;
 import dev.tuvalu.table.StepEncoder;
 import dev.tuvalu.table.TableSettings;
 import dev.tuvalu.trainer.TrainerContext;
@@ -60,6 +61,8 @@ final class SparseStepBuilder implements StepBuilder {
     public void buildStep(Step.Builder step) {
         encoder.setRowCapacity(
                 CapacityReporter.getMemoryCapacity(cluster.getView().getPlacement()));
+        encoder.setActiveRowLimit(
+                ShardTable.decodeActiveRowLimit(cluster.getView().getPlacement().getActiveRowLimit()));
         EncodedStep encoded = encoder.encodeStep(state.table(), accumulator, step.getClockMillis(), random);
         accumulator.clear();
         step.setRows(encoded.rows()).setOptimizer(encoded.optimizer());
