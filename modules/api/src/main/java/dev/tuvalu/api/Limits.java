@@ -10,6 +10,12 @@ public final class Limits {
     /** One action is one byte of a batch. */
     public static final int MAX_ACTION_NAMES = 256;
 
+    /** The labels of an event are one byte of the event log. */
+    public static final int MAX_OBJECTIVES = 8;
+
+    public static final int MAX_STRING_ID_BYTES = 256;
+    public static final int MAX_WEIGHT = 1_000_000;
+
     /** Applies to an HTTP body and to a gRPC message. */
     public static final int MAX_REQUEST_BYTES = 32 << 20;
 

@@ -61,7 +61,7 @@ final class EvaluateCommand extends Subcommand {
         checkPredictionsFile(files);
         Quality quality;
         long skippedCount;
-        try (var evaluator = new Evaluator(config);
+        try (var evaluator = new Evaluator(schema, config, config.getDuration("trainer.batch_interval"));
                 EventHistory history = input.loadEvents(files, eventSchema);
                 PredictionWriter predictions = predictionsFile == null ? null : new PredictionWriter(predictionsFile)) {
             quality = evaluateEvents(evaluator, history, predictions);
@@ -103,7 +103,7 @@ final class EvaluateCommand extends Subcommand {
             }
             evaluator.addEvent(event.getIds(), history.getSchema().isPositive(event), timestampMillis);
         });
-        return evaluator.finish();
+        return evaluator.finish().getFirst();
     }
 
     private void printResult(Quality quality, long skippedCount) {

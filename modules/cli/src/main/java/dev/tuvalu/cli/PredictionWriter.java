@@ -1,5 +1,6 @@
 package dev.tuvalu.cli;
 
+import dev.tuvalu.core.data.EventLabels;
 import dev.tuvalu.model.learning.PredictionRecorder;
 import java.io.Closeable;
 import java.io.IOException;
@@ -26,10 +27,11 @@ final class PredictionWriter implements PredictionRecorder, Closeable {
     }
 
     @Override
-    public void recordPredictions(float[] probabilities, byte[] labels, int count) {
+    public void recordPredictions(float[][] probabilities, EventLabels labels) {
         try {
-            for (int event = 0; event < count; event++) {
-                output.write(pendingRowNumbers.remove() + "," + labels[event] + "," + probabilities[event] + "\n");
+            for (int event = 0; event < labels.getSize(); event++) {
+                output.write(pendingRowNumbers.remove() + "," + labels.getLabel(event, 0) + ","
+                        + probabilities[0][event] + "\n");
             }
         } catch (IOException error) {
             throw new UncheckedIOException("cannot write --predictions: " + error.getMessage(), error);

@@ -7,6 +7,7 @@ import dev.tuvalu.core.data.RowBatch;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.model.DenseNetwork;
 import dev.tuvalu.model.ModelSettings;
+import dev.tuvalu.model.RowIndexes;
 import dev.tuvalu.model.Scorer;
 import dev.tuvalu.model.learning.TrainingBatch;
 import dev.tuvalu.workload.Population;
@@ -15,7 +16,6 @@ import dev.tuvalu.workload.TrafficMix;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
 import org.openjdk.jmh.annotations.Benchmark;
 import org.openjdk.jmh.annotations.BenchmarkMode;
 import org.openjdk.jmh.annotations.Fork;
@@ -43,25 +43,26 @@ public class ModelBenchmark {
     private final ModelSettings settings = ModelSettings.fromConfig(config);
     private final DenseNetwork network = DenseNetwork.createInitial(schema, settings);
     private final Scorer scorer = new Scorer(schema, settings);
-    private final RowBatch candidateRows = new RowBatch(schema.dimension());
-    private final int[] rowIndexes =
-            IntStream.range(0, schema.getFeatureCount() * CANDIDATE_COUNT).toArray();
-    private final float[] scores = new float[CANDIDATE_COUNT];
+    private final RowBatch candidateRows = new RowBatch(schema);
+    private final RowIndexes rowIndexes = new RowIndexes(schema.getFeatureCount(), 0);
     private final EventBatch events = new EventBatch(schema.getFeatureCount());
     private final TrainingBatch batch = new TrainingBatch(schema, settings);
 
     public ModelBenchmark() {
         candidateRows.reserveRows(schema.getFeatureCount() * CANDIDATE_COUNT);
         fillRows(candidateRows);
+        for (int feature = 0; feature < schema.getFeatureCount(); feature++) {
+            rowIndexes.addFeature(feature, CANDIDATE_COUNT, null);
+        }
+        Arrays.setAll(rowIndexes.getIndexes(), index -> index);
         new TrafficGenerator(new Population(200_000_000, 1), TrafficMix.PEAK, 2).addEvents(events, BATCH_EVENTS);
         batch.prepareEvents(events);
         fillRows(batch.getRows());
     }
 
     @Benchmark
-    public float[] score200Candidates() {
-        scorer.scoreCandidates(network, candidateRows, rowIndexes, CANDIDATE_COUNT, scores);
-        return scores;
+    public float[][] score200Candidates() {
+        return scorer.scoreCandidates(network, candidateRows, rowIndexes, CANDIDATE_COUNT);
     }
 
     @Benchmark

@@ -45,15 +45,19 @@ public final class QualityBenchmark {
     public static void main(String[] arguments) {
         var benchmark = new QualityBenchmark(arguments);
         Config config = ConfigFactory.load();
+        Schema schema = Schema.fromConfig(config);
         if (arguments[0].equals("sequential")) {
-            var evaluator = new SequentialEvaluator(Schema.fromConfig(config), ModelSettings.fromConfig(config));
+            var evaluator = new SequentialEvaluator(schema, ModelSettings.fromConfig(config));
             benchmark.measureIntervals(
                     (ids, positive, _) -> evaluator.addEvent(ids, positive),
                     evaluator::resetQuality,
                     evaluator::getQuality);
         } else {
-            try (var evaluator = new Evaluator(config)) {
-                benchmark.measureIntervals(evaluator::addEvent, evaluator::resetQuality, evaluator::finish);
+            try (var evaluator = new Evaluator(schema, config, SyntheticEvents.TICK)) {
+                benchmark.measureIntervals(
+                        evaluator::addEvent,
+                        evaluator::resetQuality,
+                        () -> evaluator.finish().getFirst());
             }
         }
     }

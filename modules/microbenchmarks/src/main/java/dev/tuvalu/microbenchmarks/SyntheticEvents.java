@@ -4,9 +4,13 @@ import dev.tuvalu.core.data.EventBatch;
 import dev.tuvalu.workload.Population;
 import dev.tuvalu.workload.TrafficGenerator;
 import dev.tuvalu.workload.TrafficMix;
+import java.time.Duration;
 
 /** A fixed sequence of peak-traffic events in memory, so that generating them is not part of a measurement. */
 final class SyntheticEvents {
+    /** The default of {@code trainer.batch_interval}. */
+    static final Duration TICK = Duration.ofMillis(10);
+
     interface EventConsumer {
         void addEvent(long[] ids, boolean positive, long timestampMillis);
     }

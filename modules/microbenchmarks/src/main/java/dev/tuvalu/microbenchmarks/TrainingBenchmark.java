@@ -1,6 +1,8 @@
 package dev.tuvalu.microbenchmarks;
 
+import com.typesafe.config.Config;
 import com.typesafe.config.ConfigFactory;
+import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.model.learning.Evaluator;
 import dev.tuvalu.model.learning.Quality;
 import java.io.IOException;
@@ -25,11 +27,13 @@ public final class TrainingBenchmark {
         if (arguments.length > 3) {
             writePeerFile(events, Path.of(arguments[3]));
         }
+        Config config = ConfigFactory.load();
+        Schema schema = Schema.fromConfig(config);
         for (int round = 0; round < ROUND_COUNT; round++) {
             Duration startCpuTime = getCpuTime();
-            try (var evaluator = new Evaluator(ConfigFactory.load())) {
+            try (var evaluator = new Evaluator(schema, config, SyntheticEvents.TICK)) {
                 events.replayEvents(eventsPerSecond, evaluator::addEvent);
-                Quality quality = evaluator.finish();
+                Quality quality = evaluator.finish().getFirst();
                 System.out.printf(
                         "Tuvalu%s: %d events per CPU second, log loss %.4f%n",
                         round == 0 ? " (with compilation)" : "",

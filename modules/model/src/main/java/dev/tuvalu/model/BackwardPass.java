@@ -1,138 +1,100 @@
 package dev.tuvalu.model;
 
-import static dev.tuvalu.model.ForwardPass.BLOCK_SIZE;
+import static dev.tuvalu.model.InputBlock.BLOCK_SIZE;
 
+import dev.tuvalu.core.data.EventLabels;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Differentiates the log loss of the block that a {@link ForwardPass} has predicted. */
+/** Differentiates the weighted log loss of the block that a {@link ForwardPass} has predicted. */
 public final class BackwardPass {
-    private final ForwardPass forward;
+    private final InputBlock block;
     private final ModelShape shape;
     private final DenseGradient denseGradient;
-    private final Matrix hiddenWeightGradients;
-    private final Matrix hiddenBiasGradients;
-    private final Matrix outputWeightGradients;
+    private final LossDerivatives[] losses;
+    private final LayerGradients layerGradients;
+    private final ScaleGradients scaleGradients;
+    private final InputGradients inputGradients;
     private final Matrix transposedWeights;
-    /** The derivatives of each event's logit by the hidden units before their ReLU, and by the inputs. */
-    private final Matrix hiddenJacobians;
 
+    /** The derivatives of one objective's logits by the inputs. */
     private final Matrix inputJacobians;
-    private final Matrix firstHiddenJacobians;
+
     /** For a single event, the partial sums of each input's Jacobian. */
     private final Matrix inputProducts;
 
-    private final Matrix[] featureJacobians;
-    private final PairJacobians pairJacobians;
-    private final float[] errors = new float[BLOCK_SIZE];
-    private final float[] curvatures = new float[BLOCK_SIZE];
-    private final float[] squaredNorms = new float[BLOCK_SIZE];
-    private final float[] squaredInputNorms = new float[BLOCK_SIZE];
+    private final float[] pairScales;
     private @Nullable DenseNetwork transposedNetwork;
-    private int eventCount;
 
-    /** @param denseGradient receives the dense network's gradient of every block */
+    /** Creates a pass that adds the dense network's gradient of every block to {@code denseGradient}. */
     public BackwardPass(ForwardPass forward, DenseGradient denseGradient) {
-        this.forward = forward;
         this.denseGradient = denseGradient;
-        shape = forward.getShape();
-        hiddenWeightGradients = new Matrix(denseGradient.getValues(), 0, shape.hiddenUnitCount());
-        hiddenBiasGradients = new Matrix(denseGradient.getValues(), shape.getHiddenBiasOffset(), 0);
-        outputWeightGradients = new Matrix(denseGradient.getValues(), shape.getOutputWeightOffset(), 0);
+        block = forward.getBlock();
+        shape = block.getShape();
+        losses = new LossDerivatives[shape.objectiveCount()];
+        Arrays.setAll(losses, _ -> new LossDerivatives());
+        layerGradients = new LayerGradients(forward, denseGradient);
+        scaleGradients = new ScaleGradients(block, denseGradient);
+        inputGradients = new InputGradients(shape, block.getOrder(), losses);
         transposedWeights = Matrix.allocate(shape.hiddenUnitCount(), shape.getInputCount());
-        hiddenJacobians = Matrix.allocate(BLOCK_SIZE, shape.hiddenUnitCount());
         inputJacobians = Matrix.allocate(BLOCK_SIZE, shape.getInputCount());
-        firstHiddenJacobians = hiddenJacobians.repeatFirstRow();
         inputProducts = Matrix.allocate(shape.getInputCount(), VectorMath.MAX_LANES);
-        int padded = shape.getPaddedDimension();
-        pairJacobians = new PairJacobians(
-                padded,
-                forward.getRequestFeatureCount() * padded,
-                shape.featureCount() * padded,
-                forward.getSameSideWeight());
-        featureJacobians = new Matrix[shape.featureCount()];
-        Arrays.setAll(
-                featureJacobians,
-                feature -> inputJacobians.skipColumns(
-                        forward.getEmbeddings(feature).offset()));
+        pairScales = new float[shape.featureCount()];
     }
 
     /**
-     * Propagates the errors of a block. Rows that were set after the prediction are used with their new values: two
+     * Propagates the errors of a block. Embeddings that were set after the prediction are used with their new values: two
      * absent rows read as zeros, which would give neither a gradient, so the caller sets their initial values first.
      *
-     * @param probabilities holds the block's predictions at {@code offset}
-     * @param labels holds the block's labels, 1 or 0, at {@code offset}
+     * <p>For a block of one event nothing of {@code network} is kept, so the caller may change it afterwards.
+     *
+     * @param first the index of the block's first event in {@code probabilities[objective]} and {@code labels}
+     * @return the gradients of the block's inputs, which the next call overwrites
      */
-    public void propagateErrors(DenseNetwork network, float[] probabilities, byte[] labels, int offset, int count) {
-        computeErrors(probabilities, labels, offset, count);
-        computePartialJacobians(network);
-        transposeWeights(network);
-        MatrixMath.addProduct(
-                inputJacobians,
-                hiddenJacobians,
-                transposedWeights,
-                inputJacobians,
-                count,
-                shape.hiddenUnitCount(),
-                shape.getInputCount());
-        addDenseCurvatures();
-        addDenseGradient();
+    public InputGradients propagateErrors(
+            DenseNetwork network, float[][] probabilities, EventLabels labels, int first, int count) {
+        float weightSum = inputGradients.startBlock(network, labels, first, count);
+        for (int objective = 0; objective < losses.length; objective++) {
+            losses[objective].computeDerivatives(objective, probabilities[objective], labels, first, count);
+            computeJacobians(network, objective, count);
+            inputGradients.addObjective(objective, inputJacobians);
+            scaleGradients.addGradients(network, objective, losses[objective], count);
+        }
+        layerGradients.addGradients(losses, count);
+        denseGradient.addEvents(count, weightSum);
+        return inputGradients;
     }
 
-    /** Propagates the error of a block of one event, and keeps nothing of {@code network}, which may then change. */
-    void propagateSingleError(DenseNetwork network, float[] probability, byte[] label) {
-        computeErrors(probability, label, 0, 1);
-        computePartialJacobians(network);
+    private void computeJacobians(DenseNetwork network, int objective, int count) {
+        int padded = shape.getPaddedDimension();
+        for (int position = 0; position < shape.featureCount(); position++) {
+            for (int other = 0; other < shape.featureCount(); other++) {
+                pairScales[other] = other == position
+                        ? 0
+                        : network.getPairScale(objective, Math.min(position, other), Math.max(position, other));
+            }
+            PairMath.computeJacobians(
+                    block.getInputs(),
+                    pairScales,
+                    network.getDimensionScales(objective),
+                    inputJacobians.skipColumns(position * padded),
+                    count,
+                    padded);
+        }
+        int unitCount = shape.hiddenUnitCount();
         int inputCount = shape.getInputCount();
-        Arrays.fill(inputProducts.values(), 0);
-        MatrixMath.addPartialDotProducts(
-                inputProducts,
-                1,
-                network.getHiddenWeights(),
-                firstHiddenJacobians,
-                inputProducts,
-                inputCount,
-                shape.hiddenUnitCount());
-        MatrixMath.addPartialSums(inputProducts, inputJacobians.values(), inputCount);
-        addDenseCurvatures();
-        addDenseGradient();
-    }
-
-    private void computeErrors(float[] probabilities, byte[] labels, int offset, int count) {
-        eventCount = count;
-        for (int event = 0; event < count; event++) {
-            float probability = probabilities[offset + event];
-            errors[event] = probability - labels[offset + event];
-            // A confident, wrong prediction has almost no curvature, and its Newton step would be unbounded.
-            curvatures[event] = Math.max(probability * (1 - probability), Math.abs(errors[event]) / 4);
+        Matrix hiddenJacobians = layerGradients.computeJacobians(network, objective, count);
+        if (count == 1) {
+            // Transposing the weights would cost more than the event.
+            Arrays.fill(inputProducts.values(), 0);
+            MatrixMath.addPartialDotProducts(
+                    network.getHiddenWeights(), hiddenJacobians.repeatFirstRow(), inputProducts, inputCount, unitCount);
+            MatrixMath.addPartialSums(inputProducts, inputJacobians.values(), inputCount);
+        } else {
+            transposeWeights(network);
+            MatrixMath.addProduct(
+                    inputJacobians, hiddenJacobians, transposedWeights, inputJacobians, count, unitCount, inputCount);
         }
-    }
-
-    /** Adds the block's gradients for one feature; event {@code i} uses the row at {@code rowIndexes[offset + i]}. */
-    public void addRowGradients(int feature, int[] rowIndexes, int offset, RowGradients gradients) {
-        Matrix jacobians = featureJacobians[feature];
-        computeSquaredNorms(jacobians, shape.getPaddedDimension(), squaredNorms);
-        for (int event = 0; event < eventCount; event++) {
-            gradients.addEvent(
-                    rowIndexes[offset + event],
-                    errors[event],
-                    curvatures[event],
-                    jacobians.values(),
-                    jacobians.getRowOffset(event),
-                    squaredNorms[event]);
-        }
-    }
-
-    /** Computes the hidden Jacobians, and the factorization machine's part of the input Jacobians. */
-    private void computePartialJacobians(DenseNetwork network) {
-        MatrixMath.selectWherePositive(
-                forward.getActivations(),
-                network.getOutputWeights(),
-                hiddenJacobians,
-                eventCount,
-                shape.hiddenUnitCount());
-        pairJacobians.computeJacobians(forward.getInputs(), inputJacobians, eventCount);
     }
 
     @SuppressWarnings("ReferenceEquality") // Networks are immutable, so the same object has the same weights.
@@ -150,46 +112,5 @@ public final class BackwardPass {
                 target[unit * inputCount + input] = source[input * unitCount + unit];
             }
         }
-    }
-
-    private void addDenseCurvatures() {
-        computeSquaredNorms(forward.getInputs(), shape.getInputCount(), squaredInputNorms);
-        computeSquaredNorms(hiddenJacobians, shape.hiddenUnitCount(), squaredNorms);
-        float hiddenCurvature = 0;
-        for (int event = 0; event < eventCount; event++) {
-            hiddenCurvature += curvatures[event] * squaredNorms[event] * (squaredInputNorms[event] + 1);
-        }
-        computeSquaredNorms(forward.getActivations(), shape.hiddenUnitCount(), squaredNorms);
-        float outputCurvature = 0;
-        float biasCurvature = 0;
-        for (int event = 0; event < eventCount; event++) {
-            outputCurvature += curvatures[event] * squaredNorms[event];
-            biasCurvature += curvatures[event];
-        }
-        denseGradient.addEvents(eventCount, hiddenCurvature, outputCurvature, biasCurvature);
-    }
-
-    /** Overwrites the hidden Jacobians with their products with the errors. */
-    private void addDenseGradient() {
-        int unitCount = shape.hiddenUnitCount();
-        MatrixMath.addWeightedSum(errors, forward.getActivations(), outputWeightGradients, eventCount, unitCount);
-        MatrixMath.addWeightedSum(errors, hiddenJacobians, hiddenBiasGradients, eventCount, unitCount);
-        MatrixMath.scaleRows(errors, hiddenJacobians, eventCount, unitCount);
-        MatrixMath.addTransposedProduct(
-                forward.getInputs(),
-                hiddenJacobians,
-                hiddenWeightGradients,
-                shape.getInputCount(),
-                eventCount,
-                unitCount);
-        float errorSum = 0;
-        for (int event = 0; event < eventCount; event++) {
-            errorSum += errors[event];
-        }
-        denseGradient.getValues()[shape.getGlobalBiasOffset()] += errorSum;
-    }
-
-    private void computeSquaredNorms(Matrix rows, int columnCount, float[] norms) {
-        MatrixMath.computeSquaredNorms(rows, norms, eventCount, columnCount);
     }
 }

@@ -7,7 +7,7 @@ import java.nio.ByteOrder;
 
 /** The framing that the dense formats share: an int32 format version, then a little-endian body of known size. */
 final class BinaryFormat {
-    private static final int FORMAT_VERSION = 1;
+    static final int FORMAT_VERSION = 2;
 
     private BinaryFormat() {}
 
@@ -23,19 +23,24 @@ final class BinaryFormat {
         return UnsafeByteOperations.unsafeWrap(message.rewind());
     }
 
-    /** Returns the body of a message, or throws IllegalArgumentException when its version or size is wrong. */
-    static ByteBuffer openMessage(String name, ByteString encoded, int bodyBytes) {
+    /** Returns a message's version, or throws IllegalArgumentException when this release cannot read it. */
+    static int readVersion(String name, ByteString encoded) {
         ByteBuffer message = encoded.asReadOnlyByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
         int version = message.remaining() >= Integer.BYTES ? message.getInt() : FORMAT_VERSION;
-        if (version != FORMAT_VERSION) {
+        if (version < 1 || version > FORMAT_VERSION) {
             throw new IllegalArgumentException(
-                    "%s has format version %d; expected %d".formatted(name, version, FORMAT_VERSION));
+                    "%s has format version %d; expected 1 to %d".formatted(name, version, FORMAT_VERSION));
         }
+        return version;
+    }
+
+    /** Returns the body of a message, or throws IllegalArgumentException when its size is wrong. */
+    static ByteBuffer openMessage(String name, ByteString encoded, int bodyBytes) {
         if (encoded.size() != Integer.BYTES + bodyBytes) {
-            throw new IllegalArgumentException(
-                    "%s has %d bytes; expected %d for model.features, model.dimension and model.hidden_units"
-                            .formatted(name, encoded.size(), Integer.BYTES + bodyBytes));
+            throw new IllegalArgumentException(("%s has %d bytes; expected %d for model.features, model.objectives,"
+                            + " model.dimension and model.hidden_units")
+                    .formatted(name, encoded.size(), Integer.BYTES + bodyBytes));
         }
-        return message;
+        return encoded.substring(Integer.BYTES).asReadOnlyByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
     }
 }

@@ -13,6 +13,7 @@ package dev.tuvalu.model;
 final class Damping {
     private static final float CURRENT_PER_FEATURE = 1.5f;
     private static final float DELAYED_PER_FEATURE = 14;
+    private static final float SCALE_LIMIT = 40;
     private static final float DENSE_LIMIT = 100;
     private static final float HALF_LIMIT_EVENTS = 8;
     /** Delayed embeddings oscillate at 10 to 50 events per step unless they are near their limit by then. */
@@ -42,7 +43,13 @@ final class Damping {
         return new Damping(DENSE_LIMIT, HALF_LIMIT_EVENTS);
     }
 
-    float computeFactor(float eventCount) {
-        return 1 + (limit - 1) * (eventCount - 1) / (eventCount + halfLimitEvents);
+    static Damping createForScales() {
+        return new Damping(SCALE_LIMIT, HALF_LIMIT_EVENTS);
+    }
+
+    /** An event of a weight above 1 counts as that many events. */
+    float computeFactor(float eventCount, float weightSum) {
+        float count = weightSum > eventCount ? weightSum : eventCount;
+        return 1 + (limit - 1) * (count - 1) / (count + halfLimitEvents);
     }
 }

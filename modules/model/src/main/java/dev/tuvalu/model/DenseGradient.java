@@ -6,14 +6,21 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
- * The dense network's gradient and each layer's curvature, summed over events.
+ * The dense network's gradient, and the statistics that {@link DenseOptimizer} needs, summed over events. Each group of
+ * {@link ModelShape} has a total curvature, and a <i>limiting</i> curvature, which determines the length of its step: an
+ * estimate of the curvature in the direction in which it moves.
  *
- * <p>Format, little-endian: int32 version (1), int64 event count, a float32 gradient per parameter in the order of
- * {@link ModelShape}, then a float32 curvature per layer. Zero events are encoded as zero bytes.
+ * <p>Format, little-endian: int32 version (2), int64 event count, a bfloat16 gradient per parameter, then float32
+ * values: each group's total curvature, each group's limiting curvature, each objective's global bias times its
+ * curvature, and the sum of the events' weights. Zero events are encoded as zero bytes.
  */
 public final class DenseGradient {
-    private final int parameterCount;
-    private final float[] sums;
+    private static final String NAME = "The dense gradient";
+
+    private final ModelShape shape;
+    private final int groupCount;
+    private final float[] values;
+    private final float[] statistics;
     private long eventCount;
 
     public DenseGradient(Schema schema, ModelSettings settings) {
@@ -21,12 +28,15 @@ public final class DenseGradient {
     }
 
     DenseGradient(ModelShape shape) {
-        parameterCount = shape.getParameterCount();
-        sums = new float[parameterCount + ModelShape.LAYER_COUNT];
+        this.shape = shape;
+        groupCount = shape.getGroupCount();
+        values = new float[shape.getParameterCount()];
+        statistics = new float[2 * groupCount + shape.objectiveCount() + 1];
     }
 
     public void clear() {
-        Arrays.fill(sums, 0);
+        Arrays.fill(values, 0);
+        Arrays.fill(statistics, 0);
         eventCount = 0;
     }
 
@@ -34,45 +44,70 @@ public final class DenseGradient {
         if (eventCount == 0) {
             return ByteString.EMPTY;
         }
+        var encodedValues = new byte[values.length * Short.BYTES];
+        Bfloat16.encodeValues(values, 0, encodedValues, 0, values.length);
         return BinaryFormat.finishMessage(
-                BinaryFormat.startMessage(getBodyBytes()).putLong(eventCount), sums);
+                BinaryFormat.startMessage(getBodyBytes()).putLong(eventCount).put(encodedValues), statistics);
     }
 
     void addEncoded(ByteString encoded) {
         if (encoded.isEmpty()) {
             return;
         }
-        ByteBuffer body = BinaryFormat.openMessage("The dense gradient", encoded, getBodyBytes());
-        boolean first = eventCount == 0;
+        BinaryFormat.readVersion(NAME, encoded);
+        ByteBuffer body = BinaryFormat.openMessage(NAME, encoded, getBodyBytes());
         eventCount += body.getLong();
-        float[] values = first ? sums : new float[sums.length];
-        body.asFloatBuffer().get(values);
-        if (!first) {
-            VectorMath.addScaled(1, values, 0, sums, 0, sums.length);
+        var encodedValues = new byte[values.length * Short.BYTES];
+        body.get(encodedValues);
+        Bfloat16.addValues(encodedValues, 0, values, 0, values.length);
+        for (int index = 0; index < statistics.length; index++) {
+            statistics[index] += body.getFloat();
         }
     }
 
-    void addEvents(int count, float hiddenCurvature, float outputCurvature, float biasCurvature) {
+    void addEvents(int count, float weightSum) {
         eventCount += count;
-        sums[parameterCount] += hiddenCurvature;
-        sums[parameterCount + 1] += outputCurvature;
-        sums[parameterCount + 2] += biasCurvature;
+        statistics[statistics.length - 1] += weightSum;
     }
 
-    /** Returns the backing array, which starts with one gradient per parameter. */
+    void addCurvatures(int group, float totalCurvature, float limitingCurvature) {
+        statistics[group] += totalCurvature;
+        statistics[groupCount + group] += limitingCurvature;
+    }
+
+    /** Adds the curvature of a global bias, with the value at which its gradient was computed. */
+    void addGlobalBiasCurvature(int objective, float curvature, float bias) {
+        addCurvatures(shape.getGlobalBiasGroup(objective), curvature, curvature);
+        statistics[2 * groupCount + objective] += curvature * bias;
+    }
+
+    /** Returns the backing array of each parameter's gradient. */
     float[] getValues() {
-        return sums;
+        return values;
     }
 
-    float getCurvature(int layer) {
-        return sums[parameterCount + layer];
+    float getTotalCurvature(int group) {
+        return statistics[group];
+    }
+
+    float getLimitingCurvature(int group) {
+        return statistics[groupCount + group];
+    }
+
+    /** Returns how much higher the gradient of a global bias would be at the value {@code bias}. */
+    float computeGradientDrift(int objective, float bias) {
+        return getTotalCurvature(shape.getGlobalBiasGroup(objective)) * bias - statistics[2 * groupCount + objective];
     }
 
     long getEventCount() {
         return eventCount;
     }
 
+    float getWeightSum() {
+        return statistics[statistics.length - 1];
+    }
+
     private int getBodyBytes() {
-        return Long.BYTES + sums.length * Float.BYTES;
+        return Long.BYTES + values.length * Short.BYTES + statistics.length * Float.BYTES;
     }
 }

@@ -3,16 +3,20 @@ package dev.tuvalu.model;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.core.data.Schema;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Random;
 
 /**
- * The immutable, finite weights of the dense network: one ReLU layer over all embeddings, and the global bias.
+ * The immutable, finite parameters that all events share: one ReLU layer over all embeddings, and each objective's output
+ * weights, global bias and scales.
  *
- * <p>Format, little-endian: int32 version (1), int32 feature count, int32 dimension, int32 hidden unit count, then the
- * float32 parameters in the order of {@link ModelShape}.
+ * <p>Format, little-endian: int32 version (2), int32 feature count, int32 dimension, int32 hidden unit count, int32
+ * objective count, then the float32 parameters in the order of {@link ModelShape}. Version 1 has one objective, and
+ * lacks that count and the scales; with their initial values it gives the same scores as before.
  */
 public final class DenseNetwork {
-    private static final int HEADER_BYTES = 3 * Integer.BYTES;
+    private static final String NAME = "The dense network";
+    private static final int HEADER_BYTES = 4 * Integer.BYTES;
     private static final long INITIAL_SEED = 1;
     private static final float INITIAL_OUTPUT_WEIGHT = 0.05f;
 
@@ -20,14 +24,24 @@ public final class DenseNetwork {
     private final float[] parameters;
     private final Matrix hiddenWeights;
     private final Matrix hiddenBiases;
-    private final Matrix outputWeights;
+    private final Matrix[] outputWeights;
+    private final Matrix[] dimensionScales;
 
     DenseNetwork(ModelShape shape, float[] parameters) {
         this.shape = shape;
         this.parameters = parameters;
         hiddenWeights = new Matrix(parameters, 0, shape.hiddenUnitCount());
         hiddenBiases = new Matrix(parameters, shape.getHiddenBiasOffset(), 0);
-        outputWeights = new Matrix(parameters, shape.getOutputWeightOffset(), 0);
+        outputWeights = new Matrix[shape.objectiveCount()];
+        Arrays.setAll(outputWeights, objective -> new Matrix(parameters, shape.getOutputWeightOffset(objective), 0));
+        dimensionScales = new Matrix[shape.objectiveCount()];
+        if (shape.hasDimensionScales()) {
+            Arrays.setAll(
+                    dimensionScales, objective -> new Matrix(parameters, shape.getDimensionScaleOffset(objective), 0));
+        } else {
+            dimensionScales[0] = Matrix.allocate(1, shape.getPaddedDimension()).repeatFirstRow();
+            Arrays.fill(dimensionScales[0].values(), 1);
+        }
     }
 
     /** Returns the network of version 0, which is the same in every process and scores absent rows as 0.5. */
@@ -44,24 +58,36 @@ public final class DenseNetwork {
                 }
             }
         }
-        for (int unit = 0; unit < shape.hiddenUnitCount(); unit++) {
-            parameters[shape.getOutputWeightOffset() + unit] =
-                    unit % 2 == 0 ? INITIAL_OUTPUT_WEIGHT : -INITIAL_OUTPUT_WEIGHT;
+        for (int objective = 0; objective < shape.objectiveCount(); objective++) {
+            for (int unit = 0; unit < shape.hiddenUnitCount(); unit++) {
+                // Rows of a Hadamard matrix, so that the objectives start with orthogonal output weights.
+                parameters[shape.getOutputWeightOffset(objective) + unit] =
+                        Integer.bitCount(unit & (objective + 1)) % 2 == 0
+                                ? INITIAL_OUTPUT_WEIGHT
+                                : -INITIAL_OUTPUT_WEIGHT;
+            }
+        }
+        ScalePriors.Prior[] priors = ScalePriors.listPriors(schema, settings);
+        for (int index = 0; index < priors.length; index++) {
+            parameters[shape.getBiasScaleOffset(0) + index] = priors[index].initialValue();
         }
         return new DenseNetwork(shape, parameters);
     }
 
-    /** Throws IllegalArgumentException when {@code encoded} is corrupt or has another version or shape. */
+    /** Throws IllegalArgumentException when {@code encoded} is corrupt or has a newer version or another shape. */
     public static DenseNetwork decode(Schema schema, ModelSettings settings, ByteString encoded) {
         var shape = new ModelShape(schema, settings);
-        var parameters = new float[shape.getParameterCount()];
-        ByteBuffer body =
-                BinaryFormat.openMessage("The dense network", encoded, HEADER_BYTES + parameters.length * Float.BYTES);
-        var storedShape = new ModelShape(body.getInt(), body.getInt(), body.getInt());
+        boolean hasScales = BinaryFormat.readVersion(NAME, encoded) > 1;
+        float[] parameters =
+                hasScales ? new float[shape.getParameterCount()] : createInitial(schema, settings).parameters;
+        int storedCount = hasScales ? parameters.length : shape.getBiasScaleOffset(0);
+        int headerBytes = hasScales ? HEADER_BYTES : HEADER_BYTES - Integer.BYTES;
+        ByteBuffer body = BinaryFormat.openMessage(NAME, encoded, headerBytes + storedCount * Float.BYTES);
+        var storedShape = new ModelShape(body.getInt(), body.getInt(), body.getInt(), hasScales ? body.getInt() : 1);
         if (!storedShape.equals(shape)) {
-            throw new IllegalArgumentException("The dense network has %s; expected %s".formatted(storedShape, shape));
+            throw new IllegalArgumentException("%s has %s; expected %s".formatted(NAME, storedShape, shape));
         }
-        body.asFloatBuffer().get(parameters);
+        body.asFloatBuffer().get(parameters, 0, storedCount);
         for (int index = 0; index < parameters.length; index++) {
             if (!Float.isFinite(parameters[index])) {
                 throw new IllegalArgumentException("Parameter %d of the dense network is %s; expected a finite value"
@@ -75,7 +101,8 @@ public final class DenseNetwork {
         ByteBuffer message = BinaryFormat.startMessage(HEADER_BYTES + parameters.length * Float.BYTES)
                 .putInt(shape.featureCount())
                 .putInt(shape.dimension())
-                .putInt(shape.hiddenUnitCount());
+                .putInt(shape.hiddenUnitCount())
+                .putInt(shape.objectiveCount());
         return BinaryFormat.finishMessage(message, parameters);
     }
 
@@ -92,11 +119,25 @@ public final class DenseNetwork {
         return hiddenBiases;
     }
 
-    Matrix getOutputWeights() {
-        return outputWeights;
+    Matrix getOutputWeights(int objective) {
+        return outputWeights[objective];
     }
 
-    float getGlobalBias() {
-        return parameters[parameters.length - 1];
+    float getGlobalBias(int objective) {
+        return parameters[shape.getGlobalBiasOffset(objective)];
+    }
+
+    float getBiasScale(int objective, int position) {
+        return parameters[shape.getBiasScaleOffset(objective) + position];
+    }
+
+    /** Requires {@code earlierPosition < position}. */
+    float getPairScale(int objective, int earlierPosition, int position) {
+        return parameters[shape.getPairScaleOffset(objective, position) + earlierPosition];
+    }
+
+    /** Returns one repeated row, which is all ones for a single objective. */
+    Matrix getDimensionScales(int objective) {
+        return dimensionScales[objective];
     }
 }

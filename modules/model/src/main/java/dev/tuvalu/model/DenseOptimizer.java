@@ -2,39 +2,64 @@ package dev.tuvalu.model;
 
 import com.google.protobuf.ByteString;
 import dev.tuvalu.core.data.Schema;
+import java.util.Arrays;
 import java.util.List;
 
 /**
  * Computes one step of the dense network, as a pure function of committed state and the step's gradients.
  *
- * <p>State format, little-endian: int32 version (1), then the float32 evidence of each layer. The state of the initial
- * network is empty.
+ * <p>State format, little-endian: int32 version (2), then the float32 evidence of each group of {@link ModelShape}.
+ * Version 1 lacks the groups of the scales. The state of the initial network is empty.
  */
 public final class DenseOptimizer {
+    private static final String STATE_NAME = "The dense optimizer state";
     private static final float MEMORY_EVENTS = 4096;
+
+    /** Each scale adds about {@code 1 / (4 * memory)} of noise to the log loss, and there are many scales. */
+    private static final float SCALE_MEMORY_EVENTS = 50_000;
+
+    /** The Newton step of a scale is long while its rows are small, and they grow before the step is visible. */
+    private static final float MAX_SCALE_UPDATE = 0.05f;
+
     private static final int DIRECTION_COUNT = 16;
     private static final float MAX_WEIGHT = 16;
-    private static final int STATE_BODY_BYTES = ModelShape.LAYER_COUNT * Float.BYTES;
 
     /** The next network and optimizer state, and the number of events that produced them. */
     public record Result(DenseNetwork network, ByteString state, long eventCount) {}
 
     private final ModelShape shape;
-    private final LearningRate[] layerRates;
-    private final Damping damping;
+    private final ScalePriors.Prior[] scalePriors;
+    private final int firstScaleGroup;
+
+    /** The index of each group's first parameter, then the parameter count. */
+    private final int[] groupOffsets;
+
+    private final LearningRate[] groupRates;
+    private final Damping layerDamping = Damping.createForDenseLayers();
+    private final Damping scaleDamping = Damping.createForScales();
+    private final Damping biasDamping;
 
     public DenseOptimizer(Schema schema, ModelSettings settings) {
         shape = new ModelShape(schema, settings);
-        damping = Damping.createForDenseLayers();
-        var weightRate = new LearningRate(settings.denseVariance(), MEMORY_EVENTS, DIRECTION_COUNT);
-        layerRates = new LearningRate[] {weightRate, weightRate, new LearningRate(1, MEMORY_EVENTS, 1)};
+        scalePriors = ScalePriors.listPriors(schema, settings);
+        biasDamping = Damping.createForCurrentGradients(shape.featureCount());
+        firstScaleGroup = shape.getScalarGroup(shape.getBiasScaleOffset(0));
+        groupOffsets = new int[shape.getGroupCount() + 1];
+        for (int objective = 0; objective < shape.objectiveCount(); objective++) {
+            groupOffsets[shape.getOutputGroup(objective)] = shape.getOutputWeightOffset(objective);
+        }
+        for (int parameter = shape.getGlobalBiasOffset(0); parameter <= shape.getParameterCount(); parameter++) {
+            groupOffsets[shape.getScalarGroup(parameter)] = parameter;
+        }
+        groupRates = new LearningRate[shape.getGroupCount()];
+        Arrays.setAll(groupRates, group -> createRate(settings, group));
     }
 
     /**
      * Applies the sum of {@code gradients}. Without events, the result holds the given network and state. The new
      * weights are finite for any gradient values.
      *
-     * @throws IllegalArgumentException when the state or a gradient has another format version or size
+     * @throws IllegalArgumentException when the state or a gradient has a newer format version or another size
      */
     public Result applyGradients(DenseNetwork network, ByteString state, List<ByteString> gradients) {
         var gradient = new DenseGradient(shape);
@@ -43,32 +68,60 @@ public final class DenseOptimizer {
         if (eventCount == 0) {
             return new Result(network, state, 0);
         }
-        var evidence = new float[ModelShape.LAYER_COUNT];
+        var evidence = new float[groupRates.length];
         if (!state.isEmpty()) {
-            BinaryFormat.openMessage("The dense optimizer state", state, STATE_BODY_BYTES)
+            int groupCount = BinaryFormat.readVersion(STATE_NAME, state) > 1 ? evidence.length : firstScaleGroup;
+            BinaryFormat.openMessage(STATE_NAME, state, groupCount * Float.BYTES)
                     .asFloatBuffer()
-                    .get(evidence);
+                    .get(evidence, 0, groupCount);
         }
         var next = new DenseNetwork(shape, network.getParameters().clone());
         updateInPlace(next, evidence, gradient);
-        return new Result(
-                next, BinaryFormat.finishMessage(BinaryFormat.startMessage(STATE_BODY_BYTES), evidence), eventCount);
+        ByteString nextState =
+                BinaryFormat.finishMessage(BinaryFormat.startMessage(evidence.length * Float.BYTES), evidence);
+        return new Result(next, nextState, eventCount);
     }
 
     /** Applies {@code gradient} to a network that the caller has not shared, and overwrites the gradient. */
     void updateInPlace(DenseNetwork network, float[] evidence, DenseGradient gradient) {
-        float eventCount = (float) gradient.getEventCount();
+        float weightSum = gradient.getWeightSum();
+        float layerFactor = layerDamping.computeFactor((float) gradient.getEventCount(), weightSum);
+        float scaleFactor = scaleDamping.computeFactor((float) gradient.getEventCount(), weightSum);
+        float biasFactor = biasDamping.computeFactor((float) gradient.getEventCount(), weightSum);
         float[] changes = gradient.getValues();
-        for (int layer = 0; layer < ModelShape.LAYER_COUNT; layer++) {
-            float curvature = gradient.getCurvature(layer);
-            float rate = layerRates[layer].computeRate(evidence[layer], curvature, damping.computeFactor(eventCount));
-            evidence[layer] = layerRates[layer].updateEvidence(evidence[layer], curvature, eventCount);
-            int offset = shape.getLayerOffset(layer);
-            int length = shape.getLayerOffset(layer + 1) - offset;
-            VectorMath.scaleAndClip(-rate, LearningRate.MAX_UPDATE, changes, offset, changes, offset, length);
+        for (int objective = 0; objective < shape.objectiveCount(); objective++) {
+            // Subtracts the error that the steps in flight have removed, as RowOptimizer does for a row's bias.
+            changes[shape.getGlobalBiasOffset(objective)] +=
+                    biasFactor * gradient.computeGradientDrift(objective, network.getGlobalBias(objective));
+        }
+        int firstBiasGroup = shape.getGlobalBiasGroup(0);
+        for (int group = 0; group < groupRates.length; group++) {
+            float damping = group < firstBiasGroup ? layerFactor : group < firstScaleGroup ? biasFactor : scaleFactor;
+            float rate = groupRates[group].computeRate(evidence[group], gradient.getLimitingCurvature(group), damping);
+            evidence[group] =
+                    groupRates[group].updateEvidence(evidence[group], gradient.getTotalCurvature(group), weightSum);
+            int offset = groupOffsets[group];
+            int length = groupOffsets[group + 1] - offset;
+            float limit = group < firstScaleGroup ? LearningRate.MAX_UPDATE : MAX_SCALE_UPDATE;
+            VectorMath.scaleAndClip(-rate, limit, changes, offset, changes, offset, length);
         }
         float[] parameters = network.getParameters();
         VectorMath.addScaled(1, changes, 0, parameters, 0, parameters.length);
-        VectorMath.scaleAndClip(1, MAX_WEIGHT, parameters, 0, parameters, 0, parameters.length);
+        int scaleOffset = groupOffsets[firstScaleGroup];
+        VectorMath.scaleAndClip(1, MAX_WEIGHT, parameters, 0, parameters, 0, scaleOffset);
+        for (int index = 0; index < scalePriors.length; index++) {
+            parameters[scaleOffset + index] =
+                    Math.clamp(parameters[scaleOffset + index], scalePriors[index].minimum(), ScalePriors.MAX_SCALE);
+        }
+    }
+
+    private LearningRate createRate(ModelSettings settings, int group) {
+        if (group >= firstScaleGroup) {
+            return new LearningRate(scalePriors[group - firstScaleGroup].variance(), SCALE_MEMORY_EVENTS, 1);
+        }
+        boolean isGlobalBias = group >= shape.getGlobalBiasGroup(0);
+        return isGlobalBias
+                ? new LearningRate(1, MEMORY_EVENTS, 1)
+                : new LearningRate(settings.denseVariance(), MEMORY_EVENTS, DIRECTION_COUNT);
     }
 }

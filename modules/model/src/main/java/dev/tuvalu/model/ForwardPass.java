@@ -1,212 +1,150 @@
 package dev.tuvalu.model;
 
+import static dev.tuvalu.model.InputBlock.BLOCK_SIZE;
 import static dev.tuvalu.model.VectorMath.MAX_LANES;
 
-import dev.tuvalu.core.data.RowBatch;
-import dev.tuvalu.core.data.Schema;
 import java.util.Arrays;
 
 /**
- * Predicts a block of events or candidates. Scoring, training and evaluation all use this class.
+ * Predicts the events or candidates of an {@link InputBlock}. Scoring, training and evaluation all use this class.
  *
- * <p>The logit is the sum of the global bias, the rows' biases, the dense network's output, and the factorization
- * machine: the dot product of every pair of embeddings, where a pair within one side has a lower weight.
+ * <p>An objective's logit is the sum of its global bias, the scaled bias of each feature, the scaled dot product of each
+ * pair of embeddings, and its output of the dense network.
  *
- * <p>Request-side features are processed first, so the candidates of one request share that part of the work and still
- * get the same bits as separate events.
+ * <p>Every sum runs over the positions in ascending order. The candidates of one request therefore start from shared
+ * sums over the request side, and still get the same bits as separate events.
  */
 public final class ForwardPass {
-    /** The largest block, chosen so that its buffers stay in the L1 cache at the default model size. */
-    public static final int BLOCK_SIZE = 64;
+    /** One objective's sums over the first positions, which are common to all events of a block. */
+    private static final class PartialLogit {
+        final Matrix products = Matrix.allocate(1, MAX_LANES).repeatFirstRow();
 
-    /** A clip determines its author and category, so at full weight their pairs add noise; see journal/model.md. */
-    private static final float SAME_SIDE_WEIGHT = 0.25f;
+        /** For each later position, the first positions' part of its partner; see {@link PairMath}. */
+        final Matrix[] partners;
 
-    /**
-     * Each event's running sums.
-     *
-     * @param partners the weighted sum of the embeddings so far, by which the next embedding is multiplied
-     * @param products the logit's products, in {@link VectorMath#MAX_LANES} partial sums
-     */
-    private record Sums(Matrix activations, Matrix partners, Matrix products) {
-        static Sums allocateRows(ModelShape shape, int rowCount) {
-            return new Sums(
-                    Matrix.allocate(rowCount, shape.hiddenUnitCount()),
-                    Matrix.allocate(rowCount, shape.getPaddedDimension()),
-                    Matrix.allocate(rowCount, MAX_LANES));
-        }
+        float biasSum;
 
-        Sums repeatFirstRow() {
-            return new Sums(activations.repeatFirstRow(), partners.repeatFirstRow(), products.repeatFirstRow());
+        PartialLogit(ModelShape shape) {
+            partners = new Matrix[shape.featureCount()];
+            Arrays.setAll(partners, _ -> Matrix.allocate(1, shape.getPaddedDimension()));
         }
     }
 
+    private final InputBlock block;
     private final ModelShape shape;
     private final int requestFeatureCount;
-    private final float sameSideWeight;
-    /** Each feature's position among the inputs. */
-    private final int[] featurePositions;
+    private final PartialLogit emptyLogit;
+    private final PartialLogit[] requestLogits;
+    private final Matrix requestActivations;
+    private final Matrix activations;
 
-    private final Matrix inputs;
-    private final Matrix[] embeddings;
-    private final float[][] biases;
-    private final Sums sums;
-    /** The request side's sums, as one row that all candidates read. */
-    private final Sums sharedSums;
+    /** Each event's products, in {@link VectorMath#MAX_LANES} partial sums. */
+    private final Matrix products = Matrix.allocate(BLOCK_SIZE, MAX_LANES);
 
-    private final Matrix zeros;
-    private final int[] weightOffsets = new int[BLOCK_SIZE];
     private final float[] logits = new float[BLOCK_SIZE];
 
-    public ForwardPass(Schema schema, ModelSettings settings) {
-        shape = new ModelShape(schema, settings);
-        int featureCount = shape.featureCount();
-        requestFeatureCount = (int) schema.features().stream()
-                .filter(feature -> feature.side() == Schema.Side.REQUEST)
-                .count();
-        sameSideWeight = requestFeatureCount == 0 ? 1 : SAME_SIDE_WEIGHT;
-        featurePositions = new int[featureCount];
-        int nextRequestPosition = 0;
-        int nextCandidatePosition = requestFeatureCount;
-        for (int feature = 0; feature < featureCount; feature++) {
-            boolean requestSide = schema.features().get(feature).side() == Schema.Side.REQUEST;
-            featurePositions[feature] = requestSide ? nextRequestPosition++ : nextCandidatePosition++;
-        }
-        inputs = Matrix.allocate(BLOCK_SIZE, shape.getInputCount());
-        embeddings = new Matrix[featureCount];
-        Arrays.setAll(embeddings, position -> inputs.skipColumns(position * shape.getPaddedDimension()));
-        biases = new float[featureCount][BLOCK_SIZE];
-        sums = Sums.allocateRows(shape, BLOCK_SIZE);
-        sharedSums = Sums.allocateRows(shape, MatrixMath.TILE_ROWS);
-        zeros = Matrix.allocate(1, shape.getPaddedDimension()).repeatFirstRow();
+    public ForwardPass(InputBlock block) {
+        this.block = block;
+        shape = block.getShape();
+        requestFeatureCount = block.getOrder().getRequestFeatureCount();
+        emptyLogit = new PartialLogit(shape);
+        requestLogits = new PartialLogit[shape.objectiveCount()];
+        Arrays.setAll(requestLogits, _ -> new PartialLogit(shape));
+        requestActivations = Matrix.allocate(1, shape.hiddenUnitCount()).repeatFirstRow();
+        activations = Matrix.allocate(BLOCK_SIZE, shape.hiddenUnitCount());
     }
 
-    /** Sets one feature of the block's first events; event {@code i} has the row {@code rowIndexes[offset + i]}. */
-    public void setRows(int feature, RowBatch rows, int[] rowIndexes, int offset, int eventCount) {
-        for (int event = 0; event < eventCount; event++) {
-            weightOffsets[event] = rowIndexes[offset + event] * rows.getRowLength();
-        }
-        convertRows(feature, rows.getWeights(), 0, eventCount);
-    }
-
-    /** Sets one feature of one event of the block from a fixed-point row. */
-    public void setRow(int event, int feature, short[] weights) {
-        weightOffsets[event] = 0;
-        convertRows(feature, weights, event, event + 1);
-    }
-
-    /** Sets one feature of one event of the block from a row in real units, which starts at {@code offset}. */
-    public void setRow(int event, int feature, float[] weights, int offset) {
-        int position = featurePositions[feature];
-        Matrix target = embeddings[position];
-        System.arraycopy(weights, offset, target.values(), target.getRowOffset(event), shape.dimension());
-        biases[position][event] = weights[offset + shape.dimension()];
-    }
-
-    /** Predicts events whose rows have all been set. */
-    public void predictEvents(DenseNetwork network, int eventCount) {
-        addCandidateSide(network, addRequestSide(network, sums, eventCount), eventCount);
-    }
-
-    /** Predicts candidates that share the request-side rows of event 0. */
-    void predictCandidates(DenseNetwork network, int candidateCount) {
-        Sums requestSums = addRequestSide(network, sharedSums, 1);
-        Arrays.fill(logits, 1, candidateCount, logits[0]);
-        addCandidateSide(network, requestSums.repeatFirstRow(), candidateCount);
-    }
-
-    /** Returns the predicted probability of a positive action. */
-    public float getProbability(int event) {
-        return VectorMath.computeSigmoid(logits[event]);
-    }
-
-    private void convertRows(int feature, short[] weights, int fromEvent, int toEvent) {
-        int position = featurePositions[feature];
-        MatrixMath.convertRows(weights, weightOffsets, embeddings[position], fromEvent, toEvent, shape.dimension());
-        for (int event = fromEvent; event < toEvent; event++) {
-            biases[position][event] = weights[weightOffsets[event] + shape.dimension()] * RowBatch.WEIGHT_UNIT;
+    /** Predicts events whose features have all been set, and writes {@code probabilities[objective][offset + event]}. */
+    public void predictEvents(DenseNetwork network, int count, float[][] probabilities, int offset) {
+        addHiddenLayer(network, network.getHiddenBiases(), 0, shape.featureCount(), activations, count);
+        for (int objective = 0; objective < probabilities.length; objective++) {
+            emptyLogit.biasSum = network.getGlobalBias(objective);
+            addPositions(network, objective, emptyLogit, 0, shape.featureCount(), count);
+            computeProbabilities(network, objective, count, probabilities[objective], offset);
         }
     }
 
-    /** Returns the sums after the request-side features, which are in {@code target} unless there are none. */
-    private Sums addRequestSide(DenseNetwork network, Sums target, int count) {
-        Arrays.fill(logits, 0, count, network.getGlobalBias());
-        var initial = new Sums(network.getHiddenBiases(), zeros, zeros);
-        if (requestFeatureCount == 0) {
-            return initial;
-        }
-        addFeatures(network, 0, requestFeatureCount, initial, target, count);
-        return target;
-    }
-
-    private void addCandidateSide(DenseNetwork network, Sums requestSums, int count) {
-        addFeatures(network, requestFeatureCount, embeddings.length, requestSums, sums, count);
-        MatrixMath.addOutputLayer(
-                sums.activations(), network.getOutputWeights(), sums.products(), count, shape.hiddenUnitCount());
-        MatrixMath.addPartialSums(sums.products(), logits, count);
-    }
-
-    /**
-     * Writes {@code base} plus the positions of one side to {@code target}. The weight of a pair is the
-     * {@code partnerWeight} of its earlier feature times the {@code productWeight} of its later one.
-     */
-    private void addFeatures(DenseNetwork network, int from, int to, Sums base, Sums target, int count) {
-        boolean isRequestSide = from < requestFeatureCount;
-        float productWeight = isRequestSide ? sameSideWeight : 1;
-        float partnerWeight = isRequestSide ? 1 : sameSideWeight;
+    /** Computes the sums over the request-side features of event 0, for {@link #predictCandidates}. */
+    void prepareRequest(DenseNetwork network) {
+        addHiddenLayer(network, network.getHiddenBiases(), 0, requestFeatureCount, activations, 1);
+        System.arraycopy(activations.values(), 0, requestActivations.values(), 0, shape.hiddenUnitCount());
         int padded = shape.getPaddedDimension();
-        for (int position = from; position < to; position++) {
-            Sums previous = position == from ? base : target;
-            Matrix embedding = embeddings[position];
-            VectorMath.addScaled(1, biases[position], 0, logits, 0, count);
-            MatrixMath.addPartialDotProducts(
-                    previous.products(),
-                    productWeight,
-                    embedding,
-                    previous.partners(),
-                    target.products(),
-                    count,
-                    padded);
-            if (position < embeddings.length - 1) {
-                MatrixMath.addScaledRows(
-                        previous.partners(), partnerWeight, embedding, target.partners(), count, padded);
+        for (int objective = 0; objective < requestLogits.length; objective++) {
+            PartialLogit request = requestLogits[objective];
+            emptyLogit.biasSum = network.getGlobalBias(objective);
+            addPositions(network, objective, emptyLogit, 0, requestFeatureCount, 1);
+            request.biasSum = logits[0];
+            if (requestFeatureCount > 0) {
+                System.arraycopy(products.values(), 0, request.products.values(), 0, MAX_LANES);
+            }
+            for (int position = requestFeatureCount; position < shape.featureCount(); position++) {
+                float[] partner = request.partners[position].values();
+                Arrays.fill(partner, 0);
+                for (int earlier = 0; earlier < requestFeatureCount; earlier++) {
+                    float scale = network.getPairScale(objective, earlier, position);
+                    VectorMath.addScaled(scale, block.getInputs().values(), earlier * padded, partner, 0, padded);
+                }
             }
         }
+    }
+
+    /** Like {@link #predictEvents}, for candidates of which only the candidate-side features have been set. */
+    void predictCandidates(DenseNetwork network, int count, float[][] probabilities, int offset) {
+        addHiddenLayer(network, requestActivations, requestFeatureCount, shape.featureCount(), activations, count);
+        for (int objective = 0; objective < probabilities.length; objective++) {
+            addPositions(
+                    network, objective, requestLogits[objective], requestFeatureCount, shape.featureCount(), count);
+            computeProbabilities(network, objective, count, probabilities[objective], offset);
+        }
+    }
+
+    InputBlock getBlock() {
+        return block;
+    }
+
+    /** Returns the hidden units of the latest prediction, after their ReLU. */
+    Matrix getActivations() {
+        return activations;
+    }
+
+    private void addHiddenLayer(DenseNetwork network, Matrix base, int from, int to, Matrix target, int count) {
+        int padded = shape.getPaddedDimension();
         MatrixMath.addProduct(
-                base.activations(),
-                embeddings[from],
+                base,
+                block.getEmbeddings(from),
                 network.getHiddenWeights().skipRows(from * padded),
-                target.activations(),
+                target,
                 count,
                 (to - from) * padded,
                 shape.hiddenUnitCount());
     }
 
-    boolean isRequestSide(int feature) {
-        return featurePositions[feature] < requestFeatureCount;
+    /** Writes {@code base} plus the biases and pairs of a range of positions to {@code logits} and {@code products}. */
+    private void addPositions(DenseNetwork network, int objective, PartialLogit base, int from, int to, int count) {
+        float[] parameters = network.getParameters();
+        Arrays.fill(logits, 0, count, base.biasSum);
+        for (int position = from; position < to; position++) {
+            float biasScale = network.getBiasScale(objective, position);
+            VectorMath.addScaled(biasScale, block.getBiases(objective, position), 0, logits, 0, count);
+            PairMath.addProducts(
+                    position == from ? base.products : products,
+                    block.getEmbeddings(position),
+                    network.getDimensionScales(objective),
+                    base.partners[position],
+                    parameters,
+                    shape.getPairScaleOffset(objective, position) + from,
+                    position - from,
+                    products,
+                    count,
+                    shape.getPaddedDimension());
+        }
     }
 
-    int getRequestFeatureCount() {
-        return requestFeatureCount;
-    }
-
-    float getSameSideWeight() {
-        return sameSideWeight;
-    }
-
-    Matrix getEmbeddings(int feature) {
-        return embeddings[featurePositions[feature]];
-    }
-
-    ModelShape getShape() {
-        return shape;
-    }
-
-    Matrix getInputs() {
-        return inputs;
-    }
-
-    Matrix getActivations() {
-        return sums.activations();
+    private void computeProbabilities(DenseNetwork network, int objective, int count, float[] target, int offset) {
+        MatrixMath.addOutputLayer(
+                activations, network.getOutputWeights(objective), products, count, shape.hiddenUnitCount());
+        MatrixMath.addPartialSums(products, logits, count);
+        VectorMath.computeSigmoids(logits, count);
+        System.arraycopy(logits, 0, target, offset, count);
     }
 }

@@ -1,7 +1,7 @@
 package dev.tuvalu.model;
 
 /**
- * The learning rate of one parameter group: a row's bias, a row's embedding or a dense layer.
+ * The learning rate of one parameter group: a row's biases, a row's embedding, a dense layer or a scale.
  *
  * <p>An update is a damped Newton step. The group's state is its <i>evidence</i>: the loss curvature that earlier
  * events contributed, per parameter and with exponential decay. The rate starts at the prior variance and falls as
@@ -35,8 +35,8 @@ final class LearningRate {
      * Returns the evidence after a step, which is finite and not negative for any curvature. The step's own curvature
      * decays too, so that one large step leaves a row as responsive as the same events in many steps.
      */
-    float updateEvidence(float evidence, float curvature, float eventCount) {
-        float updated = (evidence + curvature * evidencePerCurvature) / (1 + eventCount * decayPerEvent);
+    float updateEvidence(float evidence, float curvature, float weightSum) {
+        float updated = (evidence + curvature * evidencePerCurvature) / (1 + weightSum * decayPerEvent);
         return updated >= 0 ? (updated < MAX_EVIDENCE ? updated : MAX_EVIDENCE) : evidence;
     }
 }

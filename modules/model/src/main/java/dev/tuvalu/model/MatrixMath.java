@@ -124,34 +124,57 @@ final class MatrixMath {
      *
      * @param sourceOffsets the start in {@code source} of each row, by its index in {@code target}
      */
-    static void convertRows(
-            short[] source, int[] sourceOffsets, Matrix target, int fromRow, int toRow, int columnCount) {
+    static void convertRows(short[] source, int[] sourceOffsets, Matrix target, int rowCount, int columnCount) {
         int column = 0;
         for (; column <= columnCount - LANES; column += LANES) {
-            for (int row = fromRow; row < toRow; row++) {
+            for (int row = 0; row < rowCount; row++) {
                 var converted = (FloatVector) ShortVector.fromArray(SHORTS, source, sourceOffsets[row] + column)
                         .convertShape(VectorOperators.S2F, FLOATS, 0);
                 converted.mul(RowBatch.WEIGHT_UNIT).intoArray(target.values(), target.getOffset(row, column));
             }
         }
         for (; column < columnCount; column++) {
-            for (int row = fromRow; row < toRow; row++) {
+            for (int row = 0; row < rowCount; row++) {
                 target.values()[target.getRowOffset(row) + column] =
                         source[sourceOffsets[row] + column] * RowBatch.WEIGHT_UNIT;
             }
         }
     }
 
-    /** Computes {@code target = base + factor * source}. */
-    static void addScaledRows(Matrix base, float factor, Matrix source, Matrix target, int rowCount, int columnCount) {
-        FloatVector factors = FloatVector.broadcast(FLOATS, factor);
-        for (int column = 0; column < columnCount; column += LANES) {
-            for (int row = 0; row < rowCount; row++) {
-                FloatVector.fromArray(FLOATS, source.values(), source.getOffset(row, column))
-                        .fma(factors, FloatVector.fromArray(FLOATS, base.values(), base.getOffset(row, column)))
-                        .intoArray(target.values(), target.getOffset(row, column));
+    /**
+     * Writes {@code factor} times the sum of the fixed-point rows that start at {@code sourceOffsets[from]} to {@code
+     * sourceOffsets[to - 1]}. The sum of up to 512 rows is exact. The column count may be any number.
+     */
+    static void sumRows(
+            short[] source,
+            int[] sourceOffsets,
+            int from,
+            int to,
+            float factor,
+            float[] target,
+            int targetOffset,
+            int columnCount) {
+        int column = 0;
+        for (; column != (columnCount & -LANES); column += LANES) {
+            FloatVector sum = FloatVector.zero(FLOATS);
+            for (int index = from; index != to; index++) {
+                sum = sum.add(ShortVector.fromArray(SHORTS, source, sourceOffsets[index] + column)
+                        .convertShape(VectorOperators.S2F, FLOATS, 0));
             }
+            sum.mul(factor).intoArray(target, targetOffset + column);
         }
+        for (; column < columnCount; column++) {
+            target[targetOffset + column] = sumColumn(source, sourceOffsets, from, to, column) * factor;
+        }
+    }
+
+    /** Returns the sum of one column of the rows of {@link #sumRows}. */
+    static int sumColumn(short[] source, int[] sourceOffsets, int from, int to, int column) {
+        int sum = 0;
+        for (int index = from; index != to; index++) {
+            sum += source[sourceOffsets[index] + column];
+        }
+        return sum;
     }
 
     /** Adds the rows of {@code source}, each multiplied by its factor, to the first row of {@code target}. */
@@ -166,13 +189,19 @@ final class MatrixMath {
         }
     }
 
-    /** Multiplies each row by its factor. */
-    static void scaleRows(float[] factors, Matrix target, int rowCount, int columnCount) {
+    /** Multiplies each row of {@code source} by its factor, and adds it to {@code target} or overwrites that. */
+    static void addScaledRows(
+            boolean accumulates, float[] factors, Matrix source, Matrix target, int rowCount, int columnCount) {
         for (int column = 0; column < columnCount; column += LANES) {
             for (int row = 0; row < rowCount; row++) {
-                FloatVector.fromArray(FLOATS, target.values(), target.getOffset(row, column))
-                        .mul(factors[row])
-                        .intoArray(target.values(), target.getOffset(row, column));
+                FloatVector scaled = FloatVector.fromArray(FLOATS, source.values(), source.getOffset(row, column))
+                        .mul(factors[row]);
+                if (accumulates) {
+                    scaled.add(FloatVector.fromArray(FLOATS, target.values(), target.getOffset(row, column)))
+                            .intoArray(target.values(), target.getOffset(row, column));
+                } else {
+                    scaled.intoArray(target.values(), target.getOffset(row, column));
+                }
             }
         }
     }
@@ -190,19 +219,24 @@ final class MatrixMath {
         }
     }
 
-    /** Computes {@code target = base + factor * dot(left, right)} for each row, in {@code MAX_LANES} partial sums. */
-    static void addPartialDotProducts(
-            Matrix base, float factor, Matrix left, Matrix right, Matrix target, int rowCount, int columnCount) {
+    /** Computes {@code target += dot(left, right)} for each row, in {@code MAX_LANES} partial sums. */
+    static void addPartialDotProducts(Matrix left, Matrix right, Matrix target, int rowCount, int columnCount) {
+        for (int column = 0; column < columnCount; column += MAX_LANES) {
+            addElementProducts(1, left.skipColumns(column), right.skipColumns(column), target, rowCount, MAX_LANES);
+        }
+    }
+
+    /** Computes {@code target += scale * left * right}, element by element. */
+    static void addElementProducts(
+            float scale, Matrix left, Matrix right, Matrix target, int rowCount, int columnCount) {
         for (int column = 0; column < columnCount; column += LANES) {
-            int lane = column % MAX_LANES;
-            Matrix previous = column < MAX_LANES ? base : target;
             for (int row = 0; row < rowCount; row++) {
-                FloatVector sum = FloatVector.fromArray(FLOATS, left.values(), left.getOffset(row, column))
-                        .mul(factor)
+                FloatVector.fromArray(FLOATS, left.values(), left.getOffset(row, column))
+                        .mul(scale)
                         .fma(
                                 FloatVector.fromArray(FLOATS, right.values(), right.getOffset(row, column)),
-                                FloatVector.fromArray(FLOATS, previous.values(), previous.getOffset(row, lane)));
-                sum.intoArray(target.values(), target.getOffset(row, lane));
+                                FloatVector.fromArray(FLOATS, target.values(), target.getOffset(row, column)))
+                        .intoArray(target.values(), target.getOffset(row, column));
             }
         }
     }
@@ -233,10 +267,11 @@ final class MatrixMath {
         }
     }
 
-    static void computeSquaredNorms(Matrix rows, float[] norms, int rowCount, int columnCount) {
+    /** Writes the dot product of each row of {@code left} with that of {@code right}. */
+    static void computeDotProducts(Matrix left, Matrix right, float[] products, int rowCount, int columnCount) {
         for (int row = 0; row < rowCount; row++) {
-            int offset = rows.getRowOffset(row);
-            norms[row] = VectorMath.computeDotProduct(rows.values(), offset, rows.values(), offset, columnCount);
+            products[row] = VectorMath.computeDotProduct(
+                    left.values(), left.getRowOffset(row), right.values(), right.getRowOffset(row), columnCount);
         }
     }
 }

@@ -1,37 +1,43 @@
 package dev.tuvalu.model;
 
 import com.google.common.collect.ImmutableList;
-import com.google.common.collect.ImmutableMap;
 import com.typesafe.config.Config;
-import com.typesafe.config.ConfigUtil;
-import dev.tuvalu.core.data.Schema;
+import dev.tuvalu.core.data.SchemaParser;
 
 /**
  * The model's size, initial values and learning rates; reference.conf describes each key.
  *
- * @param initialNorms by feature name, for the features that do not use {@code defaultInitialNorm}
+ * @param features by feature ID
  */
 public record ModelSettings(
-        int hiddenUnitCount,
-        float denseVariance,
-        float embeddingDecay,
-        RowSettings request,
-        RowSettings candidate,
-        float defaultInitialNorm,
-        ImmutableMap<String, Float> initialNorms) {
+        int hiddenUnitCount, float denseVariance, float embeddingDecay, ImmutableList<FeatureSettings> features) {
     /** The keys of this module that stored data depends on. The others may change at any restart. */
     public static final ImmutableList<String> FIXED_KEYS = ImmutableList.of("model.hidden_units");
+
+    /** The keys under {@code features.NAME} that determine how the rows of the feature's own table learn. */
+    public static final ImmutableList<String> TABLE_KEYS =
+            ImmutableList.of("bias_variance", "embedding_variance", "memory_events", "initial_norm");
 
     /** A shorter initial embedding is too small to keep a feature's IDs distinct, so decay would only add bias. */
     private static final float MIN_DECAYING_NORM = 1;
 
-    /** How the rows of one side's features learn. */
-    public record RowSettings(float biasVariance, float embeddingVariance, float memoryEvents) {
-        private static RowSettings fromConfig(Config config, String path) {
-            return new RowSettings(
-                    readFloat(config, path + ".bias_variance", 0.01, 10),
-                    readFloat(config, path + ".embedding_variance", 0, 10),
-                    readFloat(config, path + ".memory_events", 16, 100_000));
+    /** How one feature learns. */
+    public record FeatureSettings(
+            float biasVariance, float embeddingVariance, float memoryEvents, float initialNorm, boolean responsive) {
+        private static FeatureSettings fromConfig(Config config, String name) {
+            Config feature = SchemaParser.getFeatureConfig(config, name);
+            String ownPrefix = "features." + name + ".";
+            String sidePrefix = "model." + feature.getString("side") + ".";
+            return new FeatureSettings(
+                    readFloat(config, selectKey(config, ownPrefix, sidePrefix, "bias_variance"), 0.01, 10),
+                    readFloat(config, selectKey(config, ownPrefix, sidePrefix, "embedding_variance"), 0, 10),
+                    readFloat(config, selectKey(config, ownPrefix, sidePrefix, "memory_events"), 16, 100_000),
+                    readFloat(config, selectKey(config, ownPrefix, "feature_defaults.", "initial_norm"), 0, 4),
+                    feature.getBoolean("responsive"));
+        }
+
+        private static String selectKey(Config config, String prefix, String fallbackPrefix, String key) {
+            return (config.hasPath(prefix + key) ? prefix : fallbackPrefix) + key;
         }
     }
 
@@ -41,37 +47,17 @@ public record ModelSettings(
             throw new IllegalArgumentException(
                     "model.hidden_units is %d; expected a multiple of 32 from 32 to 1024".formatted(hiddenUnitCount));
         }
-        var initialNorms = ImmutableMap.<String, Float>builder();
-        for (String name : config.getStringList("model.features")) {
-            String key = ConfigUtil.joinPath("features", name, "initial_norm");
-            if (config.hasPath(key)) {
-                initialNorms.put(name, readInitialNorm(config, key));
-            }
-        }
         return new ModelSettings(
                 hiddenUnitCount,
                 readFloat(config, "model.dense_variance", 0, 10),
                 readFloat(config, "model.embedding_decay", 0, 0.01),
-                RowSettings.fromConfig(config, "model.request"),
-                RowSettings.fromConfig(config, "model.candidate"),
-                readInitialNorm(config, "feature_defaults.initial_norm"),
-                initialNorms.buildKeepingLast());
+                config.getStringList("model.features").stream()
+                        .map(name -> FeatureSettings.fromConfig(config, name))
+                        .collect(ImmutableList.toImmutableList()));
     }
 
-    RowSettings getRowSettings(Schema.Feature feature) {
-        return feature.side() == Schema.Side.REQUEST ? request : candidate;
-    }
-
-    float getInitialNorm(Schema.Feature feature) {
-        return initialNorms.getOrDefault(feature.name(), defaultInitialNorm);
-    }
-
-    float getEmbeddingDecay(Schema.Feature feature) {
-        return getInitialNorm(feature) >= MIN_DECAYING_NORM ? embeddingDecay : 0;
-    }
-
-    private static float readInitialNorm(Config config, String key) {
-        return readFloat(config, key, 0, 4);
+    float getEmbeddingDecay(int feature) {
+        return features.get(feature).initialNorm() >= MIN_DECAYING_NORM ? embeddingDecay : 0;
     }
 
     private static float readFloat(Config config, String key, double minimum, double maximum) {

@@ -5,16 +5,24 @@ import dev.tuvalu.core.data.Schema;
 /**
  * The layout of the dense network's inputs and parameters.
  *
- * <p>Each embedding is padded with zeros to a multiple of 16 inputs. Request-side embeddings come first, so a scoring
- * request computes their share of the hidden layer once. The parameters are the hidden weights (input by input), the
- * hidden biases, the output weights and the global bias.
+ * <p>Each embedding is padded with zeros to a multiple of 16 inputs, at its <i>position</i> in {@link InputOrder}. The
+ * parameters are the hidden weights (input by input), the hidden biases, the output weights of each objective, the
+ * global bias of each objective, and then the <i>scales</i> of each objective:
+ *
+ * <ul>
+ *   <li>one per position, for its bias;
+ *   <li>one per pair of positions, for their dot product, ordered by the later position and then by the earlier one;
+ *   <li>with several objectives, one per padded dimension, for that term of every dot product.
+ * </ul>
+ *
+ * <p>A <i>group</i> is a range of parameters with a learning rate of its own: the hidden layer, an objective's output
+ * weights, a global bias or a single scale. Groups are numbered in the order of their parameters.
  */
-record ModelShape(int featureCount, int dimension, int hiddenUnitCount) {
-    /** The parameter groups with a learning rate of their own: hidden layer, output weights and global bias. */
-    static final int LAYER_COUNT = 3;
+record ModelShape(int featureCount, int dimension, int hiddenUnitCount, int objectiveCount) {
+    static final int HIDDEN_GROUP = 0;
 
     ModelShape(Schema schema, ModelSettings settings) {
-        this(schema.getFeatureCount(), schema.dimension(), settings.hiddenUnitCount());
+        this(schema.getFeatureCount(), schema.dimension(), settings.hiddenUnitCount(), schema.getObjectiveCount());
     }
 
     int getPaddedDimension() {
@@ -29,25 +37,58 @@ record ModelShape(int featureCount, int dimension, int hiddenUnitCount) {
         return getInputCount() * hiddenUnitCount;
     }
 
-    int getOutputWeightOffset() {
-        return getHiddenBiasOffset() + hiddenUnitCount;
+    int getOutputWeightOffset(int objective) {
+        return getHiddenBiasOffset() + (1 + objective) * hiddenUnitCount;
     }
 
-    int getGlobalBiasOffset() {
-        return getOutputWeightOffset() + hiddenUnitCount;
+    int getGlobalBiasOffset(int objective) {
+        return getOutputWeightOffset(objectiveCount) + objective;
+    }
+
+    int getBiasScaleOffset(int objective) {
+        return getGlobalBiasOffset(objectiveCount) + objective * getScaleCount();
+    }
+
+    /** Returns the index of the scale of the pair of positions 0 and {@code position}; further pairs follow it. */
+    int getPairScaleOffset(int objective, int position) {
+        return getBiasScaleOffset(objective) + featureCount + countPairs(position);
+    }
+
+    int getDimensionScaleOffset(int objective) {
+        return getPairScaleOffset(objective, featureCount);
+    }
+
+    boolean hasDimensionScales() {
+        return objectiveCount > 1;
+    }
+
+    /** Returns the number of scales of one objective. */
+    int getScaleCount() {
+        return featureCount + countPairs(featureCount) + (hasDimensionScales() ? getPaddedDimension() : 0);
     }
 
     int getParameterCount() {
-        return getGlobalBiasOffset() + 1;
+        return getBiasScaleOffset(objectiveCount);
     }
 
-    /** Returns the index of a layer's first parameter; {@link #LAYER_COUNT} gives the parameter count. */
-    int getLayerOffset(int layer) {
-        return switch (layer) {
-            case 0 -> 0;
-            case 1 -> getOutputWeightOffset();
-            case 2 -> getGlobalBiasOffset();
-            default -> getParameterCount();
-        };
+    int getOutputGroup(int objective) {
+        return 1 + objective;
+    }
+
+    int getGlobalBiasGroup(int objective) {
+        return getScalarGroup(getGlobalBiasOffset(objective));
+    }
+
+    /** Returns the group of the global bias or scale with the index {@code parameter}. */
+    int getScalarGroup(int parameter) {
+        return getOutputGroup(objectiveCount) + parameter - getGlobalBiasOffset(0);
+    }
+
+    int getGroupCount() {
+        return getScalarGroup(getParameterCount());
+    }
+
+    private static int countPairs(int positionCount) {
+        return positionCount * (positionCount - 1) / 2;
     }
 }

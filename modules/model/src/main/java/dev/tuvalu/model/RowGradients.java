@@ -1,34 +1,46 @@
 package dev.tuvalu.model;
 
 import dev.tuvalu.core.data.RowBatch;
+import dev.tuvalu.core.data.Schema;
 import java.util.Arrays;
 
 /**
- * Per-row sums over events: the event count, the gradients of the embedding and the bias, and the curvatures that
+ * Per-row sums over events: the event count, the gradients of the embedding and the biases, and the curvatures that
  * {@link RowOptimizer} needs.
  *
- * <p>A row is encoded, little-endian, as bfloat16 values (the embedding's gradient, the bias's gradient, the bias's
- * curvature, the embedding's total curvature and its curvature along the gradient), then the int16 bias at which they
- * were computed. bfloat16 has the range of a float, which a sum over any number of events needs.
+ * <p>A row's <i>share</i> of an event is 1 over the length of the list that names it. Its gradient is proportional to the
+ * share, and its curvature to the share's square. The curvatures that limit a step's length are instead proportional to
+ * the share, because all rows of a list correct the same error.
+ *
+ * <p>A row is encoded, little-endian, as bfloat16 values and then the int16 biases at which they were computed. The
+ * values are the embedding's gradient, each bias's gradient, each bias's limiting curvature, the embedding's total
+ * curvature and its limiting curvature along the gradient. The <i>weighted</i> encoding adds the biases' total
+ * curvature and the sum of share times weight; without it, every share and weight is 1. bfloat16 has the range of a
+ * float, which a sum over any number of events needs.
  */
 public final class RowGradients {
-    // The indexes of a row's values after the embedding's gradient.
-    private static final int BIAS_GRADIENT = 0;
-    private static final int BIAS_CURVATURE = 1;
-    private static final int TOTAL_CURVATURE = 2;
-    private static final int DIRECTIONAL_CURVATURE = 3;
-    /** The sum of the encoded biases, each multiplied by its curvature. */
-    private static final int WEIGHTED_BIAS = 4;
+    // The indexes of a row's values after the curvatures of its biases.
+    private static final int EMBEDDING_CURVATURE = 0;
+    private static final int DIRECTIONAL_CURVATURE = 1;
+    private static final int TOTAL_BIAS_CURVATURE = 2;
+    private static final int WEIGHT_SUM = 3;
+
+    /** For each objective, the sum of the encoded biases, each multiplied by its curvature. */
+    private static final int WEIGHTED_BIASES = 4;
 
     private final int dimension;
+    private final int objectiveCount;
+    private final int summaryOffset;
     private final int valueCount;
     private float[] values = new float[0];
     private int[] eventCounts = new int[0];
     private int rowCount;
 
-    public RowGradients(int dimension) {
-        this.dimension = dimension;
-        this.valueCount = dimension + WEIGHTED_BIAS + 1;
+    public RowGradients(Schema schema) {
+        dimension = schema.dimension();
+        objectiveCount = schema.getObjectiveCount();
+        summaryOffset = dimension + 2 * objectiveCount;
+        valueCount = summaryOffset + WEIGHTED_BIASES + objectiveCount;
     }
 
     /** Adds rows of zeros until there are {@code count}; existing rows keep their sums. */
@@ -47,63 +59,92 @@ public final class RowGradients {
         rowCount = 0;
     }
 
+    public void countEvent(int row) {
+        eventCounts[row]++;
+    }
+
     public int getEventCount(int row) {
         return eventCounts[row];
     }
 
     /** Returns the size of one row's encoded values. */
-    public int getEncodedBytes() {
-        return valueCount * Short.BYTES;
+    public int getEncodedBytes(boolean weighted) {
+        return (countEncodedFloats(weighted) + objectiveCount) * Short.BYTES;
     }
 
-    public void encodeValues(int row, short pulledBias, byte[] target, int targetOffset) {
-        Bfloat16.encodeValues(values, getRowOffset(row), target, targetOffset, dimension);
-        int offset = targetOffset + dimension * Short.BYTES;
-        // The JIT unrolls a loop of constant length completely.
-        for (int index = 0; index < WEIGHTED_BIAS; index++) {
-            Bfloat16.writeValue(values[findValue(row, index)], target, offset + index * Short.BYTES);
+    /** Encodes one row. {@code pulledRows} are the rows at which the sums were computed, in the same order. */
+    public void encodeValues(int row, boolean weighted, RowBatch pulledRows, byte[] target, int targetOffset) {
+        int floatCount = countEncodedFloats(weighted);
+        Bfloat16.encodeValues(values, getRowOffset(row), target, targetOffset, floatCount);
+        int biasOffset = row * pulledRows.getRowLength() + dimension;
+        for (int objective = 0; objective != objectiveCount; objective++) {
+            short pulledBias = pulledRows.getWeights()[biasOffset + objective];
+            Bfloat16.INT16_LE.set(target, targetOffset + (floatCount + objective) * Short.BYTES, pulledBias);
         }
-        Bfloat16.INT16_LE.set(target, offset + WEIGHTED_BIAS * Short.BYTES, pulledBias);
     }
 
-    public void addEncodedValues(int row, int eventCount, byte[] source, int sourceOffset) {
-        Bfloat16.addValues(source, sourceOffset, values, getRowOffset(row), dimension);
-        int offset = sourceOffset + dimension * Short.BYTES;
-        for (int index = 0; index < WEIGHTED_BIAS; index++) {
-            values[findValue(row, index)] += Bfloat16.readValue(source, offset + index * Short.BYTES);
+    public void addEncodedValues(int row, boolean weighted, int eventCount, byte[] source, int sourceOffset) {
+        int floatCount = countEncodedFloats(weighted);
+        int summary = getRowOffset(row) + summaryOffset;
+        Bfloat16.addValues(source, sourceOffset, values, getRowOffset(row), floatCount);
+        float curvatureSum = 0;
+        for (int objective = 0; objective != objectiveCount; objective++) {
+            float curvature =
+                    Bfloat16.readValue(source, sourceOffset + (dimension + objectiveCount + objective) * Short.BYTES);
+            var pulledBias =
+                    (short) Bfloat16.INT16_LE.get(source, sourceOffset + (floatCount + objective) * Short.BYTES);
+            values[summary + WEIGHTED_BIASES + objective] += curvature * pulledBias;
+            curvatureSum += curvature;
         }
-        float curvature = Bfloat16.readValue(source, offset + BIAS_CURVATURE * Short.BYTES);
-        short pulledBias = (short) Bfloat16.INT16_LE.get(source, offset + WEIGHTED_BIAS * Short.BYTES);
-        values[findValue(row, WEIGHTED_BIAS)] += curvature * pulledBias;
+        if (!weighted) {
+            values[summary + TOTAL_BIAS_CURVATURE] += curvatureSum;
+            values[summary + WEIGHT_SUM] += eventCount;
+        }
         eventCounts[row] += eventCount;
     }
 
     /** Returns how far {@code bias} is, in real units, from the mean bias at which a row's sums were computed. */
-    public float getBiasDrift(int row, short bias) {
-        float curvature = getBiasCurvature(row);
-        return curvature > 0 ? (bias - values[findValue(row, WEIGHTED_BIAS)] / curvature) * RowBatch.WEIGHT_UNIT : 0;
+    public float getBiasDrift(int row, int objective, short bias) {
+        float curvature = getBiasCurvature(row, objective);
+        float weightedBias = getSummary(row, WEIGHTED_BIASES + objective);
+        return curvature > 0 ? (bias - weightedBias / curvature) * RowBatch.WEIGHT_UNIT : 0;
     }
 
     /**
-     * Adds one event.
+     * Adds one event's part for the embedding. The last four arguments describe the pooled embedding.
      *
-     * @param error the derivative of the loss by the logit
-     * @param curvature the second derivative of the loss by the logit
-     * @param jacobian holds the derivative of the logit by the row's embedding at {@code jacobianOffset}
-     * @param squaredNorm the squared length of that derivative
+     * @param gradient holds the derivative of the weighted loss at {@code gradientOffset}
+     * @param squaredGradient the squared length of that derivative, or an estimate
+     * @param curvature the second derivative of the weighted loss, summed over all directions
      */
-    void addEvent(int row, float error, float curvature, float[] jacobian, int jacobianOffset, float squaredNorm) {
-        float squaredProjection =
-                eventCounts[row] == 0 ? squaredNorm : projectOnGradient(row, jacobian, jacobianOffset, squaredNorm);
-        VectorMath.addScaled(error, jacobian, jacobianOffset, values, getRowOffset(row), dimension);
-        values[findValue(row, BIAS_GRADIENT)] += error;
-        values[findValue(row, BIAS_CURVATURE)] += curvature;
-        values[findValue(row, TOTAL_CURVATURE)] += curvature * squaredNorm;
-        values[findValue(row, DIRECTIONAL_CURVATURE)] += curvature * squaredProjection;
-        eventCounts[row]++;
+    void addEmbeddingGradient(
+            int row,
+            float share,
+            float weight,
+            float[] gradient,
+            int gradientOffset,
+            float squaredGradient,
+            float curvature) {
+        int offset = getRowOffset(row);
+        int summary = offset + summaryOffset;
+        float alignment = values[summary + WEIGHT_SUM] == 0
+                ? 1
+                : computeAlignment(offset, gradient, gradientOffset, squaredGradient);
+        VectorMath.addScaled(share, gradient, gradientOffset, values, offset, dimension);
+        values[summary + EMBEDDING_CURVATURE] += share * share * curvature;
+        values[summary + DIRECTIONAL_CURVATURE] += share * alignment * curvature;
+        values[summary + WEIGHT_SUM] += share * weight;
     }
 
-    /** Returns the backing array, in which a row's embedding gradient starts at {@link #getRowOffset}. */
+    /** Adds one event's part for one bias, given the derivatives of the weighted loss by the pooled bias. */
+    void addBiasGradient(int row, int objective, float share, float gradient, float curvature) {
+        int offset = getRowOffset(row);
+        values[offset + dimension + objective] += share * gradient;
+        values[offset + dimension + objectiveCount + objective] += share * curvature;
+        values[offset + summaryOffset + TOTAL_BIAS_CURVATURE] += share * share * curvature;
+    }
+
+    /** Returns the backing array, in which a row's gradient starts at {@link #getRowOffset}, in the row's layout. */
     float[] getValues() {
         return values;
     }
@@ -112,33 +153,48 @@ public final class RowGradients {
         return row * valueCount;
     }
 
-    float getBiasGradient(int row) {
-        return values[findValue(row, BIAS_GRADIENT)];
+    float getBiasGradient(int row, int objective) {
+        return values[getRowOffset(row) + dimension + objective];
     }
 
-    float getBiasCurvature(int row) {
-        return values[findValue(row, BIAS_CURVATURE)];
+    /** Returns the curvature that limits the step of one bias. */
+    float getBiasCurvature(int row, int objective) {
+        return values[getRowOffset(row) + dimension + objectiveCount + objective];
+    }
+
+    /** Returns the curvature of the biases, summed over the objectives. */
+    float getTotalBiasCurvature(int row) {
+        return getSummary(row, TOTAL_BIAS_CURVATURE);
     }
 
     /** Returns the embedding's curvature, summed over all directions. */
-    float getTotalCurvature(int row) {
-        return values[findValue(row, TOTAL_CURVATURE)];
+    float getEmbeddingCurvature(int row) {
+        return getSummary(row, EMBEDDING_CURVATURE);
     }
 
-    /** Returns an estimate of the embedding's curvature in the direction of its gradient. */
+    /** Returns the curvature that limits the embedding's step: an estimate of that in the direction of its gradient. */
     float getDirectionalCurvature(int row) {
-        return values[findValue(row, DIRECTIONAL_CURVATURE)];
+        return getSummary(row, DIRECTIONAL_CURVATURE);
     }
 
-    /** Returns the squared length of a Jacobian along the row's gradient so far, or its upper bound without one. */
-    private float projectOnGradient(int row, float[] jacobian, int jacobianOffset, float squaredNorm) {
-        int offset = getRowOffset(row);
-        float product = VectorMath.computeDotProduct(values, offset, jacobian, jacobianOffset, dimension);
-        float squaredGradient = VectorMath.computeDotProduct(values, offset, values, offset, dimension);
-        return squaredGradient > 0 ? product * product / squaredGradient : squaredNorm;
+    /** Returns the sum of the events' weights, each multiplied by the row's share. */
+    float getWeightSum(int row) {
+        return getSummary(row, WEIGHT_SUM);
     }
 
-    private int findValue(int row, int index) {
-        return getRowOffset(row) + dimension + index;
+    /** Returns the squared cosine between an event's gradient and the row's gradient so far, or 1 if either is zero. */
+    private float computeAlignment(int offset, float[] gradient, int gradientOffset, float squaredGradient) {
+        float product = VectorMath.computeDotProduct(values, offset, gradient, gradientOffset, dimension);
+        float squaredSum = VectorMath.computeDotProduct(values, offset, values, offset, dimension);
+        float alignment = product * product / (squaredSum * squaredGradient);
+        return alignment < 1 ? alignment : 1;
+    }
+
+    private int countEncodedFloats(boolean weighted) {
+        return summaryOffset + (weighted ? WEIGHTED_BIASES : TOTAL_BIAS_CURVATURE);
+    }
+
+    private float getSummary(int row, int index) {
+        return values[getRowOffset(row) + summaryOffset + index];
     }
 }

@@ -7,7 +7,7 @@ import dev.tuvalu.core.data.Schema;
 /**
  * Initializes rows and turns their summed gradients into updates.
  *
- * <p>A row's 32 bits of state hold the evidence (see {@link LearningRate}) of its bias in the upper half and of its
+ * <p>A row's 32 bits of state hold the evidence (see {@link LearningRate}) of its biases in the upper half and of its
  * embedding in the lower half. Each is an unsigned float with 5 exponent bits and 11 mantissa bits that encodes the
  * evidence plus 2^-7, so that a state of 0 means no evidence.
  *
@@ -21,6 +21,7 @@ public final class RowOptimizer {
     private static final float MIN_BIAS_DRIFT = RowBatch.WEIGHT_UNIT / 8;
 
     private final int dimension;
+    private final int objectiveCount;
     private final short[] initialMagnitudes;
     private final float[] embeddingDecays;
     private final short[] initialRow;
@@ -31,26 +32,26 @@ public final class RowOptimizer {
 
     public RowOptimizer(Schema schema, ModelSettings settings) {
         dimension = schema.dimension();
+        objectiveCount = schema.getObjectiveCount();
         int featureCount = schema.getFeatureCount();
         initialMagnitudes = new short[featureCount];
         embeddingDecays = new float[featureCount];
-        initialRow = new short[dimension + 1];
+        initialRow = new short[dimension + objectiveCount];
         biasRates = new LearningRate[featureCount];
         embeddingRates = new LearningRate[featureCount];
         currentDamping = Damping.createForCurrentGradients(featureCount);
         delayedDamping = Damping.createForDelayedGradients(featureCount);
-        for (int index = 0; index < featureCount; index++) {
-            Schema.Feature feature = schema.features().get(index);
-            ModelSettings.RowSettings row = settings.getRowSettings(feature);
-            initialMagnitudes[index] =
-                    (short) (settings.getInitialNorm(feature) / Math.sqrt(dimension) / RowBatch.WEIGHT_UNIT);
-            embeddingDecays[index] = settings.getEmbeddingDecay(feature);
-            biasRates[index] = new LearningRate(row.biasVariance(), row.memoryEvents(), 1);
-            embeddingRates[index] = new LearningRate(row.embeddingVariance(), row.memoryEvents(), dimension);
+        for (int feature = 0; feature < featureCount; feature++) {
+            ModelSettings.FeatureSettings row = settings.features().get(feature);
+            initialMagnitudes[feature] = (short) (row.initialNorm() / Math.sqrt(dimension) / RowBatch.WEIGHT_UNIT);
+            // The evidence of all objectives drives the decay, which would otherwise outweigh a rare one.
+            embeddingDecays[feature] = settings.getEmbeddingDecay(feature) / objectiveCount;
+            biasRates[feature] = new LearningRate(row.biasVariance(), row.memoryEvents(), objectiveCount);
+            embeddingRates[feature] = new LearningRate(row.embeddingVariance(), row.memoryEvents(), dimension);
         }
     }
 
-    /** Writes a new row: a zero bias, and an embedding whose signs are derived from the key. */
+    /** Writes a new row: zero biases, and an embedding whose signs are derived from the key. */
     public void initializeRow(int feature, long id, short[] weights, int offset) {
         int magnitude = initialMagnitudes[feature];
         long signs = KeyBatch.hashKey(feature, id);
@@ -60,38 +61,49 @@ public final class RowOptimizer {
             }
             weights[offset + index] = (short) ((((int) (signs >>> index) & 1) * 2 - 1) * magnitude);
         }
-        weights[offset + dimension] = 0;
+        for (int objective = 0; objective != objectiveCount; objective++) {
+            weights[offset + dimension + objective] = 0;
+        }
     }
 
     /**
      * Computes the finite change of the row at index {@code row} of {@code gradients}.
      *
-     * @param biasDrift the change of the row's bias since the gradients were computed
+     * @param biasDrifts the change of each of the row's biases since the gradients were computed
      * @param state the row's optimizer state; 0 for a new row
-     * @param update receives the change of the embedding, then of the bias
+     * @param update receives the change of the embedding, then of the biases
      * @return the new optimizer state
      */
-    public int computeUpdate(int feature, RowGradients gradients, int row, float biasDrift, int state, float[] update) {
-        float eventCount = gradients.getEventCount(row);
+    public int computeUpdate(
+            int feature, RowGradients gradients, int row, float[] biasDrifts, int state, float[] update) {
+        float weightSum = gradients.getWeightSum(row);
         float biasEvidence = decodeEvidence(state >>> Short.SIZE);
-        float biasCurvature = gradients.getBiasCurvature(row);
+        float biasDamping = currentDamping.computeFactor(gradients.getEventCount(row), weightSum);
+        for (int objective = 0; objective != objectiveCount; objective++) {
+            float curvature = gradients.getBiasCurvature(row, objective);
+            // Subtracts the error that the steps in flight have removed, supposing that the other groups moved as this
+            // one.
+            float gradient =
+                    gradients.getBiasGradient(row, objective) + biasDamping * curvature * biasDrifts[objective];
+            float rate = biasRates[feature].computeRate(biasEvidence, curvature, biasDamping);
+            update[dimension + objective] = VectorMath.clipValue(-rate * gradient, LearningRate.MAX_UPDATE);
+        }
+
         float embeddingEvidence = decodeEmbeddingEvidence(state);
-        float embeddingCurvature = gradients.getTotalCurvature(row);
-        float[] values = gradients.getValues();
-        int offset = gradients.getRowOffset(row);
+        float embeddingRate = computeEmbeddingRate(feature, gradients, row, biasDrifts, embeddingEvidence);
+        VectorMath.scaleAndClip(
+                -embeddingRate,
+                LearningRate.MAX_UPDATE,
+                gradients.getValues(),
+                gradients.getRowOffset(row),
+                update,
+                0,
+                dimension);
 
-        // Subtracts the error that the steps in flight have removed, supposing that the other groups moved as this one.
-        float biasDamping = currentDamping.computeFactor(eventCount);
-        float biasGradient = gradients.getBiasGradient(row) + biasDamping * biasCurvature * biasDrift;
-        float biasRate = biasRates[feature].computeRate(biasEvidence, biasCurvature, biasDamping);
-        update[dimension] = VectorMath.clipValue(-biasRate * biasGradient, LearningRate.MAX_UPDATE);
-
-        float embeddingRate = computeEmbeddingRate(feature, gradients, row, biasDrift, embeddingEvidence);
-        VectorMath.scaleAndClip(-embeddingRate, LearningRate.MAX_UPDATE, values, offset, update, 0, dimension);
-
-        return encodeEvidence(biasRates[feature].updateEvidence(biasEvidence, biasCurvature, eventCount)) << Short.SIZE
-                | encodeEvidence(
-                        embeddingRates[feature].updateEvidence(embeddingEvidence, embeddingCurvature, eventCount));
+        biasEvidence = biasRates[feature].updateEvidence(biasEvidence, gradients.getTotalBiasCurvature(row), weightSum);
+        embeddingEvidence = embeddingRates[feature].updateEvidence(
+                embeddingEvidence, gradients.getEmbeddingCurvature(row), weightSum);
+        return encodeEvidence(biasEvidence) << Short.SIZE | encodeEvidence(embeddingEvidence);
     }
 
     public boolean hasEmbeddingDecay(int feature) {
@@ -113,14 +125,14 @@ public final class RowOptimizer {
             long id,
             RowGradients gradients,
             int row,
-            float biasDrift,
+            float[] biasDrifts,
             int state,
             float[] weights,
             int offset,
             float[] update) {
         float evidence = decodeEmbeddingEvidence(state);
-        float rate = computeEmbeddingRate(feature, gradients, row, biasDrift, evidence);
-        float strength = embeddingDecays[feature] * gradients.getEventCount(row) * evidence * rate;
+        float rate = computeEmbeddingRate(feature, gradients, row, biasDrifts, evidence);
+        float strength = embeddingDecays[feature] * gradients.getWeightSum(row) * evidence * rate;
         // An implicit step, which cannot overshoot the initial embedding at any strength.
         float fraction = strength > 0 ? 1 - 1 / (1 + strength) : 0;
         initializeRow(feature, id, initialRow, 0);
@@ -130,11 +142,16 @@ public final class RowOptimizer {
         }
     }
 
-    private float computeEmbeddingRate(int feature, RowGradients gradients, int row, float biasDrift, float evidence) {
-        // A push does not carry the pulled embedding, but an unchanged bias shows that no update was in flight.
-        Damping damping = Math.abs(biasDrift) < MIN_BIAS_DRIFT ? currentDamping : delayedDamping;
-        return embeddingRates[feature].computeRate(
-                evidence, gradients.getDirectionalCurvature(row), damping.computeFactor(gradients.getEventCount(row)));
+    private float computeEmbeddingRate(
+            int feature, RowGradients gradients, int row, float[] biasDrifts, float evidence) {
+        float drift = 0;
+        for (int objective = 0; objective != objectiveCount; objective++) {
+            drift += Math.abs(biasDrifts[objective]);
+        }
+        // A push does not carry the pulled embedding, but unchanged biases show that no update was in flight.
+        Damping damping = drift < MIN_BIAS_DRIFT ? currentDamping : delayedDamping;
+        float factor = damping.computeFactor(gradients.getEventCount(row), gradients.getWeightSum(row));
+        return embeddingRates[feature].computeRate(evidence, gradients.getDirectionalCurvature(row), factor);
     }
 
     private static float decodeEmbeddingEvidence(int state) {

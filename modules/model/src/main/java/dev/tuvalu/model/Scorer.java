@@ -9,38 +9,40 @@ import dev.tuvalu.core.data.Schema;
  * <p>Vector code is several hundred times slower until the JIT has compiled it, which takes about 1,000 requests.
  */
 public final class Scorer {
+    private final InputBlock block;
+    private final InputOrder order;
     private final ForwardPass forward;
-    private final int featureCount;
+    private final float[][] scores;
 
     public Scorer(Schema schema, ModelSettings settings) {
-        forward = new ForwardPass(schema, settings);
-        featureCount = schema.getFeatureCount();
+        block = new InputBlock(schema, settings);
+        order = block.getOrder();
+        forward = new ForwardPass(block);
+        scores = new float[schema.getObjectiveCount()][0];
     }
 
     /**
-     * Writes each candidate's probability of a positive action to {@code scores}.
-     *
-     * @param rowIndexes indexes into {@code rows}, in schema feature order: one for a request-side feature, and
-     *     {@code candidateCount} for a candidate-side feature
+     * Returns the probabilities of a positive label by objective and candidate. The arrays may be longer than {@code
+     * candidateCount}, and the next call overwrites them.
      */
-    public void scoreCandidates(
-            DenseNetwork network, RowBatch rows, int[] rowIndexes, int candidateCount, float[] scores) {
-        for (int first = 0; first < candidateCount; first += ForwardPass.BLOCK_SIZE) {
-            int count = Math.min(ForwardPass.BLOCK_SIZE, candidateCount - first);
-            int featureOffset = 0;
-            for (int feature = 0; feature < featureCount; feature++) {
-                if (forward.isRequestSide(feature)) {
-                    forward.setRows(feature, rows, rowIndexes, featureOffset, 1);
-                    featureOffset++;
-                } else {
-                    forward.setRows(feature, rows, rowIndexes, featureOffset + first, count);
-                    featureOffset += candidateCount;
-                }
-            }
-            forward.predictCandidates(network, count);
-            for (int candidate = 0; candidate < count; candidate++) {
-                scores[first + candidate] = forward.getProbability(candidate);
+    public float[][] scoreCandidates(DenseNetwork network, RowBatch rows, RowIndexes rowIndexes, int candidateCount) {
+        for (int objective = 0; objective < scores.length; objective++) {
+            if (scores[objective].length < candidateCount) {
+                scores[objective] = new float[candidateCount];
             }
         }
+        int requestFeatureCount = order.getRequestFeatureCount();
+        for (int position = 0; position < requestFeatureCount; position++) {
+            block.setRows(order.getFeature(position), rows, rowIndexes, 0, 1);
+        }
+        forward.prepareRequest(network);
+        for (int first = 0; first < candidateCount; first += InputBlock.BLOCK_SIZE) {
+            int count = Math.min(InputBlock.BLOCK_SIZE, candidateCount - first);
+            for (int position = requestFeatureCount; position < block.getShape().featureCount(); position++) {
+                block.setRows(order.getFeature(position), rows, rowIndexes, first, count);
+            }
+            forward.predictCandidates(network, count, scores, first);
+        }
+        return scores;
     }
 }

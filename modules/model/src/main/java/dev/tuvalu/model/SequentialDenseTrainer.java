@@ -1,10 +1,11 @@
 package dev.tuvalu.model;
 
+import dev.tuvalu.core.data.EventLabels;
 import dev.tuvalu.core.data.Schema;
 
 /**
- * Trains a private dense network after every event. It updates the weights in place, because a copy and a
- * transposition per event would cost more than the event itself. Not thread-safe.
+ * Trains a private dense network after every event. It updates the weights in place, because a copy per event would
+ * cost more than the event itself. Not thread-safe.
  */
 public final class SequentialDenseTrainer {
     private final ForwardPass forward;
@@ -12,27 +13,27 @@ public final class SequentialDenseTrainer {
     private final DenseGradient gradient;
     private final DenseOptimizer optimizer;
     private final DenseNetwork network;
-    private final float[] evidence = new float[ModelShape.LAYER_COUNT];
+    private final float[] evidence;
 
-    public SequentialDenseTrainer(Schema schema, ModelSettings settings, ForwardPass forward) {
-        this.forward = forward;
+    public SequentialDenseTrainer(Schema schema, ModelSettings settings, InputBlock block) {
+        forward = new ForwardPass(block);
         gradient = new DenseGradient(schema, settings);
         backward = new BackwardPass(forward, gradient);
         optimizer = new DenseOptimizer(schema, settings);
         network = DenseNetwork.createInitial(schema, settings);
+        evidence = new float[block.getShape().getGroupCount()];
     }
 
-    /** Returns the probability of event 0 of the forward pass. */
-    public float predictEvent() {
-        forward.predictEvents(network, 1);
-        return forward.getProbability(0);
+    /** Predicts event 0 of the block, and writes {@code probabilities[objective][index]}. */
+    public void predictEvent(float[][] probabilities, int index) {
+        forward.predictEvents(network, 1, probabilities, index);
     }
 
-    /** Learns from the predicted event, and returns the pass that holds the gradients of its rows. */
-    public BackwardPass learnEvent(float[] probability, byte[] label) {
+    /** Learns from the predicted event, whose labels are at {@code index}, and returns the gradients of its inputs. */
+    public InputGradients learnEvent(float[][] probabilities, EventLabels labels, int index) {
         gradient.clear();
-        backward.propagateSingleError(network, probability, label);
+        InputGradients inputGradients = backward.propagateErrors(network, probabilities, labels, index, 1);
         optimizer.updateInPlace(network, evidence, gradient);
-        return backward;
+        return inputGradients;
     }
 }

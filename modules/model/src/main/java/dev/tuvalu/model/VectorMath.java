@@ -1,6 +1,7 @@
 package dev.tuvalu.model;
 
 import jdk.incubator.vector.FloatVector;
+import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorShape;
 import jdk.incubator.vector.VectorShuffle;
@@ -27,6 +28,11 @@ final class VectorMath {
     private static final VectorShuffle<Float> SWAP_FOURS = createSwap(4);
     private static final VectorShuffle<Float> SWAP_EIGHTS = createSwap(8);
 
+    private static final float MAX_LOGIT = 30;
+
+    /** Adding this rounds a small float to the nearest integer, which then fills the sum's lowest bits. */
+    private static final float ROUNDING_OFFSET = 0x1.8p23f;
+
     private VectorMath() {}
 
     static int roundUp(int value, int multiple) {
@@ -45,6 +51,20 @@ final class VectorMath {
         }
         for (; index < length; index++) {
             target[targetOffset + index] = Math.fma(source[sourceOffset + index], factor, target[targetOffset + index]);
+        }
+    }
+
+    /** Computes {@code target += factor * source} for the first {@code length} elements of {@code source}. */
+    static void addScaled(float factor, short[] source, float[] target, int targetOffset, int length) {
+        FloatVector factors = FloatVector.broadcast(FLOATS, factor);
+        int index = 0;
+        for (; index != (length & -LANES); index += LANES) {
+            ((FloatVector) ShortVector.fromArray(SHORTS, source, index).convertShape(VectorOperators.S2F, FLOATS, 0))
+                    .fma(factors, FloatVector.fromArray(FLOATS, target, targetOffset + index))
+                    .intoArray(target, targetOffset + index);
+        }
+        for (; index < length; index++) {
+            target[targetOffset + index] = Math.fma(source[index], factor, target[targetOffset + index]);
         }
     }
 
@@ -108,19 +128,31 @@ final class VectorMath {
         return Float.isNaN(value) ? 0 : Math.copySign(limit, value);
     }
 
-    /** Computes the logistic function to a relative error of 1e-6. Math.exp differs between processors. */
-    static float computeSigmoid(float logit) {
-        float exponent = clipValue(-logit, 30) * 1.442695f;
-        float whole = (float) Math.rint(exponent);
-        float remainder = (exponent - whole) * 0.6931472f;
-        float series = Math.fma(remainder, 1f / 720, 1f / 120);
-        series = Math.fma(remainder, series, 1f / 24);
-        series = Math.fma(remainder, series, 1f / 6);
-        series = Math.fma(remainder, series, 1f / 2);
-        series = Math.fma(remainder, series, 1f);
-        series = Math.fma(remainder, series, 1f);
-        float powerOfTwo = Float.intBitsToFloat(((int) whole + Float.MAX_EXPONENT) << (Float.PRECISION - 1));
-        return 1 / Math.fma(series, powerOfTwo, 1f);
+    /**
+     * Replaces finite logits by their logistic function, to a relative error of 1e-6; Math.exp differs between
+     * processors. It overwrites the elements up to the next multiple of {@link #LANES}.
+     */
+    static void computeSigmoids(float[] values, int count) {
+        FloatVector ones = FloatVector.broadcast(FLOATS, 1);
+        for (int index = 0; index < count; index += LANES) {
+            FloatVector logit = FloatVector.fromArray(FLOATS, values, index);
+            FloatVector exponent = logit.blend(MAX_LOGIT, logit.compare(VectorOperators.GT, MAX_LOGIT))
+                    .blend(-MAX_LOGIT, logit.compare(VectorOperators.LT, -MAX_LOGIT))
+                    .mul(-1.442695f);
+            FloatVector rounded = exponent.add(ROUNDING_OFFSET);
+            FloatVector remainder = exponent.sub(rounded.sub(ROUNDING_OFFSET)).mul(0.6931472f);
+            FloatVector series = remainder.fma(1f / 720, 1f / 120);
+            series = remainder.fma(series, FloatVector.broadcast(FLOATS, 1f / 24));
+            series = remainder.fma(series, FloatVector.broadcast(FLOATS, 1f / 6));
+            series = remainder.fma(series, FloatVector.broadcast(FLOATS, 1f / 2));
+            series = remainder.fma(series, ones);
+            series = remainder.fma(series, ones);
+            FloatVector powerOfTwo = rounded.reinterpretAsInts()
+                    .add(Float.MAX_EXPONENT)
+                    .lanewise(VectorOperators.LSHL, Float.PRECISION - 1)
+                    .reinterpretAsFloats();
+            ones.div(series.fma(powerOfTwo, ones)).intoArray(values, index);
+        }
     }
 
     private static VectorShuffle<Float> createSwap(int distance) {

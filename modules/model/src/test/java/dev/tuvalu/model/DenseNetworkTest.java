@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -21,11 +23,25 @@ class DenseNetworkTest {
     @Test
     void refusesNewerFormatVersion() {
         byte[] bytes = network.encode().toByteArray();
-        bytes[0] = 2;
+        bytes[0] = 3;
 
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> decodeNetwork(MODEL, ByteString.copyFrom(bytes)))
-                .withMessageContaining("format version 2");
+                .withMessageContaining("format version 3");
+    }
+
+    @Test
+    void readsFormatVersion1WithInitialScales() {
+        int storedCount = 64 * 32 + 32 + 32 + 1;
+        ByteBuffer stored = ByteBuffer.allocate((4 + storedCount) * Float.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+        stored.putInt(1).putInt(4).putInt(16).putInt(32).asFloatBuffer().put(network.getParameters(), 0, storedCount);
+
+        float[] parameters =
+                decodeNetwork(MODEL, ByteString.copyFrom(stored.array())).getParameters();
+
+        assertThat(parameters).startsWith(Arrays.copyOf(network.getParameters(), storedCount));
+        assertThat(Arrays.copyOfRange(parameters, storedCount, parameters.length))
+                .containsExactly(1, 1, 1, 1, 1, 1, 0.25f, 1, 0.25f, 0.25f);
     }
 
     @Test

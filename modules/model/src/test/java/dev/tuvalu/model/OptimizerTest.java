@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.tuvalu.core.data.RowBatch;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -38,7 +40,7 @@ class OptimizerTest {
         assertThat(split.eventCount()).isEqualTo(7);
         assertThat(split.network().encode()).isEqualTo(whole.network().encode());
         assertThat(split.state()).isEqualTo(whole.state());
-        assertThat(split.network().getGlobalBias()).isNegative();
+        assertThat(split.network().getGlobalBias(0)).isNegative();
         assertThat(initial.encode()).isEqualTo(before);
     }
 
@@ -47,7 +49,10 @@ class OptimizerTest {
         var result = new DenseOptimizer.Result(initial, ByteString.EMPTY, 0);
         for (int step = 0; step < 200; step++) {
             var gradient = new DenseGradient(MODEL.schema(), MODEL.settings());
-            gradient.addEvents(1, 0, 0, 0);
+            float[] statistics = new float[3];
+            fillWithExtremeValues(statistics);
+            gradient.addEvents(1, Math.abs(statistics[0]));
+            gradient.addCurvatures(step % 13, statistics[1], statistics[2]);
             fillWithExtremeValues(gradient.getValues());
             result = denseOptimizer.applyGradients(result.network(), result.state(), List.of(gradient.encode()));
             DenseNetwork.decode(
@@ -55,18 +60,29 @@ class OptimizerTest {
         }
 
         var next = denseOptimizer.applyGradients(initial, result.state(), List.of(encodeUniformGradient(1, 1)));
-        assertThat(next.network().getGlobalBias()).isNegative();
+        assertThat(next.network().getGlobalBias(0)).isNegative();
+    }
+
+    @Test
+    void continuesFromStateOfFormatVersion1() {
+        ByteBuffer state = ByteBuffer.allocate(16).order(ByteOrder.LITTLE_ENDIAN);
+        state.putInt(1).putFloat(0).putFloat(0).putFloat(99);
+
+        var result = denseOptimizer.applyGradients(
+                initial, ByteString.copyFrom(state.array()), List.of(encodeUniformGradient(1, 1)));
+
+        assertThat(result.network().getGlobalBias(0)).isEqualTo(-0.01f);
     }
 
     @Test
     void rowUpdateIsBoundedForExtremeGradients() {
-        var gradients = new RowGradients(MODEL.schema().dimension());
+        var gradients = new RowGradients(MODEL.schema());
         gradients.growTo(1);
         var update = new float[MODEL.schema().dimension() + 1];
         int state = 0;
         for (int step = 0; step < 1000; step++) {
             fillWithExtremeValues(gradients.getValues());
-            state = rowOptimizer.computeUpdate(step % 4, gradients, 0, step % 3 - 1f, state, update);
+            state = rowOptimizer.computeUpdate(step % 4, gradients, 0, new float[] {step % 3 - 1f}, state, update);
             for (float value : update) {
                 assertThat(value).isBetween(-LearningRate.MAX_UPDATE, LearningRate.MAX_UPDATE);
             }
@@ -76,15 +92,17 @@ class OptimizerTest {
     @Test
     void embeddingDecayMovesTowardInitialEmbeddingWithoutOvershoot() {
         int dimension = MODEL.schema().dimension();
-        var gradients = new RowGradients(dimension);
+        var gradients = new RowGradients(MODEL.schema());
         gradients.growTo(1);
         for (int event = 0; event < 100_000; event++) {
-            gradients.addEvent(0, 0, 0, new float[dimension], 0, 0);
+            gradients.countEvent(0);
+            gradients.addEmbeddingGradient(0, 1, 1, new float[dimension], 0, 0, 0);
         }
         int stateWithEvidence = 0x8000;
         var update = new float[dimension + 1];
 
-        rowOptimizer.addEmbeddingDecay(3, 7, gradients, 0, 0, stateWithEvidence, new float[dimension], 0, update);
+        rowOptimizer.addEmbeddingDecay(
+                3, 7, gradients, 0, new float[1], stateWithEvidence, new float[dimension], 0, update);
 
         short[] initialRow = createInitialRow(3, 7);
         for (int index = 0; index < dimension; index++) {
@@ -115,7 +133,7 @@ class OptimizerTest {
 
     private static ByteString encodeUniformGradient(float value, int eventCount) {
         var gradient = new DenseGradient(MODEL.schema(), MODEL.settings());
-        gradient.addEvents(eventCount, 0, 0, 0);
+        gradient.addEvents(eventCount, eventCount);
         Arrays.fill(gradient.getValues(), value);
         return gradient.encode();
     }

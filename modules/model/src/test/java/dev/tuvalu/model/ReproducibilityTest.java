@@ -3,19 +3,24 @@ package dev.tuvalu.model;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Floats;
 import dev.tuvalu.core.data.RowBatch;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Random;
 import java.util.TreeSet;
-import java.util.stream.IntStream;
+import java.util.function.BiFunction;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Scores one request in JVMs with other vector widths and compilers, and compares the bits with a constant. */
+/** Scores requests in JVMs with other vector widths and compilers, and compares the bits with a constant. */
 class ReproducibilityTest {
-    private static final int EXPECTED_HASH = -1852558631;
+    /** With the initial scales. Release 0.1.0 gave these bits too. */
+    private static final int EXPECTED_DEFAULT_HASH = -1852558631;
+
+    private static final int EXPECTED_LIST_HASH = 645453206;
     private static final int CANDIDATE_COUNT = 70;
+    private static final int ROW_COUNT = 1 + 3 * CANDIDATE_COUNT;
 
     @ParameterizedTest
     @ValueSource(
@@ -36,7 +41,7 @@ class ReproducibilityTest {
         String output = new String(process.getInputStream().readAllBytes(), UTF_8);
 
         assertThat(process.waitFor()).as(output).isZero();
-        assertThat(output).contains("hashes=[" + EXPECTED_HASH + "]");
+        assertThat(output).contains("hashes=[" + EXPECTED_DEFAULT_HASH + "]", "hashes=[" + EXPECTED_LIST_HASH + "]");
     }
 
     /** Prints the distinct results of enough repetitions to pass through every JIT tier. */
@@ -46,15 +51,35 @@ class ReproducibilityTest {
         static void main() {
             var random = new Random(5);
             TestModel model = TestModel.parseConfig("model.dimension = 21");
-            DenseNetwork network = model.createRandomNetwork(random);
-            RowBatch rows = model.createRandomRows(1 + 3 * CANDIDATE_COUNT, random);
-            int[] rowIndexes = IntStream.range(0, 1 + 3 * CANDIDATE_COUNT).toArray();
+            int scaleOffset = new ModelShape(model.schema(), model.settings()).getBiasScaleOffset(0);
+            DenseNetwork network = model.createRandomNetwork(random, scaleOffset);
+            RowBatch rows = model.createRandomRows(ROW_COUNT, random);
+            printHashes(model, network, rows, (candidate, feature) ->
+                    new int[] {feature == 0 ? 0 : 1 + (feature - 1) * CANDIDATE_COUNT + candidate});
+
+            TestModel listModel = TestModel.parseConfig(
+                    TestModel.LIST_OVERRIDES + "model.dimension = 21, model.objectives = [finish, like]");
+            printHashes(
+                    listModel,
+                    listModel.createRandomNetwork(random),
+                    listModel.createRandomRows(ROW_COUNT, random),
+                    (_, feature) -> listModel.drawRows(feature, ROW_COUNT, random));
+        }
+
+        private static void printHashes(
+                TestModel model, DenseNetwork network, RowBatch rows, BiFunction<Integer, Integer, int[]> selectRows) {
+            var eventRows = new int[CANDIDATE_COUNT][model.schema().getFeatureCount()][];
+            for (int candidate = 0; candidate < CANDIDATE_COUNT; candidate++) {
+                for (int feature = 0; feature < eventRows[candidate].length; feature++) {
+                    eventRows[candidate][feature] = selectRows.apply(candidate, feature);
+                }
+            }
+            RowIndexes rowIndexes = model.createRowIndexes(eventRows);
             var scorer = new Scorer(model.schema(), model.settings());
-            var scores = new float[CANDIDATE_COUNT];
             var hashes = new TreeSet<Integer>();
             for (int repetition = 0; repetition < 500; repetition++) {
-                scorer.scoreCandidates(network, rows, rowIndexes, CANDIDATE_COUNT, scores);
-                hashes.add(Arrays.hashCode(scores));
+                hashes.add(Arrays.hashCode(
+                        Floats.concat(scorer.scoreCandidates(network, rows, rowIndexes, CANDIDATE_COUNT))));
             }
             System.out.println("hashes=" + hashes);
         }

@@ -12,6 +12,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class ScorerTest {
+    private static final int ROW_COUNT = 300;
+
     private final Random random = new Random(1);
 
     @ParameterizedTest
@@ -22,27 +24,36 @@ class ScorerTest {
         DenseNetwork network = model.createRandomNetwork(random);
         double[] parameters = TestModel.readParameters(network);
         var scorer = new Scorer(model.schema(), model.settings());
-        var forward = new ForwardPass(model.schema(), model.settings());
-        for (int candidateCount : new int[] {131, 1, 64, 0, 65, 3}) {
-            int rowCount = featureCount * Math.max(1, candidateCount);
-            RowBatch rows = model.createRandomRows(rowCount, random);
-            int[] rowIndexes = random.ints(rowCount, 0, rowCount).toArray();
-            var scores = new float[candidateCount];
+        var block = new InputBlock(model.schema(), model.settings());
+        var forward = new ForwardPass(block);
+        RowBatch rows = model.createRandomRows(ROW_COUNT, random);
+        double[][] rowValues = TestModel.readRows(rows, ROW_COUNT);
+        var probabilities = new float[model.schema().getObjectiveCount()][1];
 
-            scorer.scoreCandidates(network, rows, rowIndexes, candidateCount, scores);
+        for (int candidateCount : new int[] {131, 1, 64, 65, 3}) {
+            var eventRows = new int[candidateCount][featureCount][];
+            for (int candidate = 0; candidate < candidateCount; candidate++) {
+                for (int feature = 0; feature < featureCount; feature++) {
+                    eventRows[candidate][feature] = candidate > 0 && model.isRequestSide(feature)
+                            ? eventRows[0][feature]
+                            : model.drawRows(feature, ROW_COUNT, random);
+                }
+            }
+            RowIndexes rowIndexes = model.createRowIndexes(eventRows);
+            float[][] scores = scorer.scoreCandidates(network, rows, rowIndexes, candidateCount);
 
             for (int candidate = 0; candidate < candidateCount; candidate++) {
-                var eventRows = new double[featureCount][];
-                for (int feature = 0, firstRow = 0; feature < featureCount; feature++) {
-                    int row = rowIndexes[model.isRequestSide(feature) ? firstRow : firstRow + candidate];
-                    firstRow += model.isRequestSide(feature) ? 1 : candidateCount;
-                    eventRows[feature] = TestModel.readRow(rows, row);
-                    forward.setRows(feature, rows, new int[] {row}, 0, 1);
+                for (int feature = 0; feature < featureCount; feature++) {
+                    block.setRows(feature, rows, rowIndexes, candidate, 1);
                 }
-                forward.predictEvents(network, 1);
-                assertThat(scores[candidate]).isEqualTo(forward.getProbability(0));
-                assertThat((double) scores[candidate])
-                        .isCloseTo(model.computeProbability(parameters, eventRows), within(1e-5));
+                forward.predictEvents(network, 1, probabilities, 0);
+                for (int objective = 0; objective < scores.length; objective++) {
+                    assertThat(scores[objective][candidate]).isEqualTo(probabilities[objective][0]);
+                    assertThat((double) scores[objective][candidate])
+                            .isCloseTo(
+                                    model.computeProbability(parameters, rowValues, eventRows[candidate], objective),
+                                    within(1e-5));
+                }
             }
         }
     }
@@ -50,37 +61,37 @@ class ScorerTest {
     @Test
     void scoresAbsentRowsOfInitialNetworkAsOneHalf() {
         TestModel model = TestModel.DEFAULT;
-        var rows = new RowBatch(model.schema().dimension());
+        var rows = new RowBatch(model.schema());
         rows.reserveRows(4);
-        var scores = new float[1];
 
-        new Scorer(model.schema(), model.settings())
-                .scoreCandidates(
-                        DenseNetwork.createInitial(model.schema(), model.settings()), rows, new int[4], 1, scores);
-
-        assertThat(scores).containsExactly(0.5f);
+        assertThat(scoreFirstRows(DenseNetwork.createInitial(model.schema(), model.settings()), rows))
+                .isEqualTo(0.5f);
     }
 
     @Test
     void returnsProbabilityForExtremeWeights() {
-        TestModel model = TestModel.DEFAULT;
-        RowBatch rows = model.createRandomRows(7, random);
+        RowBatch rows = TestModel.DEFAULT.createRandomRows(4, random);
         Arrays.fill(rows.getWeights(), Short.MIN_VALUE);
         Arrays.fill(rows.getWeights(), 0, rows.getRowLength(), Short.MAX_VALUE);
-        var scores = new float[2];
 
-        new Scorer(model.schema(), model.settings())
-                .scoreCandidates(model.createRandomNetwork(random), rows, new int[] {0, 1, 2, 3, 4, 5, 6}, 2, scores);
-
-        assertThat(scores[0]).isBetween(0f, 1f);
+        assertThat(scoreFirstRows(TestModel.DEFAULT.createRandomNetwork(random), rows))
+                .isBetween(0f, 1f);
     }
 
     @Test
     void sigmoidMatchesExactFunction() {
         for (int step = -3000; step <= 3000; step++) {
             float logit = step / 100f;
-            assertThat((double) VectorMath.computeSigmoid(logit))
-                    .isCloseTo(1 / (1 + Math.exp(-logit)), withinPercentage(3e-4));
+            var values = new float[VectorMath.MAX_LANES];
+            values[0] = logit;
+            VectorMath.computeSigmoids(values, 1);
+            assertThat((double) values[0]).isCloseTo(1 / (1 + Math.exp(-logit)), withinPercentage(3e-4));
         }
+    }
+
+    private static float scoreFirstRows(DenseNetwork network, RowBatch rows) {
+        TestModel model = TestModel.DEFAULT;
+        RowIndexes rowIndexes = model.createRowIndexes(new int[][][] {{{0}, {1}, {2}, {3}}});
+        return new Scorer(model.schema(), model.settings()).scoreCandidates(network, rows, rowIndexes, 1)[0][0];
     }
 }

@@ -1,16 +1,24 @@
 package dev.tuvalu.model;
 
+import com.google.common.primitives.Ints;
 import com.typesafe.config.Config;
 import com.typesafe.config.ConfigFactory;
 import dev.tuvalu.core.data.RowBatch;
 import dev.tuvalu.core.data.Schema;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A model configuration with random weights, and the scalar, double-precision reference of its logit. */
 record TestModel(Schema schema, ModelSettings settings) {
+    static final String LIST_OVERRIDES = """
+            model.features = [user, clip, tags, history, author]
+            features { user.optional = true, author.optional = true, tags.max_ids = 3 }
+            features.history { side = request, table = clip, max_ids = 5 }
+            """;
+
     static final TestModel DEFAULT = parseConfig("");
 
     static TestModel parseConfig(String overrides) {
@@ -18,7 +26,7 @@ record TestModel(Schema schema, ModelSettings settings) {
         return new TestModel(Schema.fromConfig(config), ModelSettings.fromConfig(config));
     }
 
-    /** Returns overrides that cover each arrangement of sides, and dimensions around the vector lengths. */
+    /** Returns overrides that cover each arrangement of sides, each kind of feature, objectives, and dimensions around the vector lengths. */
     static Stream<String> listVariants() {
         return Stream.of(
                 "model.dimension = 16",
@@ -28,20 +36,29 @@ record TestModel(Schema schema, ModelSettings settings) {
                 "model.dimension = 70, model.features = [user, clip]",
                 "model.features = [clip]",
                 "model.features = [viewer, clip, author]",
-                "model.features = [clip, user, author, country, category], features.country.side = request");
+                "model.features = [clip, user, author, country, category], features.country.side = request",
+                "model.objectives = [finish, like]",
+                "model.dimension = 3, model.objectives = [a, b, c, d, e, f, g, h]",
+                LIST_OVERRIDES,
+                LIST_OVERRIDES + "model.dimension = 21, model.objectives = [finish, like, share]");
     }
 
     DenseNetwork createRandomNetwork(Random random) {
+        return createRandomNetwork(random, new ModelShape(schema, settings).getParameterCount());
+    }
+
+    /** Keeps the initial hidden weights, and the initial parameters from {@code endIndex} on. */
+    DenseNetwork createRandomNetwork(Random random, int endIndex) {
         var shape = new ModelShape(schema, settings);
         float[] parameters = DenseNetwork.createInitial(schema, settings).getParameters();
-        for (int index = shape.getHiddenBiasOffset(); index < parameters.length; index++) {
+        for (int index = shape.getHiddenBiasOffset(); index < endIndex; index++) {
             parameters[index] = random.nextFloat() - 0.5f;
         }
         return new DenseNetwork(shape, parameters);
     }
 
     RowBatch createRandomRows(int rowCount, Random random) {
-        var rows = new RowBatch(schema.dimension());
+        var rows = new RowBatch(schema);
         rows.reserveRows(rowCount);
         for (int index = 0; index < rowCount * rows.getRowLength(); index++) {
             rows.getWeights()[index] = (short) (random.nextInt(3001) - 1500);
@@ -53,10 +70,11 @@ record TestModel(Schema schema, ModelSettings settings) {
         return schema.features().get(feature).side() == Schema.Side.REQUEST;
     }
 
-    static double[] readRow(RowBatch rows, int row) {
-        var values = new double[rows.getRowLength()];
-        for (int index = 0; index < values.length; index++) {
-            values[index] = rows.getWeights()[row * values.length + index] * RowBatch.WEIGHT_UNIT;
+    static double[][] readRows(RowBatch rows, int rowCount) {
+        var values = new double[rowCount][rows.getRowLength()];
+        for (int index = 0; index < rowCount * rows.getRowLength(); index++) {
+            values[index / rows.getRowLength()][index % rows.getRowLength()] =
+                    rows.getWeights()[index] * RowBatch.WEIGHT_UNIT;
         }
         return values;
     }
@@ -69,25 +87,49 @@ record TestModel(Schema schema, ModelSettings settings) {
         return values;
     }
 
-    /** Computes the probability of one event, whose rows are in schema order. */
-    double computeProbability(double[] parameters, double[][] rows) {
+    /** Draws the rows of one feature in one event, with any permitted number of IDs. */
+    int[] drawRows(int feature, int rowCount, Random random) {
+        Schema.Feature definition = schema.getFeature(feature);
+        int idCount = definition.hasVariableIdCount() ? random.nextInt(definition.getMaxIdCount() + 1) : 1;
+        return random.ints(idCount, 0, rowCount).toArray();
+    }
+
+    /** @param rowsByEvent the row indexes by event and feature */
+    RowIndexes createRowIndexes(int[][][] rowsByEvent) {
+        var rowIndexes = new RowIndexes(schema.getFeatureCount(), 0);
+        for (int feature = 0; feature < schema.getFeatureCount(); feature++) {
+            var starts = new int[rowsByEvent.length + 1];
+            var indexes = new int[0];
+            for (int event = 0; event < rowsByEvent.length; event++) {
+                indexes = Ints.concat(indexes, rowsByEvent[event][feature]);
+                starts[event + 1] = indexes.length;
+            }
+            int offset = rowIndexes.addFeature(
+                    feature, indexes.length, schema.getFeature(feature).hasVariableIdCount() ? starts : null);
+            System.arraycopy(indexes, 0, rowIndexes.getIndexes(), offset, indexes.length);
+        }
+        return rowIndexes;
+    }
+
+    /** Computes one probability of an event, given the indexes into {@code rows} of each feature. */
+    double computeProbability(double[] parameters, double[][] rows, int[][] eventRows, int objective) {
         var shape = new ModelShape(schema, settings);
         int dimension = schema.dimension();
-        List<double[]> requestRows = new ArrayList<>();
-        List<double[]> candidateRows = new ArrayList<>();
-        double logit = parameters[shape.getGlobalBiasOffset()];
-        for (int feature = 0; feature < rows.length; feature++) {
-            (isRequestSide(feature) ? requestRows : candidateRows).add(rows[feature]);
-            logit += rows[feature][dimension];
-        }
-        List<double[]> inputs =
-                Stream.concat(requestRows.stream(), candidateRows.stream()).toList();
+        List<double[]> inputs = Stream.of(true, false)
+                .flatMap(side -> IntStream.range(0, eventRows.length)
+                        .filter(feature -> isRequestSide(feature) == side)
+                        .mapToObj(feature -> computeMeanRow(rows, eventRows[feature])))
+                .toList();
+        double logit = parameters[shape.getGlobalBiasOffset(objective)];
         for (int right = 0; right < inputs.size(); right++) {
+            logit += parameters[shape.getBiasScaleOffset(objective) + right] * inputs.get(right)[dimension + objective];
             for (int left = 0; left < right; left++) {
-                boolean sameSide = (left < requestRows.size()) == (right < requestRows.size());
-                double weight = sameSide && !requestRows.isEmpty() ? 0.25 : 1;
+                double pairScale = parameters[shape.getPairScaleOffset(objective, right) + left];
                 for (int index = 0; index < dimension; index++) {
-                    logit += weight * inputs.get(left)[index] * inputs.get(right)[index];
+                    double scale = shape.hasDimensionScales()
+                            ? parameters[shape.getDimensionScaleOffset(objective) + index]
+                            : 1;
+                    logit += pairScale * scale * inputs.get(left)[index] * inputs.get(right)[index];
                 }
             }
         }
@@ -99,8 +141,19 @@ record TestModel(Schema schema, ModelSettings settings) {
                     sum += inputs.get(position)[index] * parameters[input * shape.hiddenUnitCount() + unit];
                 }
             }
-            logit += Math.max(0, sum) * parameters[shape.getOutputWeightOffset() + unit];
+            logit += Math.max(0, sum) * parameters[shape.getOutputWeightOffset(objective) + unit];
         }
         return 1 / (1 + Math.exp(-logit));
+    }
+
+    private static double[] computeMeanRow(double[][] rows, int[] indexes) {
+        var mean = new double[rows[0].length];
+        Arrays.setAll(
+                mean,
+                column -> Arrays.stream(indexes)
+                        .mapToDouble(row -> rows[row][column])
+                        .average()
+                        .orElse(0));
+        return mean;
     }
 }

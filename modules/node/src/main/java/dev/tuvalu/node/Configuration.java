@@ -1,7 +1,6 @@
 package dev.tuvalu.node;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static dev.tuvalu.core.data.Ranges.checkRange;
 
 import com.google.common.collect.ImmutableSet;
 import com.typesafe.config.Config;
@@ -10,6 +9,8 @@ import com.typesafe.config.ConfigParseOptions;
 import com.typesafe.config.ConfigUtil;
 import com.typesafe.config.ConfigValue;
 import dev.tuvalu.core.data.Schema;
+import dev.tuvalu.core.data.SchemaParser;
+import dev.tuvalu.model.ModelSettings;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -18,14 +19,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Loads the configuration: overrides, then a file, then the defaults of every module. */
 public final class Configuration {
-    private static final int MAX_FEATURE_COUNT = 32;
-    private static final int MAX_DIMENSION = 256;
-    private static final int MAX_SHARD_COUNT = 1024;
-    private static final int MAX_PARTITION_COUNT = 256;
+    /** The keys under {@code features.NAME} that describe a table, so a feature that uses another one has none. */
+    private static final ImmutableSet<String> TABLE_KEYS = ImmutableSet.<String>builder()
+            .add("ttl")
+            .addAll(ModelSettings.TABLE_KEYS)
+            .build();
 
-    /** Field names of the JSON interface, in which features are fields too. */
-    private static final ImmutableSet<String> RESERVED_NAMES =
-            ImmutableSet.of("action", "candidates", "min_token", "max_wait_ms", "allow_stale");
+    private static final ImmutableSet<String> FEATURE_KEYS = ImmutableSet.<String>builder()
+            .add("side", "optional", "max_ids", "table", "id_type", "responsive")
+            .addAll(TABLE_KEYS)
+            .build();
 
     private Configuration() {}
 
@@ -67,7 +70,14 @@ public final class Configuration {
                     key,
                     entry.getValue().origin().description());
         }
-        validateSchema(schema);
+        validateSharedTables(config, schema);
+        checkArgument(
+                schema.objectives().isEmpty()
+                        && schema.features().stream()
+                                .noneMatch(feature -> feature.hasVariableIdCount()
+                                        || feature.idType() == Schema.IdType.STRING
+                                        || feature.table() != schema.findFeature(feature.name())),
+                "The public interface does not support model.objectives, nor a feature's optional, max_ids, table or id_type");
         return config;
     }
 
@@ -75,33 +85,34 @@ public final class Configuration {
         return switch (path.getFirst()) {
             case "actions" -> path.size() == 2;
             case "features" ->
-                path.size() == 3
-                        && schema.findFeature(path.get(1)) >= 0
-                        && Set.of("side", "ttl", "initial_norm").contains(path.get(2));
+                path.size() == 3 && schema.findFeature(path.get(1)) >= 0 && FEATURE_KEYS.contains(path.get(2));
             default -> false;
         };
     }
 
-    private static void validateSchema(Schema schema) {
-        checkRange("cluster.shards", schema.shardCount(), 1, MAX_SHARD_COUNT);
-        checkRange("cluster.partitions", schema.partitionCount(), 1, MAX_PARTITION_COUNT);
-        checkRange("model.dimension", schema.dimension(), 1, MAX_DIMENSION);
-        checkRange("The length of model.features", schema.getFeatureCount(), 1, MAX_FEATURE_COUNT);
-        checkRange("The number of actions", schema.actionLabels().size(), 1, 256);
-        for (int index = 0; index < schema.getFeatureCount(); index++) {
-            Schema.Feature feature = schema.features().get(index);
-            String name = feature.name();
-            checkArgument(schema.findFeature(name) == index, "model.features lists \"%s\" twice", name);
+    /** Refuses the keys that {@code features.NAME.table} would silently override. */
+    private static void validateSharedTables(Config config, Schema schema) {
+        for (Schema.Feature feature : schema.features()) {
+            String prefix = "features." + feature.name() + ".";
+            String table = schema.getFeature(feature.table()).name();
+            for (String key : table.equals(feature.name()) ? Set.<String>of() : TABLE_KEYS) {
+                checkArgument(
+                        !config.hasPath(prefix + key),
+                        "%s%s is set, but the feature uses the rows of %s; set features.%s.%s instead",
+                        prefix,
+                        key,
+                        table,
+                        table,
+                        key);
+            }
+            String idType = SchemaParser.getFeatureConfig(config, table).getString("id_type");
             checkArgument(
-                    name.matches("[a-z][a-z0-9_]*") && !RESERVED_NAMES.contains(name),
-                    "model.features lists \"%s\"; expected lowercase letters, digits and underscores, and none of %s",
-                    name,
-                    RESERVED_NAMES);
-            checkArgument(
-                    feature.ttl().toSeconds() >= 1, "features.%s.ttl is %s; expected at least 1s", name, feature.ttl());
+                    !config.hasPath(prefix + "id_type")
+                            || config.getString(prefix + "id_type").equals(idType),
+                    "%sid_type differs from that of its table %s, which is %s",
+                    prefix,
+                    table,
+                    idType);
         }
-        checkArgument(
-                schema.features().stream().anyMatch(feature -> feature.side() == Schema.Side.CANDIDATE),
-                "model.features has no feature with side = candidate");
     }
 }

@@ -1,30 +1,21 @@
 package dev.tuvalu.node;
 
-import static com.google.common.base.Preconditions.checkArgument;
 import static dev.tuvalu.core.storage.StoredMessages.parseMessage;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.Empty;
-import com.typesafe.config.Config;
-import com.typesafe.config.ConfigRenderOptions;
-import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.core.runtime.RpcMethod;
 import dev.tuvalu.core.storage.MetadataStore;
 import dev.tuvalu.core.storage.MetadataStore.VersionedValue;
-import dev.tuvalu.model.ModelSettings;
 import dev.tuvalu.node.proto.FixedSettings;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Locale;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntFunction;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,7 +25,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class FixedSettingsGuard {
     private static final Logger LOGGER = LoggerFactory.getLogger(FixedSettingsGuard.class);
-    private static final int FORMAT_VERSION = 1;
+
     private static final String PATH = "/settings";
     private static final Duration RETRY_DELAY = Duration.ofMillis(100);
     private static final int ATTEMPTS_PER_LOG_LINE = 100;
@@ -42,30 +33,6 @@ public final class FixedSettingsGuard {
             new RpcMethod<>("GetFixedSettings", Empty.parser(), FixedSettings.parser(), RpcMethod.TrafficClass.CONTROL);
 
     private FixedSettingsGuard() {}
-
-    /** Returns the values of {@code config} that cannot change once a cluster has been created, by key. */
-    public static SortedMap<String, String> listFixedValues(Config config) {
-        var values = new TreeMap<String, String>();
-        Stream.concat(
-                        Stream.of(
-                                "cluster.shards",
-                                "cluster.partitions",
-                                "model.features",
-                                "model.dimension",
-                                "table.segments"),
-                        ModelSettings.FIXED_KEYS.stream())
-                .forEach(key -> values.put(
-                        key,
-                        config.getValue(key)
-                                .render(ConfigRenderOptions.concise())
-                                .replace("\"", "")));
-        for (Schema.Feature feature : Schema.fromConfig(config).features()) {
-            values.put(
-                    "features.%s.side".formatted(feature.name()),
-                    feature.side().name().toLowerCase(Locale.ROOT));
-        }
-        return values;
-    }
 
     /** Checks a coordinator against the stored settings, storing its own in a new cluster, and then serves them. */
     static CompletableFuture<FixedSettings> checkCoordinator(NodeContext context, MetadataStore store) {
@@ -94,8 +61,8 @@ public final class FixedSettingsGuard {
 
     private static CompletableFuture<FixedSettings> createSettings(NodeContext context, MetadataStore store) {
         var settings = FixedSettings.newBuilder()
-                .setFormatVersion(FORMAT_VERSION)
-                .putAllValues(listFixedValues(context.config()))
+                .setFormatVersion(StoredSchema.FORMAT_VERSION)
+                .putAllValues(StoredSchema.listFixedValues(context.config()))
                 .setClusterId(HexFormat.of()
                         .toHexDigits(context.controlLoop().getRandom().nextLong()))
                 .build();
@@ -108,18 +75,7 @@ public final class FixedSettingsGuard {
         var stored = new CompletableFuture<FixedSettings>();
         readUntilSuccess(context.controlLoop(), readSettings, 0, stored);
         return stored.thenApply(settings -> {
-            checkArgument(
-                    settings.getFormatVersion() == FORMAT_VERSION,
-                    "The cluster's settings have format version %s; this release reads version %s",
-                    settings.getFormatVersion(),
-                    FORMAT_VERSION);
-            listFixedValues(context.config())
-                    .forEach((key, value) -> checkArgument(
-                            value.equals(settings.getValuesOrDefault(key, value)),
-                            "%s is %s, but the cluster was created with %s and its stored data cannot take the change",
-                            key,
-                            value,
-                            settings.getValuesOrDefault(key, value)));
+            StoredSchema.checkConfig(settings, context.config());
             return settings;
         });
     }

@@ -8,6 +8,7 @@ import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.core.service.ScoringService;
 import dev.tuvalu.model.ModelSettings;
+import dev.tuvalu.model.RowIndexes;
 import dev.tuvalu.model.Scorer;
 import dev.tuvalu.shard.read.FreshnessProof;
 import dev.tuvalu.shard.read.PublicRows;
@@ -24,7 +25,6 @@ public final class ReplicaService implements ScoringService {
     private final class Scratch {
         final Scorer scorer = new Scorer(schema, modelSettings);
         final ColumnDeduplicator deduplicator = new ColumnDeduplicator();
-        float[] scores = new float[0];
     }
 
     private final NodeContext context;
@@ -61,7 +61,7 @@ public final class ReplicaService implements ScoringService {
         for (Column column : request.getColumnsList()) {
             idCount += column.getIdsCount();
         }
-        var rowIndexes = new int[idCount];
+        var rowIndexes = new RowIndexes(schema.getFeatureCount(), idCount);
         int candidateCount = addKeys(request, read.getKeys(), rowIndexes);
         read.begin(options, true, context.getNanos());
         return reader.readRows(read, () -> {
@@ -72,16 +72,15 @@ public final class ReplicaService implements ScoringService {
     }
 
     /** Adds the request's keys, lists the key index of each ID in schema order, and returns the candidate count. */
-    private int addKeys(ScoreRequest request, KeyBatch keys, int[] rowIndexes) {
+    private int addKeys(ScoreRequest request, KeyBatch keys, RowIndexes rowIndexes) {
         ColumnDeduplicator deduplicator = scratches.get().deduplicator;
-        int offset = 0;
         int candidateCount = 0;
         for (int feature = 0; feature < schema.getFeatureCount(); feature++) {
             Schema.Feature definition = schema.features().get(feature);
             for (Column column : request.getColumnsList()) {
                 if (column.getFeature().equals(definition.name())) {
-                    deduplicator.addKeys(feature, column, keys, rowIndexes, offset);
-                    offset += column.getIdsCount();
+                    int offset = rowIndexes.addFeature(feature, column.getIdsCount(), null);
+                    deduplicator.addKeys(definition.table(), column, keys, rowIndexes.getIndexes(), offset);
                     candidateCount = definition.side() == Schema.Side.CANDIDATE ? column.getIdsCount() : candidateCount;
                 }
             }
@@ -89,13 +88,11 @@ public final class ReplicaService implements ScoringService {
         return candidateCount;
     }
 
-    private ScoreResponse buildScores(RowRead read, int[] rowIndexes, int candidateCount) {
-        Scratch scratch = scratches.get();
-        if (scratch.scores.length < candidateCount) {
-            scratch.scores = new float[candidateCount];
-        }
-        scratch.scorer.scoreCandidates(
-                read.getNetwork(modelSettings), read.getRows(), rowIndexes, candidateCount, scratch.scores);
+    private ScoreResponse buildScores(RowRead read, RowIndexes rowIndexes, int candidateCount) {
+        float[][] scores = scratches
+                .get()
+                .scorer
+                .scoreCandidates(read.getNetwork(modelSettings), read.getRows(), rowIndexes, candidateCount);
         boolean isStale = reader.isStale(read);
         if (isStale) {
             staleResponses.increment();
@@ -108,7 +105,7 @@ public final class ReplicaService implements ScoringService {
                 .setTokenReflected(read.isTokenReflected())
                 .setReplica(context.name());
         for (int index = 0; index < candidateCount; index++) {
-            response.addScores(scratch.scores[index]);
+            response.addScores(scores[0][index]);
         }
         return response.build();
     }

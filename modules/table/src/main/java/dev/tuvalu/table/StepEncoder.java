@@ -43,8 +43,8 @@ public final class StepEncoder {
         maxRowCount = settings.getMaxShardRows(schema.shardCount());
         tombstoneSelector = new TombstoneSelector(schema);
         activationSelector = new ActivationSelector(schema.shardCount());
-        writer = new StepWriter(UpdateCodec.createCodec(schema.dimension(), encoding.getBitsPerWeight()));
-        dimension = schema.dimension();
+        writer = new StepWriter(UpdateCodec.createCodec(schema.getTableDimension(), encoding.getBitsPerWeight()));
+        dimension = schema.getTableDimension();
         blockWeights = new short[BLOCK_ROWS][dimension + 1];
         blockUpdates = new float[BLOCK_ROWS][dimension + 1];
     }

@@ -38,6 +38,6 @@ public record TableSettings(int segmentCount, long maxRows, long maxMemoryBytes,
     }
 
     public TableLayout createLayout(Schema schema, boolean hasOptimizerState) {
-        return new TableLayout(schema.dimension(), schema.getFeatureCount(), segmentCount, hasOptimizerState);
+        return new TableLayout(schema.getTableDimension(), schema.getFeatureCount(), segmentCount, hasOptimizerState);
     }
 }

@@ -41,9 +41,8 @@ final class TestShard implements AutoCloseable {
 
     TestShard(int dimension, TableSettings settings) {
         this.schema = new Schema(
-                ImmutableList.of(
-                        new Schema.Feature("clip", Schema.Side.CANDIDATE, Duration.ofMillis(SHORT_TTL_MILLIS)),
-                        new Schema.Feature("user", Schema.Side.REQUEST, Duration.ofMillis(LONG_TTL_MILLIS))),
+                ImmutableList.of(createFeature("clip", 0, SHORT_TTL_MILLIS), createFeature("user", 1, LONG_TTL_MILLIS)),
+                ImmutableList.of(),
                 ImmutableSortedMap.of(),
                 dimension,
                 1,
@@ -121,5 +120,10 @@ final class TestShard implements AutoCloseable {
     @Override
     public void close() {
         memory.close();
+    }
+
+    private static Schema.Feature createFeature(String name, int id, long ttlMillis) {
+        return new Schema.Feature(
+                name, Schema.Side.CANDIDATE, Duration.ofMillis(ttlMillis), id, Schema.IdType.INTEGER, false, 0);
     }
 }

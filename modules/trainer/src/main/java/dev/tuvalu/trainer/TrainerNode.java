@@ -49,12 +49,13 @@ public final class TrainerNode {
     private final DeltaLogServer logServer;
     private final Reachability reachability;
     private final ShardReader reader;
-    private final QualityMonitor quality = new QualityMonitor(QUALITY_WINDOW_EVENTS);
+    private final QualityMonitor quality;
     private final Map<Integer, TrainerShard> shards = new ConcurrentSkipListMap<>();
     private final Map<Integer, Worker> workers = new ConcurrentSkipListMap<>();
 
     public TrainerNode(NodeContext node, Cluster cluster, Storage storage, TableMemory memory) {
         this.node = node;
+        this.quality = new QualityMonitor(node.schema().getObjectiveCount(), QUALITY_WINDOW_EVENTS);
         this.context = new TrainerContext(
                 node,
                 cluster,
@@ -135,7 +136,7 @@ public final class TrainerNode {
     }
 
     private void registerQualityGauge(String name, String measure, ToDoubleFunction<Quality> getValue) {
-        Gauge.builder(name, () -> getValue.applyAsDouble(quality.getQuality()))
+        Gauge.builder(name, () -> getValue.applyAsDouble(quality.getQuality(0)))
                 .description(measure + " of this node's recent events, each predicted before it was trained")
                 .register(node.metrics());
     }

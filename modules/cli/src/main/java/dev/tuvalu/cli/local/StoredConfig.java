@@ -12,7 +12,7 @@ import com.typesafe.config.ConfigResolveOptions;
 import com.typesafe.config.ConfigValueFactory;
 import dev.tuvalu.core.security.SecretFiles;
 import dev.tuvalu.node.Configuration;
-import dev.tuvalu.node.FixedSettingsGuard;
+import dev.tuvalu.node.StoredSchema;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -66,7 +66,7 @@ final class StoredConfig {
         if (existing) {
             checkChanges(completeConfig(directory, stored), updated, running);
         }
-        for (String key : FixedSettingsGuard.listFixedValues(updated).keySet()) {
+        for (String key : StoredSchema.listFixedValues(updated).keySet()) {
             if (updated.hasPath(key)) {
                 merged = merged.withValue(key, updated.getValue(key));
             }
@@ -78,7 +78,7 @@ final class StoredConfig {
     }
 
     private static void checkChanges(Config current, Config updated, boolean running) {
-        Maps.difference(FixedSettingsGuard.listFixedValues(current), FixedSettingsGuard.listFixedValues(updated))
+        Maps.difference(StoredSchema.listFixedValues(current), StoredSchema.listFixedValues(updated))
                 .entriesDiffering()
                 .forEach((key, values) -> {
                     throw new IllegalArgumentException("%s cannot be changed to %s: the cluster was created with %s"

@@ -3,64 +3,129 @@ package dev.tuvalu.core.data;
 import dev.tuvalu.core.proto.StoredBatch;
 import java.nio.ByteOrder;
 import java.nio.LongBuffer;
+import java.nio.ShortBuffer;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
-/** A growable columnar list of labeled events, with one ID per feature. */
+/** A growable columnar list of labeled events. A feature's column holds the IDs of all events, one after the other. */
 public final class EventBatch {
     private final long[][] columns;
-    private byte[] labels = new byte[0];
-    private int size;
+    private final int[] columnSizes;
 
+    /** The index of each event's first ID, then the column's size; null for a feature with one ID per event. */
+    private final int[] @Nullable [] idStarts;
+
+    private final EventLabels labels = new EventLabels();
+
+    /** Creates a batch in which every feature has one ID per event. */
     public EventBatch(int featureCount) {
         columns = new long[featureCount][0];
+        columnSizes = new int[featureCount];
+        idStarts = new int[featureCount][];
     }
 
-    /** Adds one event whose IDs are in schema order. */
-    public void add(long[] ids, boolean positive) {
-        reserveEvents(size + 1);
-        for (int feature = 0; feature < columns.length; feature++) {
-            columns[feature][size] = ids[feature];
+    public EventBatch(Schema schema) {
+        this(schema.getFeatureCount());
+        for (int feature = 0; feature < idStarts.length; feature++) {
+            if (schema.getFeature(feature).hasVariableIdCount()) {
+                idStarts[feature] = new int[1];
+            }
         }
-        labels[size++] = (byte) (positive ? 1 : 0);
+    }
+
+    /** Adds an event of weight 1 with one ID per feature, in schema order, and the label of a single objective. */
+    public void add(long[] ids, boolean positive) {
+        for (int feature = 0; feature < columns.length; feature++) {
+            addId(feature, ids[feature]);
+        }
+        finishEvent(positive ? 1 : 0, 0, 1);
+    }
+
+    /** Adds an ID to the event that the next {@link #finishEvent} completes. */
+    public void addId(int feature, long id) {
+        reserveIds(feature, 1)[columnSizes[feature]++] = id;
+    }
+
+    /** Completes an event that has as many IDs as the schema requires. {@link EventLabels} describes the masks. */
+    public void finishEvent(int positiveMask, int omittedMask, float weight) {
+        for (int feature = 0; feature < columns.length; feature++) {
+            int[] starts = reserveStarts(feature, 1);
+            if (starts != null) {
+                starts[getSize() + 1] = columnSizes[feature];
+            }
+        }
+        labels.add(positiveMask, omittedMask, weight);
     }
 
     public void addAll(StoredBatch batch) {
-        int count = batch.getLabels().size();
-        reserveEvents(size + count);
+        int size = getSize();
+        int eventCount = batch.getLabels().size();
         LongBuffer ids = batch.getIds()
                 .asReadOnlyByteBuffer()
                 .order(ByteOrder.LITTLE_ENDIAN)
                 .asLongBuffer();
-        for (long[] column : columns) {
-            ids.get(column, size, count);
+        ShortBuffer idCounts = batch.getIdCounts()
+                .asReadOnlyByteBuffer()
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .asShortBuffer();
+        for (int feature = 0; feature < columns.length; feature++) {
+            int idCount = eventCount;
+            int[] starts = reserveStarts(feature, eventCount);
+            if (starts != null) {
+                for (int event = size; event < size + eventCount; event++) {
+                    starts[event + 1] = starts[event] + idCounts.get();
+                }
+                idCount = starts[size + eventCount] - starts[size];
+            }
+            ids.get(reserveIds(feature, idCount), columnSizes[feature], idCount);
+            columnSizes[feature] += idCount;
         }
-        batch.getLabels().copyTo(labels, size);
-        size += count;
+        labels.addAll(batch);
     }
 
     public void clear() {
-        size = 0;
+        Arrays.fill(columnSizes, 0);
+        labels.clear();
     }
 
     public int getSize() {
-        return size;
+        return labels.getSize();
     }
 
-    /** Returns the backing array of one feature's IDs, valid up to {@link #getSize}. */
+    /** Returns the backing array of one feature's IDs, valid up to {@code getIdStart(feature, getSize())}. */
     public long[] getColumn(int feature) {
         return columns[feature];
     }
 
-    /** Returns the backing array of labels: 1 is positive and 0 is negative. */
-    public byte[] getLabels() {
+    /** Returns the index of an event's first ID in the feature's column. Its IDs end at the next event's start. */
+    public int getIdStart(int feature, int event) {
+        int[] starts = idStarts[feature];
+        return starts == null ? event : starts[event];
+    }
+
+    public EventLabels getEventLabels() {
         return labels;
     }
 
-    private void reserveEvents(int count) {
-        if (count > labels.length) {
-            int capacity = Math.max(count, labels.length * 2);
-            labels = Arrays.copyOf(labels, capacity);
-            Arrays.setAll(columns, feature -> Arrays.copyOf(columns[feature], capacity));
+    /** Returns the backing array of each event's positive objectives. With one objective, 1 is positive and 0 negative. */
+    public byte[] getLabels() {
+        return labels.getPositiveMasks();
+    }
+
+    private long[] reserveIds(int feature, int count) {
+        int required = columnSizes[feature] + count;
+        if (required > columns[feature].length) {
+            columns[feature] = Arrays.copyOf(columns[feature], Math.max(required, columns[feature].length * 2));
         }
+        return columns[feature];
+    }
+
+    private int @Nullable [] reserveStarts(int feature, int eventCount) {
+        int[] starts = idStarts[feature];
+        int required = getSize() + eventCount + 1;
+        if (starts != null && required > starts.length) {
+            idStarts[feature] = Arrays.copyOf(starts, Math.max(required, starts.length * 2));
+        }
+        return idStarts[feature];
     }
 }

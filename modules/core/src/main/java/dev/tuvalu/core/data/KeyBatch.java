@@ -2,7 +2,7 @@ package dev.tuvalu.core.data;
 
 import java.util.Arrays;
 
-/** A growable list of row keys and their hashes. A key is a feature index and a 64-bit ID. */
+/** A growable list of row keys and their hashes. A key is the ID of the feature that owns the table, and a 64-bit ID. */
 public final class KeyBatch {
     private byte[] features = new byte[64];
     private long[] ids = new long[64];
@@ -22,13 +22,18 @@ public final class KeyBatch {
     }
 
     public void add(int feature, long id) {
+        add(feature, id, hashKey(feature, id));
+    }
+
+    /** Adds a key whose {@link #hashKey} the caller already has. */
+    public void add(int feature, long id, long hash) {
         if (size == ids.length) {
             features = Arrays.copyOf(features, size * 2);
             ids = Arrays.copyOf(ids, size * 2);
             hashes = Arrays.copyOf(hashes, size * 2);
         }
         features[size] = (byte) feature;
-        hashes[size] = hashKey(feature, id);
+        hashes[size] = hash;
         ids[size++] = id;
     }
 

@@ -23,6 +23,12 @@ public record RequestLimits(int maxEvents, int maxCandidates, int maxRowIds) {
     /** The longest decimal form of a weight, such as -1.2207031E-4, and a comma. */
     private static final int JSON_WEIGHT_BYTES = 14;
 
+    /** An objective's bias, the punctuation of its name, and a share of the enclosing field. */
+    private static final int JSON_OBJECTIVE_BYTES = 40;
+
+    /** A control character is escaped as six bytes. */
+    private static final int JSON_STRING_ID_BYTES = 6 * Limits.MAX_STRING_ID_BYTES;
+
     private static final int JSON_ROW_OVERHEAD_BYTES = 128;
 
     public static RequestLimits fromSchema(Schema schema) {
@@ -36,11 +42,22 @@ public record RequestLimits(int maxEvents, int maxCandidates, int maxRowIds) {
 
     /** Returns an upper bound of the bytes that {@code eventCount} events add to one step of one sparse shard. */
     public static long computeMaxStepBytes(Schema schema, long eventCount) {
-        return eventCount * schema.getFeatureCount() * (schema.dimension() * Short.BYTES + STEP_ROW_OVERHEAD_BYTES);
+        return eventCount * schema.getMaxIdsPerEvent() * computeMaxStepRowBytes(schema);
+    }
+
+    /** Returns an upper bound of the bytes that one changed row adds to a step. */
+    public static int computeMaxStepRowBytes(Schema schema) {
+        return schema.getTableDimension() * Short.BYTES + STEP_ROW_OVERHEAD_BYTES;
     }
 
     /** Returns an upper bound of the size of one row in a JSON response. */
     public static int computeMaxJsonRowBytes(Schema schema) {
-        return schema.dimension() * JSON_WEIGHT_BYTES + JSON_ROW_OVERHEAD_BYTES;
+        boolean hasStringIds = schema.features().stream().anyMatch(feature -> feature.idType() == Schema.IdType.STRING);
+        return schema.dimension() * JSON_WEIGHT_BYTES
+                + schema.objectives().stream()
+                        .mapToInt(name -> name.length() + JSON_OBJECTIVE_BYTES)
+                        .sum()
+                + (hasStringIds ? JSON_STRING_ID_BYTES : 0)
+                + JSON_ROW_OVERHEAD_BYTES;
     }
 }

@@ -1,7 +1,7 @@
 package dev.tuvalu.core.data;
 
 /**
- * Row values in the order of a {@link KeyBatch}. A row is its embedding followed by its bias, as 16-bit fixed-point
+ * Row values in the order of a {@link KeyBatch}. A row is its embedding followed by one bias per objective, as 16-bit fixed-point
  * numbers that are identical on trainers and replicas. An absent row is all zeros.
  */
 public final class RowBatch {
@@ -13,8 +13,12 @@ public final class RowBatch {
     private boolean[] presence = new boolean[0];
     private long[] eventCounts = new long[0];
 
-    public RowBatch(int dimension) {
-        this.rowLength = dimension + 1;
+    public RowBatch(Schema schema) {
+        this(schema.getTableDimension());
+    }
+
+    public RowBatch(int tableDimension) {
+        this.rowLength = tableDimension + 1;
     }
 
     /** Makes room for {@code rowCount} rows; the contents are undefined afterwards. */
@@ -27,7 +31,7 @@ public final class RowBatch {
         }
     }
 
-    /** Returns the number of weights per row: the dimension plus one. */
+    /** Returns the number of weights per row: the table's dimension plus one. */
     public int getRowLength() {
         return rowLength;
     }

@@ -3,12 +3,17 @@ package dev.tuvalu.core.data;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSortedMap;
 import com.typesafe.config.Config;
-import com.typesafe.config.ConfigUtil;
 import java.time.Duration;
 
-/** The shape of events and of the model. Features are referenced by their index in {@code features}. */
+/**
+ * The shape of events and of the model. A feature's ID is its index in {@code features}, which never changes within a
+ * cluster.
+ *
+ * @param objectives the names of the predicted probabilities; empty for the single objective that actions train
+ */
 public record Schema(
         ImmutableList<Feature> features,
+        ImmutableList<String> objectives,
         ImmutableSortedMap<String, Boolean> actionLabels,
         int dimension,
         int shardCount,
@@ -18,45 +23,48 @@ public record Schema(
         CANDIDATE
     }
 
-    public record Feature(String name, Side side, Duration ttl) {}
+    public enum IdType {
+        INTEGER,
+        STRING
+    }
 
+    /**
+     * One input of the model.
+     *
+     * @param table the ID of the feature whose rows this one uses, usually its own. Row keys contain that ID, and {@code
+     *     ttl} and {@code idType} are those of that feature.
+     * @param maxIds the longest list of IDs, or 0 if the value is a single ID
+     */
+    public record Feature(
+            String name, Side side, Duration ttl, int table, IdType idType, boolean optional, int maxIds) {
+        public boolean isList() {
+            return maxIds > 0;
+        }
+
+        /** Returns whether an event can have another number of IDs than one. */
+        public boolean hasVariableIdCount() {
+            return optional || isList();
+        }
+
+        public int getMaxIdCount() {
+            return Math.max(1, maxIds);
+        }
+    }
+
+    /** Throws {@link IllegalArgumentException} with the name of the key whose value is invalid. */
     public static Schema fromConfig(Config config) {
-        var features = ImmutableList.<Feature>builder();
-        for (String name : config.getStringList("model.features")) {
-            String path = ConfigUtil.joinPath("features", name);
-            Config feature = config.getConfig("feature_defaults");
-            if (config.hasPath(path)) {
-                feature = config.getConfig(path).withFallback(feature);
-            }
-            Side side = switch (feature.getString("side")) {
-                case "request" -> Side.REQUEST;
-                case "candidate" -> Side.CANDIDATE;
-                default ->
-                    throw new IllegalArgumentException("%s.side is \"%s\"; expected request or candidate"
-                            .formatted(path, feature.getString("side")));
-            };
-            features.add(new Feature(name, side, feature.getDuration("ttl")));
-        }
-        var actionLabels = ImmutableSortedMap.<String, Boolean>naturalOrder();
-        for (String name : config.getObject("actions").keySet()) {
-            String path = ConfigUtil.joinPath("actions", name);
-            if (config.hasPath(path)) {
-                actionLabels.put(name, config.getBoolean(path));
-            }
-        }
-        return new Schema(
-                features.build(),
-                actionLabels.buildOrThrow(),
-                config.getInt("model.dimension"),
-                config.getInt("cluster.shards"),
-                config.getInt("cluster.partitions"));
+        return SchemaParser.parseSchema(config);
     }
 
     public int getFeatureCount() {
         return features.size();
     }
 
-    /** Returns the index of the named feature, or -1 when there is none. */
+    public Feature getFeature(int feature) {
+        return features.get(feature);
+    }
+
+    /** Returns the ID of the named feature, or -1 when there is none. */
     public int findFeature(String name) {
         for (int index = 0; index < features.size(); index++) {
             if (features.get(index).name().equals(name)) {
@@ -64,6 +72,24 @@ public record Schema(
             }
         }
         return -1;
+    }
+
+    /** Returns whether a feature uses the rows of another one. */
+    public boolean usesOtherTable(int feature) {
+        return features.get(feature).table() != feature;
+    }
+
+    public int getObjectiveCount() {
+        return Math.max(1, objectives.size());
+    }
+
+    /** Returns the number of a row's weights minus one. A row is its embedding followed by one bias per objective. */
+    public int getTableDimension() {
+        return dimension + getObjectiveCount() - 1;
+    }
+
+    public int getMaxIdsPerEvent() {
+        return features.stream().mapToInt(Feature::getMaxIdCount).sum();
     }
 
     /** Returns the number of the shard that holds the dense network: one past the last sparse shard. */

@@ -2,6 +2,7 @@ package dev.tuvalu.loadgen.report;
 
 import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
+import dev.tuvalu.core.data.EventLabels;
 import dev.tuvalu.model.learning.Quality;
 import dev.tuvalu.model.learning.QualityMonitor;
 import java.nio.ByteBuffer;
@@ -41,20 +42,20 @@ public final class PredictionLog {
     }
 
     static Summary summarizePredictions(List<String> encodedLogs, long earlierEventCount) {
-        var clusterMonitor = new QualityMonitor();
-        var hiddenMonitor = new QualityMonitor();
+        // The hidden model is recorded as a second objective with the same labels.
+        var monitor = new QualityMonitor(2);
+        var labels = new EventLabels();
         for (String encodedLog : encodedLogs) {
             ByteBuffer input = ByteBuffer.wrap(Base64.getDecoder().decode(encodedLog));
             while (input.hasRemaining()) {
-                float[] score = {input.getFloat()};
-                float[] hiddenProbability = {input.getFloat()};
-                byte[] label = {input.get()};
-                clusterMonitor.recordPredictions(score, label, 1);
-                hiddenMonitor.recordPredictions(hiddenProbability, label, 1);
+                float[][] probabilities = {{input.getFloat()}, {input.getFloat()}};
+                labels.clear();
+                labels.add(input.get() * 0b11, 0, 1);
+                monitor.recordPredictions(probabilities, labels);
             }
         }
-        Quality cluster = clusterMonitor.getQuality();
-        Quality hidden = hiddenMonitor.getQuality();
+        Quality cluster = monitor.getQuality(0);
+        Quality hidden = monitor.getQuality(1);
         return new Summary(
                 cluster.eventCount(),
                 earlierEventCount,

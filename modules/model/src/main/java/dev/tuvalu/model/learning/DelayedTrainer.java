@@ -28,8 +28,7 @@ final class DelayedTrainer implements AutoCloseable {
 
     private int openStep;
 
-    DelayedTrainer(Config config, int delaySteps) {
-        Schema schema = Schema.fromConfig(config);
+    DelayedTrainer(Schema schema, Config config, int delaySteps) {
         shardCount = schema.shardCount();
         ModelSettings settings = ModelSettings.fromConfig(config);
         model = new LocalModel(schema, settings, TableSettings.fromConfig(config));

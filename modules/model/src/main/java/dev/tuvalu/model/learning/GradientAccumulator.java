@@ -17,18 +17,20 @@ public final class GradientAccumulator implements RowUpdates {
     private final RowGradients sums;
     private final RowOptimizer optimizer;
     private final float[] embedding;
+    private final float[] biasDrifts;
 
     public GradientAccumulator(Schema schema, ModelSettings settings) {
         dimension = schema.dimension();
-        sums = new RowGradients(dimension);
+        sums = new RowGradients(schema);
         optimizer = new RowOptimizer(schema, settings);
         embedding = new float[dimension];
+        biasDrifts = new float[schema.getObjectiveCount()];
     }
 
     /**
      * Adds a result of {@link TrainingBatch#encodeGradients}.
      *
-     * @throws IllegalArgumentException when its format version or size is wrong; nothing has changed then
+     * @throws IllegalArgumentException when its encoding or size is wrong; nothing has changed then
      */
     public void addGradients(ByteString encoded) {
         codec.addRows(encoded, keyIndex, sums);
@@ -61,15 +63,17 @@ public final class GradientAccumulator implements RowUpdates {
     @Override
     public int computeUpdate(
             int index, short[] weights, int offset, long previousEventCount, int optimizerState, float[] update) {
-        float biasDrift = sums.getBiasDrift(index, weights[offset + dimension]);
+        for (int objective = 0; objective != biasDrifts.length; objective++) {
+            biasDrifts[objective] = sums.getBiasDrift(index, objective, weights[offset + dimension + objective]);
+        }
         int feature = getKeys().getFeature(index);
-        int nextState = optimizer.computeUpdate(feature, sums, index, biasDrift, optimizerState, update);
+        int nextState = optimizer.computeUpdate(feature, sums, index, biasDrifts, optimizerState, update);
         if (optimizer.hasEmbeddingDecay(feature)) {
             for (int column = 0; column < dimension; column++) {
                 embedding[column] = weights[offset + column] * RowBatch.WEIGHT_UNIT;
             }
             long id = getKeys().getId(index);
-            optimizer.addEmbeddingDecay(feature, id, sums, index, biasDrift, optimizerState, embedding, 0, update);
+            optimizer.addEmbeddingDecay(feature, id, sums, index, biasDrifts, optimizerState, embedding, 0, update);
         }
         return nextState;
     }

@@ -12,13 +12,14 @@ import java.nio.ByteOrder;
 /**
  * The row gradients that a worker pushes to one shard. No rows are encoded as zero bytes.
  *
- * <p>Format, little-endian: a uint8 version (1), then for each row its uint8 feature, uint24 event count, int64 ID and
+ * <p>Format, little-endian: a uint8 encoding (1, or 2 for the weighted one), then for each row its uint8 feature, uint24 event count, int64 ID and
  * the values that {@link RowGradients} encodes.
  */
 final class GradientCodec {
     static final int MAX_EVENT_COUNT = (1 << 24) - 1;
 
-    private static final byte FORMAT_VERSION = 1;
+    private static final byte PLAIN_ENCODING = 1;
+    private static final byte WEIGHTED_ENCODING = 2;
     private static final int HEADER_BYTES = 1;
     private static final int ID_OFFSET = 4;
     private static final int VALUES_OFFSET = 12;
@@ -31,33 +32,34 @@ final class GradientCodec {
     private byte[] buffer = new byte[0];
     private int[] rows = new int[0];
 
-    static ByteString encodeRows(KeyBatch keys, RowBatch pulledRows, RowGradients gradients, int fromRow, int toRow) {
+    static ByteString encodeRows(
+            KeyBatch keys, RowBatch pulledRows, RowGradients gradients, boolean weighted, int fromRow, int toRow) {
         if (fromRow == toRow) {
             return ByteString.EMPTY;
         }
-        int rowBytes = VALUES_OFFSET + gradients.getEncodedBytes();
+        int rowBytes = VALUES_OFFSET + gradients.getEncodedBytes(weighted);
         var bytes = new byte[HEADER_BYTES + (toRow - fromRow) * rowBytes];
-        bytes[0] = FORMAT_VERSION;
+        bytes[0] = weighted ? WEIGHTED_ENCODING : PLAIN_ENCODING;
         for (int row = fromRow, offset = HEADER_BYTES; row < toRow; row++, offset += rowBytes) {
             INT32_LE.set(bytes, offset, gradients.getEventCount(row) << Byte.SIZE | keys.getFeature(row));
             INT64_LE.set(bytes, offset + ID_OFFSET, keys.getId(row));
-            short pulledBias = pulledRows.getWeights()[(row + 1) * pulledRows.getRowLength() - 1];
-            gradients.encodeValues(row, pulledBias, bytes, offset + VALUES_OFFSET);
+            gradients.encodeValues(row, weighted, pulledRows, bytes, offset + VALUES_OFFSET);
         }
         return UnsafeByteOperations.unsafeWrap(bytes);
     }
 
-    /** Adds encoded rows to their keys' sums. A wrong version or size throws before anything changes. */
+    /** Adds encoded rows to their keys' sums. A wrong encoding or size throws before anything changes. */
     void addRows(ByteString encoded, KeyIndex index, RowGradients sums) {
         int size = encoded.size();
         if (size == 0) {
             return;
         }
-        if (encoded.byteAt(0) != FORMAT_VERSION) {
-            throw new IllegalArgumentException("The row gradients have format version %d; expected %d"
-                    .formatted(encoded.byteAt(0), FORMAT_VERSION));
+        boolean weighted = encoded.byteAt(0) == WEIGHTED_ENCODING;
+        if (!weighted && encoded.byteAt(0) != PLAIN_ENCODING) {
+            throw new IllegalArgumentException("The row gradients have encoding %d; expected %d or %d"
+                    .formatted(encoded.byteAt(0), PLAIN_ENCODING, WEIGHTED_ENCODING));
         }
-        int rowBytes = VALUES_OFFSET + sums.getEncodedBytes();
+        int rowBytes = VALUES_OFFSET + sums.getEncodedBytes(weighted);
         if ((size - HEADER_BYTES) % rowBytes != 0) {
             throw new IllegalArgumentException(
                     "The row gradients have %d bytes after the header; expected a multiple of %d"
@@ -73,7 +75,7 @@ final class GradientCodec {
         for (int entry = 0; entry < rowCount; entry++) {
             int offset = HEADER_BYTES + entry * rowBytes;
             int eventCount = (int) INT32_LE.get(buffer, offset) >>> Byte.SIZE;
-            sums.addEncodedValues(rows[entry], eventCount, buffer, offset + VALUES_OFFSET);
+            sums.addEncodedValues(rows[entry], weighted, eventCount, buffer, offset + VALUES_OFFSET);
         }
     }
 

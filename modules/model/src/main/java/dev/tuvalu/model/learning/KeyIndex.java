@@ -34,7 +34,7 @@ final class KeyIndex {
         }
         prefetchSink = sink;
         for (int entry = 0; entry < count; entry++) {
-            indexes[entry] = addKey(indexes[entry], batch.getFeature(entry), batch.getId(entry));
+            indexes[entry] = addKey(batch.getFeature(entry), batch.getId(entry), batch.getHash(entry));
         }
     }
 
@@ -59,13 +59,13 @@ final class KeyIndex {
 
     /** Returns the key's index, after adding the key to the reserved room if it is new. */
     int addKey(int feature, long id) {
-        return addKey(getHomeSlot(KeyBatch.hashKey(feature, id)), feature, id);
+        return addKey(feature, id, KeyBatch.hashKey(feature, id));
     }
 
-    private int addKey(int homeSlot, int feature, long id) {
-        int slot = findSlot(homeSlot, feature, id);
+    private int addKey(int feature, long id, long hash) {
+        int slot = findSlot(getHomeSlot(hash), feature, id);
         if (slots[slot] == 0) {
-            keys.add(feature, id);
+            keys.add(feature, id, hash);
             slots[slot] = keys.getSize();
         }
         return slots[slot] - 1;

@@ -42,7 +42,7 @@ final class LocalModel implements AutoCloseable {
         int shardCount = schema.shardCount();
         // Each segment allocates a page for its first row, so the shards share the configured number of segments.
         int segmentCount = Integer.highestOneBit(Math.max(1, tableSettings.segmentCount() / shardCount));
-        var layout = new TableLayout(schema.dimension(), schema.getFeatureCount(), segmentCount, true);
+        var layout = new TableLayout(schema.getTableDimension(), schema.getFeatureCount(), segmentCount, true);
         tables = new ShardTable[shardCount];
         Arrays.setAll(tables, _ -> ShardTable.createEmpty(layout, memory));
         encoders = new StepEncoder[shardCount];

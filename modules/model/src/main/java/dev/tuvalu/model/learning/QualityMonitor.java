@@ -1,84 +1,32 @@
 package dev.tuvalu.model.learning;
 
+import dev.tuvalu.core.data.EventLabels;
 import java.util.Arrays;
 
-/**
- * Measures predictions against their labels in constant memory. Thread-safe.
- *
- * <p>Predictions are counted in a histogram per label. A bin spans at most 1/512 of the distance from its predictions
- * to 0 or 1, whichever is nearer, and the AUC counts the pairs within one bin as ties.
- */
+/** Measures the predictions of each objective against their labels, in constant memory. Thread-safe. */
 public final class QualityMonitor implements PredictionRecorder {
-    private static final float MIN_PROBABILITY = 0x1p-20f;
-    private static final int DROPPED_MANTISSA_BITS = 14;
-    private static final int HALF_BIN_COUNT = findHalfBin(0.5f);
-    private static final int BIN_COUNT = 2 * HALF_BIN_COUNT + 1;
-    /** Sixteen likelihoods of at least 2^-20 have a product within the range of a double, and share a logarithm. */
-    private static final int EVENTS_PER_LOGARITHM = 16;
+    private final QualityHistogram[] histograms;
 
-    private final long windowEvents;
-    /** The count of each bin's negative events, then of its positive events. */
-    private final double[] counts = new double[2 * BIN_COUNT];
-
-    private double lossSum;
-    private double predictionSum;
-    private long eventCount;
-    private long eventsSinceDecay;
-
-    /** Creates a monitor in which all events have equal weight. */
-    public QualityMonitor() {
-        this(Long.MAX_VALUE);
+    /** Creates a monitor of all events. */
+    public QualityMonitor(int objectiveCount) {
+        this(objectiveCount, Long.MAX_VALUE);
     }
 
     /** Creates a monitor of recent events: the weight of earlier events halves after each {@code windowEvents}. */
-    public QualityMonitor(long windowEvents) {
-        this.windowEvents = windowEvents;
+    public QualityMonitor(int objectiveCount, long windowEvents) {
+        histograms = new QualityHistogram[objectiveCount];
+        Arrays.setAll(histograms, _ -> new QualityHistogram(windowEvents));
     }
 
     @Override
-    public synchronized void recordPredictions(float[] probabilities, byte[] labels, int count) {
-        if (eventsSinceDecay >= windowEvents) {
-            Arrays.setAll(counts, index -> counts[index] / 2);
-            lossSum /= 2;
-            predictionSum /= 2;
-            eventsSinceDecay = 0;
+    public synchronized void recordPredictions(float[][] probabilities, EventLabels labels) {
+        for (int objective = 0; objective < histograms.length; objective++) {
+            histograms[objective].recordPredictions(objective, probabilities[objective], labels);
         }
-        for (int first = 0; first < count; first += EVENTS_PER_LOGARITHM) {
-            double likelihood = 1;
-            for (int event = first; event < Math.min(count, first + EVENTS_PER_LOGARITHM); event++) {
-                float probability = Math.clamp(probabilities[event], MIN_PROBABILITY, 1 - MIN_PROBABILITY);
-                int bin = probability <= 0.5f ? findHalfBin(probability) : BIN_COUNT - 1 - findHalfBin(1 - probability);
-                counts[2 * bin + labels[event]]++;
-                likelihood *= Math.abs(1.0 - labels[event] - probability);
-                predictionSum += probability;
-            }
-            lossSum -= StrictMath.log(likelihood);
-        }
-        eventCount += count;
-        eventsSinceDecay += count;
     }
 
-    /** Returns the weighted results, with the number of all events ever recorded. */
-    public synchronized Quality getQuality() {
-        double negatives = 0;
-        double positives = 0;
-        double orderedPairs = 0;
-        for (int bin = 0; bin < BIN_COUNT; bin++) {
-            orderedPairs += counts[2 * bin + 1] * (negatives + counts[2 * bin] / 2);
-            negatives += counts[2 * bin];
-            positives += counts[2 * bin + 1];
-        }
-        double total = negatives + positives;
-        return new Quality(
-                eventCount,
-                orderedPairs / (negatives * positives),
-                lossSum / total,
-                predictionSum / total,
-                positives / total);
-    }
-
-    private static int findHalfBin(float probability) {
-        return (Float.floatToRawIntBits(probability) - Float.floatToRawIntBits(MIN_PROBABILITY))
-                >> DROPPED_MANTISSA_BITS;
+    /** Returns the weighted results, with the number of all events that had a label for {@code objective}. */
+    public synchronized Quality getQuality(int objective) {
+        return histograms[objective].getQuality();
     }
 }

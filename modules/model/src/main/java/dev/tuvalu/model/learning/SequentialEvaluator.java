@@ -1,16 +1,21 @@
 package dev.tuvalu.model.learning;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.tuvalu.core.data.EventLabels;
 import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowBatch;
 import dev.tuvalu.core.data.Schema;
-import dev.tuvalu.model.BackwardPass;
-import dev.tuvalu.model.ForwardPass;
+import dev.tuvalu.model.InputBlock;
+import dev.tuvalu.model.InputGradients;
 import dev.tuvalu.model.ModelSettings;
 import dev.tuvalu.model.RowGradients;
+import dev.tuvalu.model.RowIndexes;
 import dev.tuvalu.model.RowOptimizer;
 import dev.tuvalu.model.SequentialDenseTrainer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The reference for model quality: the same model and optimizers with fp32 weights and gradients, updated after every
@@ -18,7 +23,6 @@ import java.util.List;
  * at about 110 bytes each for 16 dimensions.
  */
 public final class SequentialEvaluator {
-    private static final int[] ROW_INDEXES = {0};
     private static final int PAGE_ROWS = 1 << 14;
     /** The rows of this many events are located and prefetched together. Each event still reads current weights. */
     private static final int QUEUE_EVENTS = 256;
@@ -33,22 +37,24 @@ public final class SequentialEvaluator {
     }
 
     private final RowOptimizer rowOptimizer;
-    private final ForwardPass forward;
+    private final InputBlock block;
     private final SequentialDenseTrainer denseTrainer;
     private final RowGradients rowGradients;
     private final KeyIndex keyIndex = new KeyIndex();
     private final List<Page> pages = new ArrayList<>();
     private final KeyBatch queuedKeys = new KeyBatch();
-    private final byte[] queuedLabels = new byte[QUEUE_EVENTS];
+    private final EventLabels queuedLabels = new EventLabels();
+
+    /** Maps every queued event to row 0 of {@code rowGradients}. */
+    private final RowIndexes gradientIndexes;
+
     private final int[] queuedRows;
     private final int featureCount;
     private final short[] initialRow;
     private final float[] update;
-    private final float[] probability = new float[1];
-    private final float[] probabilities = new float[QUEUE_EVENTS];
-    private final byte[] label = new byte[1];
-    private QualityMonitor monitor = new QualityMonitor();
-    private int queuedCount;
+    private final float[] biasDrifts = {0};
+    private final float[][] probabilities = new float[1][QUEUE_EVENTS];
+    private QualityMonitor monitor = new QualityMonitor(1);
     private int initializedRowCount;
 
     /** Receives the prefetching loads, which the compiler would otherwise remove. */
@@ -56,11 +62,21 @@ public final class SequentialEvaluator {
     private int prefetchSink;
 
     public SequentialEvaluator(Schema schema, ModelSettings settings) {
-        rowOptimizer = new RowOptimizer(schema, settings);
-        forward = new ForwardPass(schema, settings);
-        denseTrainer = new SequentialDenseTrainer(schema, settings, forward);
-        rowGradients = new RowGradients(schema.dimension());
         featureCount = schema.getFeatureCount();
+        checkArgument(
+                schema.getObjectiveCount() == 1
+                        && IntStream.range(0, featureCount)
+                                .noneMatch(feature -> schema.usesOtherTable(feature)
+                                        || schema.getFeature(feature).hasVariableIdCount()),
+                "The sequential reference needs one objective, and features with one ID and a table of their own");
+        rowOptimizer = new RowOptimizer(schema, settings);
+        block = new InputBlock(schema, settings);
+        denseTrainer = new SequentialDenseTrainer(schema, settings, block);
+        rowGradients = new RowGradients(schema);
+        gradientIndexes = new RowIndexes(featureCount, 0);
+        for (int feature = 0; feature < featureCount; feature++) {
+            gradientIndexes.addFeature(feature, QUEUE_EVENTS, null);
+        }
         queuedRows = new int[QUEUE_EVENTS * featureCount];
         initialRow = new short[schema.dimension() + 1];
         update = new float[schema.dimension() + 1];
@@ -71,21 +87,21 @@ public final class SequentialEvaluator {
         for (int feature = 0; feature < featureCount; feature++) {
             queuedKeys.add(feature, ids[feature]);
         }
-        queuedLabels[queuedCount++] = (byte) (positive ? 1 : 0);
-        if (queuedCount == QUEUE_EVENTS) {
+        queuedLabels.add(positive);
+        if (queuedLabels.getSize() == QUEUE_EVENTS) {
             drainQueue();
         }
     }
 
     public Quality getQuality() {
         drainQueue();
-        return monitor.getQuality();
+        return monitor.getQuality(0);
     }
 
     /** Excludes the events so far from later results. */
     public void resetQuality() {
         drainQueue();
-        monitor = new QualityMonitor();
+        monitor = new QualityMonitor(1);
     }
 
     private void drainQueue() {
@@ -99,23 +115,21 @@ public final class SequentialEvaluator {
                     + (int) page.weights[getWeightOffset(row) + update.length - 1];
         }
         prefetchSink = sink;
-        for (int event = 0; event < queuedCount; event++) {
+        for (int event = 0; event < queuedLabels.getSize(); event++) {
             trainEvent(event);
         }
-        monitor.recordPredictions(probabilities, queuedLabels, queuedCount);
+        monitor.recordPredictions(probabilities, queuedLabels);
         queuedKeys.clear();
-        queuedCount = 0;
+        queuedLabels.clear();
     }
 
     private void trainEvent(int event) {
         int firstEntry = event * featureCount;
         for (int feature = 0; feature < featureCount; feature++) {
             int row = queuedRows[firstEntry + feature];
-            forward.setRow(0, feature, getPage(row).weights, getWeightOffset(row));
+            block.setRow(0, feature, getPage(row).weights, getWeightOffset(row));
         }
-        probability[0] = denseTrainer.predictEvent();
-        probabilities[event] = probability[0];
-        label[0] = queuedLabels[event];
+        denseTrainer.predictEvent(probabilities, event);
 
         for (int feature = 0; feature < featureCount; feature++) {
             // Rows are numbered in the order of their first occurrence.
@@ -123,11 +137,12 @@ public final class SequentialEvaluator {
                 initializeRow(feature, queuedKeys.getId(firstEntry + feature), initializedRowCount++);
             }
         }
-        BackwardPass backward = denseTrainer.learnEvent(probability, label);
+        InputGradients inputGradients = denseTrainer.learnEvent(probabilities, queuedLabels, event);
         for (int feature = 0; feature < featureCount; feature++) {
             rowGradients.clear();
             rowGradients.growTo(1);
-            backward.addRowGradients(feature, ROW_INDEXES, 0, rowGradients);
+            rowGradients.countEvent(0);
+            inputGradients.addRowGradients(feature, gradientIndexes, rowGradients);
             updateRow(feature, queuedKeys.getId(firstEntry + feature), queuedRows[firstEntry + feature]);
         }
     }
@@ -137,16 +152,17 @@ public final class SequentialEvaluator {
         for (int index = 0; index < initialRow.length; index++) {
             getPage(row).weights[getWeightOffset(row) + index] = initialRow[index] * RowBatch.WEIGHT_UNIT;
         }
-        forward.setRow(0, feature, getPage(row).weights, getWeightOffset(row));
+        block.setRow(0, feature, getPage(row).weights, getWeightOffset(row));
     }
 
     private void updateRow(int feature, long id, int row) {
         Page page = getPage(row);
         int state = page.optimizerStates[row % PAGE_ROWS];
-        page.optimizerStates[row % PAGE_ROWS] = rowOptimizer.computeUpdate(feature, rowGradients, 0, 0, state, update);
+        page.optimizerStates[row % PAGE_ROWS] =
+                rowOptimizer.computeUpdate(feature, rowGradients, 0, biasDrifts, state, update);
         if (rowOptimizer.hasEmbeddingDecay(feature)) {
             rowOptimizer.addEmbeddingDecay(
-                    feature, id, rowGradients, 0, 0, state, page.weights, getWeightOffset(row), update);
+                    feature, id, rowGradients, 0, biasDrifts, state, page.weights, getWeightOffset(row), update);
         }
         for (int index = 0; index < update.length; index++) {
             page.weights[getWeightOffset(row) + index] += update[index];

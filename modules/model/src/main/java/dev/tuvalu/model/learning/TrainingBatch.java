@@ -2,6 +2,7 @@ package dev.tuvalu.model.learning;
 
 import com.google.protobuf.ByteString;
 import dev.tuvalu.core.data.EventBatch;
+import dev.tuvalu.core.data.EventLabels;
 import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowBatch;
 import dev.tuvalu.core.data.Schema;
@@ -9,10 +10,14 @@ import dev.tuvalu.model.BackwardPass;
 import dev.tuvalu.model.DenseGradient;
 import dev.tuvalu.model.DenseNetwork;
 import dev.tuvalu.model.ForwardPass;
+import dev.tuvalu.model.InputBlock;
+import dev.tuvalu.model.InputGradients;
 import dev.tuvalu.model.ModelSettings;
 import dev.tuvalu.model.RowGradients;
+import dev.tuvalu.model.RowIndexes;
 import dev.tuvalu.model.RowOptimizer;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * The worker's side of training, for one batch of events at a time.
@@ -23,65 +28,65 @@ import java.util.Arrays;
  */
 public final class TrainingBatch {
     private final int featureCount;
-    private final int shardCount;
+
+    /** Whether one event can name a row several times, or with a share below 1. */
+    private final boolean canRepeatRows;
+
     private final RowOptimizer optimizer;
+    private final InputBlock block;
     private final ForwardPass forward;
     private final BackwardPass backward;
     private final DenseGradient denseGradient;
     private final RowGradients rowGradients;
     private final RowBatch rows;
     private final short[] initialRow;
-    private final KeyIndex keyIndex = new KeyIndex();
-    private final KeyBatch keys = new KeyBatch();
-    private final int[] shardStarts;
-    /** For each feature, each event's index in {@code keys}. */
-    private final int[][] rowIndexes;
+    private final BatchKeys batchKeys;
+    private final KeyBatch keys;
+    private final RowIndexes rowIndexes;
+    private final EventLabels labels = new EventLabels();
 
-    private int[] rowOfKey = new int[0];
-    private int[] keyOfRow = new int[0];
-    private byte[] labels = new byte[0];
-    private float[] probabilities = new float[0];
-    private int eventCount;
+    /** By objective and event. */
+    private final float[][] probabilities;
+
+    private int[] latestEventOfRow = new int[0];
+    private boolean isWeighted;
 
     public TrainingBatch(Schema schema, ModelSettings settings) {
         featureCount = schema.getFeatureCount();
-        shardCount = schema.shardCount();
+        canRepeatRows = schema.getMaxIdsPerEvent() > featureCount
+                || IntStream.range(0, featureCount).anyMatch(schema::usesOtherTable);
         optimizer = new RowOptimizer(schema, settings);
-        forward = new ForwardPass(schema, settings);
+        block = new InputBlock(schema, settings);
+        forward = new ForwardPass(block);
         denseGradient = new DenseGradient(schema, settings);
         backward = new BackwardPass(forward, denseGradient);
-        rowGradients = new RowGradients(schema.dimension());
-        rows = new RowBatch(schema.dimension());
+        rowGradients = new RowGradients(schema);
+        rows = new RowBatch(schema);
         initialRow = new short[rows.getRowLength()];
-        shardStarts = new int[shardCount + 1];
-        rowIndexes = new int[featureCount][0];
+        batchKeys = new BatchKeys(schema);
+        keys = batchKeys.getKeys();
+        rowIndexes = batchKeys.getRowIndexes();
+        probabilities = new float[schema.getObjectiveCount()][0];
     }
 
     /** Starts a batch, which may be empty. The caller may reuse {@code events} afterwards. */
     public void prepareEvents(EventBatch events) {
-        reserveEvents(events.getSize());
-        eventCount = events.getSize();
-        System.arraycopy(events.getLabels(), 0, labels, 0, eventCount);
-        keyIndex.clear();
-        keyIndex.reserveKeys(eventCount * featureCount);
-        for (int feature = 0; feature < featureCount; feature++) {
-            long[] ids = events.getColumn(feature);
-            int[] indexes = rowIndexes[feature];
-            for (int event = 0; event < eventCount; event++) {
-                indexes[event] = keyIndex.addKey(feature, ids[event]);
-            }
+        int eventCount = events.getSize();
+        if (eventCount > GradientCodec.MAX_EVENT_COUNT) {
+            throw new IllegalArgumentException(
+                    "The batch has %d events; the limit is %d".formatted(eventCount, GradientCodec.MAX_EVENT_COUNT));
         }
-        sortKeysByShard(keyIndex.getKeys());
-        for (int[] indexes : rowIndexes) {
-            for (int event = 0; event < eventCount; event++) {
-                indexes[event] = rowOfKey[indexes[event]];
-            }
+        if (eventCount > probabilities[0].length) {
+            Arrays.setAll(probabilities, _ -> new float[2 * eventCount]);
         }
+        labels.copyFrom(events.getEventLabels());
+        isWeighted = canRepeatRows || labels.hasWeights();
+        batchKeys.collectKeys(events);
         rows.reserveRows(keys.getSize());
     }
 
     public int getEventCount() {
-        return eventCount;
+        return labels.getSize();
     }
 
     /** Returns the batch's distinct keys, ordered by shard. */
@@ -91,7 +96,7 @@ public final class TrainingBatch {
 
     /** Returns the index of a shard's first key. The shard count as {@code shard} gives the number of keys. */
     public int getShardStart(int shard) {
-        return shardStarts[shard];
+        return batchKeys.getShardStart(shard);
     }
 
     /** Returns the rows of {@link #getKeys}, for the caller to fill. */
@@ -104,28 +109,27 @@ public final class TrainingBatch {
         denseGradient.clear();
         rowGradients.clear();
         rowGradients.growTo(keys.getSize());
-        for (int first = 0; first < eventCount; first += ForwardPass.BLOCK_SIZE) {
-            int count = Math.min(ForwardPass.BLOCK_SIZE, eventCount - first);
+        countEvents();
+        for (int first = 0; first < labels.getSize(); first += InputBlock.BLOCK_SIZE) {
+            int count = Math.min(InputBlock.BLOCK_SIZE, labels.getSize() - first);
             for (int feature = 0; feature < featureCount; feature++) {
-                forward.setRows(feature, rows, rowIndexes[feature], first, count);
+                block.setRows(feature, rows, rowIndexes, first, count);
             }
-            forward.predictEvents(network, count);
-            for (int event = 0; event < count; event++) {
-                probabilities[first + event] = forward.getProbability(event);
-            }
+            forward.predictEvents(network, count, probabilities, first);
             for (int feature = 0; feature < featureCount; feature++) {
                 initializeAbsentRows(feature, first, count);
             }
-            backward.propagateErrors(network, probabilities, labels, first, count);
+            InputGradients inputGradients = backward.propagateErrors(network, probabilities, labels, first, count);
             for (int feature = 0; feature < featureCount; feature++) {
-                backward.addRowGradients(feature, rowIndexes[feature], first, rowGradients);
+                inputGradients.addRowGradients(feature, rowIndexes, rowGradients);
             }
         }
     }
 
     /** Returns the input of {@link GradientAccumulator#addGradients}; it is empty when the shard has no keys. */
     public ByteString encodeGradients(int shard) {
-        return GradientCodec.encodeRows(keys, rows, rowGradients, shardStarts[shard], shardStarts[shard + 1]);
+        return GradientCodec.encodeRows(
+                keys, rows, rowGradients, isWeighted, getShardStart(shard), getShardStart(shard + 1));
     }
 
     /** Returns an input of {@link dev.tuvalu.model.DenseOptimizer}; it is empty when the batch has no events. */
@@ -134,55 +138,49 @@ public final class TrainingBatch {
     }
 
     public void recordPredictions(PredictionRecorder recorder) {
-        recorder.recordPredictions(probabilities, labels, eventCount);
+        recorder.recordPredictions(probabilities, labels);
     }
 
-    private void reserveEvents(int count) {
-        if (count > GradientCodec.MAX_EVENT_COUNT) {
-            throw new IllegalArgumentException(
-                    "The batch has %d events; the limit is %d".formatted(count, GradientCodec.MAX_EVENT_COUNT));
+    /** Counts each event once for each distinct row that it names. */
+    private void countEvents() {
+        int[] indexes = rowIndexes.getIndexes();
+        if (!canRepeatRows) {
+            for (int index = 0; index < rowIndexes.getSize(); index++) {
+                rowGradients.countEvent(indexes[index]);
+            }
+            return;
         }
-        if (count > labels.length) {
-            int capacity = Math.max(count, labels.length * 2);
-            labels = new byte[capacity];
-            probabilities = new float[capacity];
-            rowOfKey = new int[capacity * featureCount];
-            keyOfRow = new int[capacity * featureCount];
-            Arrays.setAll(rowIndexes, feature -> new int[capacity]);
+        if (keys.getSize() > latestEventOfRow.length) {
+            latestEventOfRow = new int[2 * keys.getSize()];
         }
-    }
-
-    /** A counting sort, which fills each shard's range from its end so that {@code shardStarts} is its only cursor. */
-    private void sortKeysByShard(KeyBatch unsorted) {
-        int keyCount = unsorted.getSize();
-        Arrays.fill(shardStarts, 0);
-        for (int key = 0; key < keyCount; key++) {
-            int shard = unsorted.getShard(key, shardCount);
-            rowOfKey[key] = shard;
-            shardStarts[shard]++;
-        }
-        for (int shard = 1; shard <= shardCount; shard++) {
-            shardStarts[shard] += shardStarts[shard - 1];
-        }
-        for (int key = keyCount - 1; key >= 0; key--) {
-            int row = --shardStarts[rowOfKey[key]];
-            rowOfKey[key] = row;
-            keyOfRow[row] = key;
-        }
-        keys.clear();
-        for (int row = 0; row < keyCount; row++) {
-            keys.add(unsorted.getFeature(keyOfRow[row]), unsorted.getId(keyOfRow[row]));
+        Arrays.fill(latestEventOfRow, 0, keys.getSize(), -1);
+        for (int event = 0; event < labels.getSize(); event++) {
+            for (int feature = 0; feature < featureCount; feature++) {
+                int end = rowIndexes.getStart(feature, event + 1);
+                for (int index = rowIndexes.getStart(feature, event); index != end; index++) {
+                    if (latestEventOfRow[indexes[index]] != event) {
+                        latestEventOfRow[indexes[index]] = event;
+                        rowGradients.countEvent(indexes[index]);
+                    }
+                }
+            }
         }
     }
 
     private void initializeAbsentRows(int feature, int first, int count) {
-        int[] indexes = rowIndexes[feature];
+        int[] indexes = rowIndexes.getIndexes();
         boolean[] presence = rows.getPresence();
-        for (int event = 0; event < count; event++) {
-            int row = indexes[first + event];
+        int end = rowIndexes.getStart(feature, first + count);
+        int event = first;
+        for (int index = rowIndexes.getStart(feature, first); index < end; index++) {
+            int row = indexes[index];
             if (!presence[row]) {
-                optimizer.initializeRow(feature, keys.getId(row), initialRow, 0);
-                forward.setRow(event, feature, initialRow);
+                while (rowIndexes.getStart(feature, event + 1) <= index) {
+                    event++;
+                }
+                int idCount = rowIndexes.getStart(feature, event + 1) - rowIndexes.getStart(feature, event);
+                optimizer.initializeRow(keys.getFeature(row), keys.getId(row), initialRow, 0);
+                block.replaceAbsentEmbedding(event - first, feature, initialRow, idCount);
             }
         }
     }

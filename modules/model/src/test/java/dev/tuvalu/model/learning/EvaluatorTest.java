@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import com.google.common.base.Splitter;
-import com.typesafe.config.ConfigFactory;
 import dev.tuvalu.core.data.EventBatch;
 import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.workload.Population;
@@ -80,16 +79,16 @@ class EvaluatorTest {
 
     @Test
     void eventBecomesVisibleThreeStepsLater() {
-        assertThat(computeMeanPrediction(59)).isEqualTo(0.5);
+        assertThat(computeMeanPrediction(29)).isEqualTo(0.5);
         assertThat(computeMeanPrediction(-1000)).isEqualTo(0.5);
-        assertThat(computeMeanPrediction(60)).isGreaterThan(0.5);
+        assertThat(computeMeanPrediction(30)).isGreaterThan(0.5);
     }
 
     @Test
     @EnabledIfEnvironmentVariable(named = "TUVALU_KUAIRAND_FILE", matches = ".+")
     void beatsPeersOnKuaiRand() throws IOException {
         Path file = Path.of(System.getenv("TUVALU_KUAIRAND_FILE"));
-        try (var evaluator = new Evaluator(TestTrainer.CONFIG);
+        try (var evaluator = TestTrainer.createEvaluator("");
                 var reader = new BufferedReader(
                         new InputStreamReader(new GZIPInputStream(Files.newInputStream(file)), UTF_8))) {
             assertThat(reader.readLine()).isEqualTo("timestamp_ms,user,clip,author,category,action");
@@ -100,17 +99,17 @@ class EvaluatorTest {
                 evaluator.addEvent(ids, !fields.get(5).equals("skip"), Long.parseLong(fields.get(0)));
             });
 
-            Quality quality = evaluator.finish();
+            Quality quality = evaluator.finish().getFirst();
             assertThat(quality.auc()).isGreaterThan(0.697);
             assertThat(quality.logLoss()).isLessThan(0.5745);
         }
     }
 
     private static double computeMeanPrediction(long secondTimestampMillis) {
-        try (var evaluator = new Evaluator(TestTrainer.CONFIG)) {
+        try (var evaluator = TestTrainer.createEvaluator("")) {
             evaluator.addEvent(new long[4], true, 0);
             evaluator.addEvent(new long[4], true, secondTimestampMillis);
-            return evaluator.finish().meanPrediction();
+            return evaluator.finish().getFirst().meanPrediction();
         }
     }
 
@@ -121,12 +120,12 @@ class EvaluatorTest {
     }
 
     private static Quality evaluateEvents(String overrides, EventBatch events, int featureCount) {
-        try (var evaluator = new Evaluator(ConfigFactory.parseString(overrides).withFallback(TestTrainer.CONFIG))) {
+        try (var evaluator = TestTrainer.createEvaluator(overrides)) {
             for (int event = 0; event < events.getSize(); event++) {
                 evaluator.addEvent(
                         readIds(events, event, featureCount), events.getLabels()[event] == 1, event / EVENTS_PER_MILLI);
             }
-            return evaluator.finish();
+            return evaluator.finish().getFirst();
         }
     }
 

@@ -3,6 +3,7 @@ package dev.tuvalu.model.learning;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import dev.tuvalu.core.data.EventLabels;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,32 +32,57 @@ class QualityMonitorTest {
                 }
             }
         }
-        var monitor = new QualityMonitor();
+        var monitor = new QualityMonitor(1);
 
-        monitor.recordPredictions(probabilities, labels, labels.length);
+        recordPredictions(monitor, probabilities, labels);
 
-        assertThat(monitor.getQuality().auc()).isCloseTo((double) orderedPairCount / pairCount, within(1e-4));
-        assertThat(monitor.getQuality().logLoss()).isCloseTo(lossSum / labels.length, within(1e-6));
+        assertThat(monitor.getQuality(0).auc()).isCloseTo((double) orderedPairCount / pairCount, within(1e-4));
+        assertThat(monitor.getQuality(0).logLoss()).isCloseTo(lossSum / labels.length, within(1e-6));
     }
 
     @Test
     void hasFiniteLossForCertainPredictionsAndNoAucForOneLabel() {
-        var monitor = new QualityMonitor();
+        var monitor = new QualityMonitor(1);
 
-        monitor.recordPredictions(new float[] {0, 1}, new byte[] {1, 1}, 2);
+        recordPredictions(monitor, new float[] {0, 1}, new byte[] {1, 1});
 
-        assertThat(monitor.getQuality().logLoss()).isFinite();
-        assertThat(monitor.getQuality().auc()).isNaN();
+        assertThat(monitor.getQuality(0).logLoss()).isFinite();
+        assertThat(monitor.getQuality(0).auc()).isNaN();
     }
 
     @Test
     void windowForgetsOldEvents() {
-        var monitor = new QualityMonitor(10);
+        var monitor = new QualityMonitor(1, 10);
         for (int batch = 0; batch < 1000; batch++) {
-            monitor.recordPredictions(new float[] {0.2f, 0.8f}, batch < 950 ? new byte[] {0, 1} : new byte[] {1, 0}, 2);
+            recordPredictions(monitor, new float[] {0.2f, 0.8f}, batch < 950 ? new byte[] {0, 1} : new byte[] {1, 0});
         }
 
-        assertThat(monitor.getQuality().auc()).isLessThan(0.01);
-        assertThat(monitor.getQuality().eventCount()).isEqualTo(2000);
+        assertThat(monitor.getQuality(0).auc()).isLessThan(0.01);
+        assertThat(monitor.getQuality(0).eventCount()).isEqualTo(2000);
+    }
+
+    @Test
+    void countsEventsByWeightAndOnlyForObjectivesWithLabels() {
+        var labels = new EventLabels();
+        labels.add(0b11, 0b00, 1);
+        labels.add(0b00, 0b00, 3);
+        labels.add(0b00, 0b10, 1);
+        var monitor = new QualityMonitor(2);
+        monitor.recordPredictions(new float[][] {{0.5f, 0.25f, 0.75f}, {0.5f, 0.75f, 0.25f}}, labels);
+
+        assertThat(monitor.getQuality(0).auc()).isEqualTo(0.75);
+        assertThat(monitor.getQuality(0).logLoss())
+                .isCloseTo(-Math.log(0.5 * Math.pow(0.75, 3) * 0.25) / 5, within(1e-6));
+        assertThat(monitor.getQuality(1).auc()).isZero();
+        assertThat(monitor.getQuality(1).eventCount()).isEqualTo(2);
+        assertThat(monitor.getQuality(1).positiveRate()).isEqualTo(0.25);
+    }
+
+    private static void recordPredictions(QualityMonitor monitor, float[] probabilities, byte[] labelValues) {
+        var labels = new EventLabels();
+        for (byte label : labelValues) {
+            labels.add(label == 1);
+        }
+        monitor.recordPredictions(new float[][] {probabilities}, labels);
     }
 }

@@ -7,22 +7,43 @@ import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowBatch;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.model.ModelSettings;
+import dev.tuvalu.model.RowIndexes;
 import dev.tuvalu.model.Scorer;
+import java.time.Duration;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
-/** Trains the default model step by step with a fixed delay, and scores its committed state. */
+/** Trains a model step by step with a fixed delay, and scores its committed state. */
 final class TestTrainer implements AutoCloseable {
     static final Config CONFIG = ConfigFactory.defaultReference();
     static final Schema SCHEMA = Schema.fromConfig(CONFIG);
     static final ModelSettings SETTINGS = ModelSettings.fromConfig(CONFIG);
 
     private final DelayedTrainer trainer;
-    private final EventBatch events = new EventBatch(SCHEMA.getFeatureCount());
-    private QualityMonitor monitor = new QualityMonitor();
+    private final Schema schema;
+    private final Scorer scorer;
+    private final EventBatch events;
+    private QualityMonitor monitor;
 
     TestTrainer(int delaySteps) {
-        trainer = new DelayedTrainer(CONFIG, delaySteps);
+        this("", delaySteps);
+    }
+
+    TestTrainer(String overrides, int delaySteps) {
+        Config config = parseConfig(overrides);
+        schema = Schema.fromConfig(config);
+        trainer = new DelayedTrainer(schema, config, delaySteps);
+        scorer = new Scorer(schema, ModelSettings.fromConfig(config));
+        events = new EventBatch(schema);
+        monitor = new QualityMonitor(schema.getObjectiveCount());
+    }
+
+    static Config parseConfig(String overrides) {
+        return ConfigFactory.parseString(overrides).withFallback(CONFIG);
+    }
+
+    static Evaluator createEvaluator(String overrides) {
+        Config config = parseConfig(overrides);
+        return new Evaluator(Schema.fromConfig(config), config, Duration.ofMillis(10));
     }
 
     /** Trains {@code stepCount} consecutive steps, each with the events that {@code source} adds. */
@@ -39,25 +60,25 @@ final class TestTrainer implements AutoCloseable {
         trainer.advanceSteps(Long.MAX_VALUE);
     }
 
-    /** Returns the quality of the predictions since the previous call. */
+    /** Returns the first objective's quality since the previous call. */
     Quality takeQuality() {
-        Quality quality = monitor.getQuality();
-        monitor = new QualityMonitor();
+        Quality quality = monitor.getQuality(0);
+        monitor = new QualityMonitor(schema.getObjectiveCount());
         return quality;
     }
 
+    /** Returns the first objective's score for one ID per feature. */
     float scoreEvent(long... ids) {
         var keys = new KeyBatch();
+        var rowIndexes = new RowIndexes(ids.length, ids.length);
         for (int feature = 0; feature < ids.length; feature++) {
-            keys.add(feature, ids[feature]);
+            keys.add(schema.getFeature(feature).table(), ids[feature]);
+            rowIndexes.getIndexes()[rowIndexes.addFeature(feature, 1, null)] = feature;
         }
-        var rows = new RowBatch(SCHEMA.dimension());
+        var rows = new RowBatch(schema);
         rows.reserveRows(ids.length);
         trainer.getModel().readRows(keys, rows);
-        int[] rowIndexes = IntStream.range(0, ids.length).toArray();
-        var scores = new float[1];
-        new Scorer(SCHEMA, SETTINGS).scoreCandidates(trainer.getModel().getNetwork(), rows, rowIndexes, 1, scores);
-        return scores[0];
+        return scorer.scoreCandidates(trainer.getModel().getNetwork(), rows, rowIndexes, 1)[0][0];
     }
 
     @Override

@@ -9,12 +9,17 @@ import static org.assertj.core.api.Assertions.within;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
+import com.typesafe.config.Config;
 import dev.tuvalu.core.data.EventBatch;
 import dev.tuvalu.core.data.KeyBatch;
+import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.model.DenseNetwork;
 import dev.tuvalu.model.DenseOptimizer;
+import dev.tuvalu.model.ModelSettings;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -78,13 +83,59 @@ class TrainingBatchTest {
     }
 
     @Test
-    void refusesGradientsOfNewerVersionOrWrongSize() {
+    void countsEventOnceForEachDistinctRowOfListsAndSharedTables() {
+        Config config = TestTrainer.parseConfig("""
+                cluster.shards = 1
+                model.features = [user, clip, history]
+                features { user.optional = true, history { table = clip, max_ids = 4 } }
+                """);
+        Schema schema = Schema.fromConfig(config);
+        ModelSettings settings = ModelSettings.fromConfig(config);
+        var events = new EventBatch(schema);
+        for (int event = 0; event < 100; event++) {
+            if (event % 4 == 0) {
+                events.addId(0, 7);
+            }
+            events.addId(1, 7);
+            for (long id : event % 2 == 0 ? new long[] {8, 7, 8, 9} : new long[0]) {
+                events.addId(2, id);
+            }
+            events.finishEvent(0, 0, 10);
+        }
+        var listBatch = new TrainingBatch(schema, settings);
+        listBatch.prepareEvents(events);
+        listBatch.computeGradients(DenseNetwork.createInitial(schema, settings));
+        var sums = new GradientAccumulator(schema, settings);
+        sums.addGradients(listBatch.encodeGradients(0));
+
+        var actual = new HashMap<Key, Integer>();
+        for (int index = 0; index < sums.getRowCount(); index++) {
+            actual.put(
+                    new Key(sums.getKeys().getFeature(index), sums.getKeys().getId(index)), sums.getEventCount(index));
+        }
+        assertThat(actual)
+                .isEqualTo(Map.of(new Key(0, 7), 25, new Key(1, 7), 100, new Key(1, 8), 50, new Key(1, 9), 50));
+    }
+
+    @Test
+    void weightGivesSameUpdateAsRepeatedEvents() {
+        accumulator.addGradients(encodeUserGradients(5));
+        float[] fromRepeats = computeUserUpdate();
+        accumulator.clear();
+        accumulator.addGradients(encodeUserGradients(1, 5));
+
+        assertThat(computeUserUpdate()).containsExactly(fromRepeats, within(0.003f));
+        assertThat(accumulator.getEventCount(0)).isOne();
+    }
+
+    @Test
+    void refusesGradientsOfUnknownEncodingOrWrongSize() {
         ByteString valid = encodeUserGradients(1);
-        ByteString newer = ByteString.copyFrom(new byte[] {2}).concat(valid.substring(1));
+        ByteString unknown = ByteString.copyFrom(new byte[] {3}).concat(valid.substring(1));
 
         assertThatIllegalArgumentException()
-                .isThrownBy(() -> accumulator.addGradients(newer))
-                .withMessageContaining("format version 2");
+                .isThrownBy(() -> accumulator.addGradients(unknown))
+                .withMessageContaining("encoding 3");
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> accumulator.addGradients(valid.substring(0, valid.size() - 1)))
                 .withMessageContaining("expected a multiple of 54");
@@ -98,9 +149,16 @@ class TrainingBatchTest {
 
     /** Returns the push to the user's shard, in which the user is the first row. All rows are absent. */
     private ByteString encodeUserGradients(int skipCount) {
+        return encodeUserGradients(skipCount, 1);
+    }
+
+    private ByteString encodeUserGradients(int skipCount, float weight) {
         var events = new EventBatch(4);
         for (int event = 0; event < skipCount; event++) {
-            events.add(new long[] {1, 2, 3, 4}, false);
+            for (int feature = 0; feature < 4; feature++) {
+                events.addId(feature, feature + 1);
+            }
+            events.finishEvent(0, 0, weight);
         }
         computeGradients(events);
         return batch.encodeGradients(KeyBatch.selectShard(KeyBatch.hashKey(0, 1), SCHEMA.shardCount()));

@@ -28,11 +28,10 @@ final class LoopbackServer implements AutoCloseable {
     private final PublicServer server;
     private final SyntheticClient client;
 
-    LoopbackServer(Config nodeConfig, AdminService admin) {
+    LoopbackServer(Schema schema, Config nodeConfig, AdminService admin) {
         Config config = OVERRIDES.withFallback(nodeConfig);
         var frontend = FrontendSettings.fromConfig(config, HOST, 0);
-        Schema schema = Schema.fromConfig(config);
-        workload = new ReplicaWorkload(config);
+        workload = new ReplicaWorkload(schema, config);
         server = PublicServer.start(frontend, schema, metrics, new NodeServices(admin, null, workload, null));
         client = new SyntheticClient(HOST, server.getPort(), frontend.security().readApiToken(), schema);
     }

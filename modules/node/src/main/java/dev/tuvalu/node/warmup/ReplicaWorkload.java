@@ -14,6 +14,7 @@ import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.service.ScoringService;
 import dev.tuvalu.model.DenseNetwork;
 import dev.tuvalu.model.ModelSettings;
+import dev.tuvalu.model.RowIndexes;
 import dev.tuvalu.model.Scorer;
 import dev.tuvalu.table.EncodedStep;
 import dev.tuvalu.table.RowReader;
@@ -24,6 +25,7 @@ import dev.tuvalu.table.TableLayout;
 import dev.tuvalu.table.TableMemory;
 import dev.tuvalu.table.TableSettings;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -43,26 +45,24 @@ final class ReplicaWorkload implements ScoringService, AutoCloseable {
     private final List<ByteString> steps = new ArrayList<>();
     private final RowReader reader = new RowReader();
     private final KeyBatch keys = new KeyBatch();
-    private final float[] scores = new float[MAX_CANDIDATES];
     private final int featureCount;
     private final TableLayout layout;
     private final Scorer scorer;
     private final DenseNetwork network;
     private final RowBatch rows;
-    private final int[] rowIndexes;
+    private final RowIndexes rowIndexes;
     private final ShardTable servedTable;
 
-    ReplicaWorkload(Config config) {
-        Schema schema = Schema.fromConfig(config);
+    ReplicaWorkload(Schema schema, Config config) {
         ModelSettings modelSettings = ModelSettings.fromConfig(config);
         TableSettings tableSettings = TableSettings.fromConfig(config);
         featureCount = schema.getFeatureCount();
         layout = tableSettings.createLayout(schema, false);
         scorer = new Scorer(schema, modelSettings);
         network = DenseNetwork.createInitial(schema, modelSettings);
-        rows = new RowBatch(schema.dimension());
+        rows = new RowBatch(schema);
         rows.reserveRows(featureCount * MAX_CANDIDATES);
-        rowIndexes = IntStream.range(0, featureCount * MAX_CANDIDATES).toArray();
+        rowIndexes = createRowIndexes(schema);
         encodeSteps(
                 new StepEncoder(schema, tableSettings),
                 ShardTable.createEmpty(tableSettings.createLayout(schema, true), memory));
@@ -85,7 +85,7 @@ final class ReplicaWorkload implements ScoringService, AutoCloseable {
                 .mapToInt(Column::getIdsCount)
                 .max()
                 .orElseThrow();
-        computeScores(servedTable, candidateCount);
+        float[] scores = computeScores(servedTable, candidateCount);
         var response = ScoreResponse.newBuilder()
                 .setVersions(VersionVector.newBuilder().addShards(0).addVersions(STEP_COUNT))
                 .setDenseVersion(STEP_COUNT)
@@ -101,6 +101,18 @@ final class ReplicaWorkload implements ScoringService, AutoCloseable {
     @Override
     public void close() {
         memory.close();
+    }
+
+    /** An optional or list feature has one ID per candidate too, but takes the pooling path. */
+    private static RowIndexes createRowIndexes(Schema schema) {
+        var rowIndexes = new RowIndexes(schema.getFeatureCount(), schema.getFeatureCount() * MAX_CANDIDATES);
+        int[] starts = IntStream.rangeClosed(0, MAX_CANDIDATES).toArray();
+        for (int feature = 0; feature < schema.getFeatureCount(); feature++) {
+            rowIndexes.addFeature(
+                    feature, MAX_CANDIDATES, schema.getFeature(feature).hasVariableIdCount() ? starts : null);
+        }
+        Arrays.setAll(rowIndexes.getIndexes(), index -> index);
+        return rowIndexes;
     }
 
     private ShardTable replaySteps() {
@@ -122,13 +134,13 @@ final class ReplicaWorkload implements ScoringService, AutoCloseable {
     }
 
     /** A branch that the warm-up never took would discard the compiled code, so some rows and shards are absent. */
-    private void computeScores(ShardTable table, int candidateCount) {
+    private float[] computeScores(ShardTable table, int candidateCount) {
         @Nullable ShardTable[] tables = {table, null, table};
         keys.clear();
         for (int key = 0; key < featureCount * candidateCount; key++) {
             keys.add(0, random.nextInt(2 * ROW_COUNT));
         }
         reader.readRows(tables, keys, rows, new long[tables.length], false);
-        scorer.scoreCandidates(network, rows, rowIndexes, candidateCount, scores);
+        return scorer.scoreCandidates(network, rows, rowIndexes, candidateCount)[0];
     }
 }

@@ -33,7 +33,7 @@ public final class WarmUp {
     private static final Config SMALL_TABLE =
             ConfigFactory.parseString("table { segments = 4, max_rows = 0, max_memory = 0 }");
     private static final int TRAINING_ROUND_EVENTS = 250;
-    private static final int TRAINING_STEP_MILLIS = 20;
+    private static final Duration TRAINING_TICK = Duration.ofMillis(10);
 
     /** The kernels loop, so few calls reach the optimizing compiler's threshold. */
     private static final int IDLE_KERNEL_ROUNDS = 64;
@@ -49,6 +49,7 @@ public final class WarmUp {
 
     private final Duration maxDuration;
     private final Config config;
+    private final Schema schema;
     private final Stopwatch stopwatch = Stopwatch.createStarted();
     private final SplittableRandom random = new SplittableRandom(1);
     private long timestampMillis;
@@ -59,6 +60,7 @@ public final class WarmUp {
         this.maxDuration = nodeConfig.getDuration("node.max_warm_up");
         checkArgument(!maxDuration.isNegative(), "node.max_warm_up is %s; expected 0s or more", maxDuration);
         this.config = SMALL_TABLE.withFallback(nodeConfig);
+        this.schema = Schema.fromConfig(config);
     }
 
     /** Compiles the role's vector code, if it has any. */
@@ -98,21 +100,21 @@ public final class WarmUp {
     }
 
     private void compileReplicaKernels() {
-        try (var workload = new ReplicaWorkload(config)) {
+        try (var workload = new ReplicaWorkload(schema, config)) {
             repeatUntilCompiled(workload::runRound, IDLE_KERNEL_ROUNDS);
         }
     }
 
     private void compileTrainerKernels() {
-        var ids = new long[Schema.fromConfig(config).getFeatureCount()];
-        try (var evaluator = new Evaluator(config)) {
+        var ids = new long[schema.getFeatureCount()];
+        try (var evaluator = new Evaluator(schema, config, TRAINING_TICK)) {
             repeatUntilCompiled(() -> trainStep(evaluator, ids), IDLE_KERNEL_ROUNDS);
         }
     }
 
     /** The node has already joined, and a failure here only costs latency. */
     private void callLoopbackServer(AdminService admin, MeterRegistry metrics) {
-        try (var server = new LoopbackServer(config, admin)) {
+        try (var server = new LoopbackServer(schema, config, admin)) {
             repeatUntilCompiled(
                     () -> {
                         while (admin.isReady() && hasNewRequests(metrics) && hasTimeLeft()) {
@@ -173,6 +175,6 @@ public final class WarmUp {
             Arrays.setAll(ids, _ -> random.nextLong(1L << random.nextInt(2, 20)));
             evaluator.addEvent(ids, random.nextBoolean(), timestampMillis);
         }
-        timestampMillis += TRAINING_STEP_MILLIS;
+        timestampMillis += TRAINING_TICK.toMillis();
     }
 }

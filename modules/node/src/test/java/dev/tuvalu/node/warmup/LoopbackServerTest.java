@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.typesafe.config.Config;
 import com.typesafe.config.ConfigFactory;
+import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.security.SecretFiles;
 import dev.tuvalu.core.service.AdminService;
 import java.lang.reflect.Proxy;
@@ -29,7 +30,7 @@ class LoopbackServerTest {
         var admin = (AdminService) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {AdminService.class}, (_, _, _) -> true);
 
-        try (var server = new LoopbackServer(config, admin)) {
+        try (var server = new LoopbackServer(Schema.fromConfig(config), config, admin)) {
             for (int round = 0; round < ROUND_COUNT; round++) {
                 server.runRound();
             }

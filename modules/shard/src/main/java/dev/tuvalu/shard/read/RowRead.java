@@ -46,7 +46,7 @@ public final class RowRead {
     private ByteString encodedNetwork = ByteString.EMPTY;
 
     public RowRead(Schema schema) {
-        this(schema, new KeyBatch(), new RowBatch(schema.dimension()));
+        this(schema, new KeyBatch(), new RowBatch(schema));
     }
 
     public RowRead(Schema schema, KeyBatch keys, RowBatch rows) {

@@ -51,7 +51,7 @@ public final class EventHistory {
         List<List<CommittedBatch>> entries = entriesByPartition.get(partition);
         var entry = new ArrayList<CommittedBatch>();
         for (StoredBatch stored : EventEntryCodec.decodeEntry(bytes)) {
-            var events = new EventBatch(schema.getFeatureCount());
+            var events = new EventBatch(schema);
             events.addAll(stored);
             var fingerprint = new Fingerprint(stored.getFingerprintHigh(), stored.getFingerprintLow());
             entry.add(new CommittedBatch(fingerprint, partition, entries.size() + 1L, events));

@@ -88,7 +88,7 @@ final class RowHistory {
         }
         var keyBatch = new KeyBatch();
         keys.forEach(key -> keyBatch.add(key.feature(), key.id()));
-        var rows = new RowBatch(schema.dimension());
+        var rows = new RowBatch(schema);
         rows.reserveRows(keys.size());
         var tables = new ShardTable[schema.shardCount()];
         tables[shard] = table;

@@ -13,12 +13,13 @@ import dev.tuvalu.core.data.RowBatch;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.model.DenseNetwork;
 import dev.tuvalu.model.ModelSettings;
+import dev.tuvalu.model.RowIndexes;
 import dev.tuvalu.model.Scorer;
 import dev.tuvalu.simulation.history.History;
 import dev.tuvalu.simulation.history.RowKey;
 import dev.tuvalu.simulation.history.RowValue;
+import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * Every row and score equals that of the reference copy at the reported versions. So all copies agree, expired rows
@@ -57,11 +58,13 @@ final class EqualVersionsEqualRows implements Invariant {
     /** Requires the request's columns to be in schema order. */
     @Override
     public void checkScores(ObservedRead read, ScoreRequest request, ScoreResponse response) {
-        var rows = new RowBatch(schema.dimension());
+        var rows = new RowBatch(schema);
         rows.reserveRows(
                 request.getColumnsList().stream().mapToInt(Column::getIdsCount).sum());
         int rowIndex = 0;
+        var rowIndexes = new RowIndexes(schema.getFeatureCount(), 0);
         for (int feature = 0; feature < schema.getFeatureCount(); feature++) {
+            rowIndexes.addFeature(feature, request.getColumns(feature).getIdsCount(), null);
             for (long id : request.getColumns(feature).getIdsList()) {
                 RowValue row = getExpectedRow(read, new RowKey(feature, id));
                 for (int element = 0; element < rows.getRowLength(); element++) {
@@ -71,11 +74,11 @@ final class EqualVersionsEqualRows implements Invariant {
             }
         }
         ByteString network = history.getEncodedNetwork(response.getDenseVersion());
-        var scores = new float[request.getColumnsList().getLast().getIdsCount()];
-        int[] rowIndexes = IntStream.range(0, rowIndex).toArray();
-        scorer.scoreCandidates(
-                DenseNetwork.decode(schema, modelSettings, network), rows, rowIndexes, scores.length, scores);
-        List<Float> expected = Floats.asList(scores);
+        int candidateCount = request.getColumnsList().getLast().getIdsCount();
+        Arrays.setAll(rowIndexes.getIndexes(), index -> index);
+        float[][] scores = scorer.scoreCandidates(
+                DenseNetwork.decode(schema, modelSettings, network), rows, rowIndexes, candidateCount);
+        List<Float> expected = Floats.asList(scores[0]).subList(0, candidateCount);
         verify(
                 response.getScoresList().equals(expected),
                 "Wrong scores=%s: expected=%s, read=%s",

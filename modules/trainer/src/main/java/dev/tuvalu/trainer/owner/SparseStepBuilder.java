@@ -30,9 +30,7 @@ final class SparseStepBuilder implements StepBuilder {
 
     SparseStepBuilder(TrainerContext context, SparseState state, RandomGenerator random) {
         this.cluster = context.cluster();
-        this.maxRowCount = (long) TrainerContext.TARGET_STEP_BYTES
-                * context.getSchema().getFeatureCount()
-                / RequestLimits.computeMaxStepBytes(context.getSchema(), 1);
+        this.maxRowCount = TrainerContext.TARGET_STEP_BYTES / RequestLimits.computeMaxStepRowBytes(context.getSchema());
         this.state = state;
         this.random = random;
         this.accumulator = new GradientAccumulator(context.getSchema(), context.modelSettings());

@@ -74,7 +74,7 @@ final class BatchPipeline {
         this.nextOffset = pusher.getEndOffset().orElseThrow();
         this.rowReader = context.createRowReader(scope);
         this.pullRetryDelays = new Backoff(MIN_PULL_RETRY_DELAY, MAX_PULL_RETRY_DELAY, scope.getRandom());
-        this.events = new EventBatch(context.getSchema().getFeatureCount());
+        this.events = new EventBatch(context.getSchema());
         this.maxBatchEvents = Math.clamp(
                 TrainerContext.TARGET_STEP_BYTES / RequestLimits.computeMaxStepBytes(context.getSchema(), 1),
                 1,

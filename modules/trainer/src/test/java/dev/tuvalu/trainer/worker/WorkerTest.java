@@ -33,7 +33,7 @@ class WorkerTest {
             fixture.context,
             0,
             fixture.context.node().getModelLoops().getFirst(),
-            new QualityMonitor(100),
+            new QualityMonitor(1),
             replaced::add);
 
     @BeforeEach

@@ -1,0 +1,104 @@
+package dev.tuvalu.model;
+
+import static dev.tuvalu.model.InputBlock.BLOCK_SIZE;
+
+import dev.tuvalu.core.data.EventLabels;
+import java.util.Arrays;
+
+/** The gradients and curvatures of the inputs of one {@link InputBlock}, which it distributes to the pooled rows. */
+public final class InputGradients {
+    private final ModelShape shape;
+    private final InputOrder order;
+    private final LossDerivatives[] losses;
+
+    /** By objective and position. */
+    private final float[][] biasScales;
+
+    /** The derivatives of the loss of all objectives by the inputs. */
+    private final Matrix gradients;
+
+    /** By position and event, summed over the objectives: the embedding's curvature, and its gradient's squared length. */
+    private final float[][] curvatures;
+
+    private final float[][] squaredGradients;
+    private final float[] squaredNorms = new float[BLOCK_SIZE];
+    private final float[] weights = new float[BLOCK_SIZE];
+    private int firstEvent;
+    private int eventCount;
+
+    InputGradients(ModelShape shape, InputOrder order, LossDerivatives[] losses) {
+        this.shape = shape;
+        this.order = order;
+        this.losses = losses;
+        biasScales = new float[shape.objectiveCount()][shape.featureCount()];
+        gradients = Matrix.allocate(BLOCK_SIZE, shape.getInputCount());
+        curvatures = new float[shape.featureCount()][BLOCK_SIZE];
+        squaredGradients = new float[shape.featureCount()][BLOCK_SIZE];
+    }
+
+    /** Adds one feature's gradients to the rows of the block's events. It does not count the events. */
+    public void addRowGradients(int feature, RowIndexes rowIndexes, RowGradients target) {
+        int position = order.getPosition(feature);
+        int column = position * shape.getPaddedDimension();
+        int[] indexes = rowIndexes.getIndexes();
+        int index = rowIndexes.getStart(feature, firstEvent);
+        for (int event = 0; event < eventCount; event++) {
+            int end = rowIndexes.getStart(feature, firstEvent + event + 1);
+            float share = 1f / (end - index);
+            for (; index != end; index++) {
+                int row = indexes[index];
+                target.addEmbeddingGradient(
+                        row,
+                        share,
+                        weights[event],
+                        gradients.values(),
+                        gradients.getOffset(event, column),
+                        squaredGradients[position][event],
+                        curvatures[position][event]);
+                for (int objective = 0; objective != losses.length; objective++) {
+                    float scale = biasScales[objective][position];
+                    LossDerivatives loss = losses[objective];
+                    target.addBiasGradient(
+                            row, objective, share, scale * loss.errors[event], scale * scale * loss.curvatures[event]);
+                }
+            }
+        }
+    }
+
+    /** Returns the sum of the block's weights. */
+    float startBlock(DenseNetwork network, EventLabels labels, int first, int count) {
+        firstEvent = first;
+        eventCount = count;
+        for (int position = 0; position < shape.featureCount(); position++) {
+            Arrays.fill(curvatures[position], 0, count, 0);
+            Arrays.fill(squaredGradients[position], 0, count, 0);
+            for (int objective = 0; objective < losses.length; objective++) {
+                biasScales[objective][position] = network.getBiasScale(objective, position);
+            }
+        }
+        float weightSum = 0;
+        for (int event = 0; event < count; event++) {
+            weights[event] = labels.getWeight(first + event);
+            weightSum += weights[event];
+        }
+        return weightSum;
+    }
+
+    /** Adds the objectives in ascending order, each with the derivatives of its logits by the inputs. */
+    void addObjective(int objective, Matrix jacobians) {
+        LossDerivatives loss = losses[objective];
+        int padded = shape.getPaddedDimension();
+        MatrixMath.addScaledRows(
+                objective > 0, loss.errors, jacobians, gradients, eventCount, shape.featureCount() * padded);
+        for (int position = 0; position < shape.featureCount(); position++) {
+            Matrix columns = jacobians.skipColumns(position * padded);
+            MatrixMath.computeDotProducts(columns, columns, squaredNorms, eventCount, padded);
+            float[] positionCurvatures = curvatures[position];
+            float[] positionSquares = squaredGradients[position];
+            for (int event = 0; event < eventCount; event++) {
+                positionCurvatures[event] += loss.curvatures[event] * squaredNorms[event];
+                positionSquares[event] += loss.errors[event] * loss.errors[event] * squaredNorms[event];
+            }
+        }
+    }
+}
