@@ -24,5 +24,8 @@ public final class Limits {
     /** The wait of a request that has a min_token and no max_wait_ms. */
     public static final int DEFAULT_WAIT_MILLIS = 40;
 
+    /** The requests of one ScoreBatch call. */
+    public static final int MAX_BATCHED_REQUESTS = 64;
+
     private Limits() {}
 }

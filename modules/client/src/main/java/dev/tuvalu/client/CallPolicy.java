@@ -29,6 +29,10 @@ record CallPolicy<R>(
         return new RetryBudget(MAX_RETRY_BURST, MIN_RETRIES_PER_SECOND, runtime::getNanos);
     }
 
+    CallPolicy<R> withSelector(EndpointSelector newSelector) {
+        return new CallPolicy<>(targetName, newSelector, budget, failsFast, hedgeDelayNanos, timeoutNanos, feedback);
+    }
+
     /** Chooses the node of each attempt. */
     interface EndpointSelector {
         /** Returns null when no node is known or suitable; {@code pendingEndpoints} holds the attempts in flight. */

@@ -36,8 +36,8 @@ final class Endpoint implements AutoCloseable {
         latency = new PeakLatency(lastResponseNanos);
     }
 
-    <R> CompletableFuture<R> startCall(Function<NodeCalls, CompletableFuture<R>> operation) {
-        CompletableFuture<R> result = operation.apply(client);
+    <R> CompletableFuture<R> startCall(Function<Endpoint, CompletableFuture<R>> operation) {
+        CompletableFuture<R> result = operation.apply(this);
         inFlightCount.incrementAndGet();
         var unused = result.whenComplete((unusedResult, error) -> {
             inFlightCount.decrementAndGet();
@@ -46,6 +46,10 @@ final class Endpoint implements AutoCloseable {
             }
         });
         return result;
+    }
+
+    NodeCalls getNode() {
+        return client;
     }
 
     void recordLatency(double latencyNanos) {

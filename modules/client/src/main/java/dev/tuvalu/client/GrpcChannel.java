@@ -50,7 +50,7 @@ final class GrpcChannel implements AutoCloseable {
             new HashedWheelTimer(new DefaultThreadFactory("tuvalu-client-timeouts", true), 20, MILLISECONDS);
 
     /** With gRPC's default of two threads per core, nearly every request and every response wakes a sleeping one. */
-    private static final EventLoopGroup IO_THREADS = new MultiThreadIoEventLoopGroup(
+    static final EventLoopGroup IO_THREADS = new MultiThreadIoEventLoopGroup(
             (Runtime.getRuntime().availableProcessors() + 1) / 2,
             new DefaultThreadFactory("tuvalu-client-io", true),
             Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());

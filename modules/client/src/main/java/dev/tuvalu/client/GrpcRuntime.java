@@ -8,6 +8,7 @@ import dev.tuvalu.api.TuvaluException;
 import io.netty.util.HashedWheelTimer;
 import io.netty.util.Timeout;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.random.RandomGenerator;
 
@@ -45,6 +46,11 @@ final class GrpcRuntime implements ClientRuntime {
     public Timer scheduleTask(long delayNanos, Runnable task) {
         if (closed) {
             throw createClosedError();
+        }
+        if (delayNanos < MILLISECONDS.toNanos(TICK_MILLIS) / 2) {
+            // The wheel would multiply so short a delay.
+            Future<?> future = GrpcChannel.IO_THREADS.schedule(task, delayNanos, NANOSECONDS);
+            return () -> future.cancel(false);
         }
         try {
             return timer.newTimeout(ignored -> task.run(), delayNanos, NANOSECONDS)::cancel;

@@ -2,6 +2,8 @@ package dev.tuvalu.client;
 
 import dev.tuvalu.api.v1.RowsRequest;
 import dev.tuvalu.api.v1.RowsResponse;
+import dev.tuvalu.api.v1.ScoreBatchRequest;
+import dev.tuvalu.api.v1.ScoreBatchResponse;
 import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.api.v1.ScoreResponse;
 import dev.tuvalu.api.v1.SendEventsRequest;
@@ -19,6 +21,8 @@ public interface NodeCalls extends AutoCloseable {
     CompletableFuture<TokenResponse> createBarrier();
 
     CompletableFuture<ScoreResponse> scoreCandidates(ScoreRequest request);
+
+    CompletableFuture<ScoreBatchResponse> scoreBatch(ScoreBatchRequest request);
 
     CompletableFuture<RowsResponse> getRows(RowsRequest request);
 

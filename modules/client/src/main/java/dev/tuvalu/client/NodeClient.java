@@ -14,6 +14,8 @@ import dev.tuvalu.api.v1.IngestGrpc;
 import dev.tuvalu.api.v1.RowsGrpc;
 import dev.tuvalu.api.v1.RowsRequest;
 import dev.tuvalu.api.v1.RowsResponse;
+import dev.tuvalu.api.v1.ScoreBatchRequest;
+import dev.tuvalu.api.v1.ScoreBatchResponse;
 import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.api.v1.ScoreResponse;
 import dev.tuvalu.api.v1.ScoringGrpc;
@@ -73,6 +75,11 @@ public final class NodeClient implements NodeCalls {
     @Override
     public CompletableFuture<ScoreResponse> scoreCandidates(ScoreRequest request) {
         return startCall(ScoringGrpc.getScoreMethod(), request, getReadTimeoutNanos(request.getMaxWaitMs()));
+    }
+
+    @Override
+    public CompletableFuture<ScoreBatchResponse> scoreBatch(ScoreBatchRequest request) {
+        return startCall(ScoringGrpc.getScoreBatchMethod(), request, readTimeoutNanos);
     }
 
     @Override

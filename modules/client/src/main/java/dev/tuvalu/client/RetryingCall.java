@@ -27,7 +27,7 @@ final class RetryingCall<R> {
     private final ClientRuntime runtime;
     private final CallPolicy<R> policy;
     private final CallListener listener;
-    private final Function<NodeCalls, CompletableFuture<R>> operation;
+    private final Function<Endpoint, CompletableFuture<R>> operation;
     private final long startNanos;
     private final CompletableFuture<R> result = new CompletableFuture<>();
     private final List<Endpoint> pendingEndpoints = new ArrayList<>(2);
@@ -43,7 +43,7 @@ final class RetryingCall<R> {
             ClientRuntime runtime,
             CallPolicy<R> policy,
             CallListener listener,
-            Function<NodeCalls, CompletableFuture<R>> operation) {
+            Function<Endpoint, CompletableFuture<R>> operation) {
         this.runtime = runtime;
         this.policy = policy;
         this.listener = listener;
@@ -56,7 +56,7 @@ final class RetryingCall<R> {
             ClientRuntime runtime,
             CallPolicy<R> policy,
             CallListener listener,
-            Function<NodeCalls, CompletableFuture<R>> operation) {
+            Function<Endpoint, CompletableFuture<R>> operation) {
         var call = new RetryingCall<>(runtime, policy, listener, operation);
         call.startAttempt();
         return call.result;

@@ -53,7 +53,8 @@ final class TopologyTracker implements AutoCloseable {
     }
 
     private CompletableFuture<Void> refreshTopology() {
-        return RetryingCall.startCall(runtime, refreshPolicy, CallListener.NONE, TopologyTracker::fetchTopology)
+        return RetryingCall.startCall(
+                        runtime, refreshPolicy, CallListener.NONE, target -> fetchTopology(target.getNode()))
                 .thenAccept(this::updateTopology)
                 .whenComplete((unusedResult, unusedError) -> scheduleUnlessClosed(REFRESH_INTERVAL_NANOS, () -> {
                     var unused = refreshTopology();

@@ -44,6 +44,7 @@ public final class TuvaluClient implements AutoCloseable {
     private final ByteBudget ingestBytes;
     private final ByteBudget readBytes;
     private final RetryBudget ingestBudget;
+    private final ScoreBatcher batcher;
     private final ReadRouter<ScoreResponse> scoreRouter;
     private final ReadRouter<RowsResponse> rowsRouter;
 
@@ -55,6 +56,7 @@ public final class TuvaluClient implements AutoCloseable {
         tracker = new TopologyTracker(seedUrls, settings, runtime);
         ingestBytes = new ByteBudget("maxInFlightBytes", settings.maxInFlightBytes());
         readBytes = new ByteBudget("maxInFlightBytes", settings.maxInFlightBytes());
+        batcher = new ScoreBatcher(runtime);
         scoreRouter = new ReadRouter<>(
                 runtime, settings, () -> tracker.getResolvedTopology().replicas(), ScoreResponse::getAgeMs);
         rowsRouter = new ReadRouter<>(
@@ -105,14 +107,23 @@ public final class TuvaluClient implements AutoCloseable {
         }
         CallPolicy<TokenResponse> policy =
                 createIngestPolicy((previous, unusedPending) -> selectLeader(routingHash, previous));
-        return startCall(ingestBytes, policy, listener, request, node -> node.sendEvents(request));
+        return startCall(
+                ingestBytes,
+                policy,
+                listener,
+                request,
+                endpoint -> endpoint.getNode().sendEvents(request));
     }
 
     /** Returns a token that covers every event acknowledged before this call. */
     public CompletableFuture<TokenResponse> createBarrier() {
         CallPolicy<TokenResponse> policy = createIngestPolicy((previous, unusedPending) -> selectIngestNode(previous));
         return startCall(
-                ingestBytes, policy, CallListener.NONE, BarrierRequest.getDefaultInstance(), NodeCalls::createBarrier);
+                ingestBytes,
+                policy,
+                CallListener.NONE,
+                BarrierRequest.getDefaultInstance(),
+                endpoint -> endpoint.getNode().createBarrier());
     }
 
     public CompletableFuture<ScoreResponse> scoreCandidates(ScoreRequest request) {
@@ -122,14 +133,32 @@ public final class TuvaluClient implements AutoCloseable {
     public CompletableFuture<ScoreResponse> scoreCandidates(ScoreRequest request, CallListener listener) {
         CallPolicy<ScoreResponse> policy = scoreRouter.createPolicy(
                 getWaitMillis(request.getMinToken(), request.hasMaxWaitMs(), request.getMaxWaitMs()));
-        return startCall(readBytes, policy, listener, request, node -> node.scoreCandidates(request));
+        if (ScoreBatcher.isBatchable(request)) {
+            return startCall(
+                    readBytes,
+                    policy.withSelector(batcher.wrapSelector(policy.selector())),
+                    listener,
+                    request,
+                    endpoint -> batcher.scoreCandidates(endpoint, request));
+        }
+        return startCall(
+                readBytes,
+                policy,
+                listener,
+                request,
+                endpoint -> endpoint.getNode().scoreCandidates(request));
     }
 
     /** Reads rows from a replica. Event counts are on trainers only: use a {@link NodeClient} for them. */
     public CompletableFuture<RowsResponse> getRows(RowsRequest request) {
         CallPolicy<RowsResponse> policy = rowsRouter.createPolicy(
                 getWaitMillis(request.getMinToken(), request.hasMaxWaitMs(), request.getMaxWaitMs()));
-        return startCall(readBytes, policy, CallListener.NONE, request, node -> node.getRows(request));
+        return startCall(
+                readBytes,
+                policy,
+                CallListener.NONE,
+                request,
+                endpoint -> endpoint.getNode().getRows(request));
     }
 
     /** Fails the calls in flight with {@code UNAVAILABLE}. */
@@ -148,7 +177,7 @@ public final class TuvaluClient implements AutoCloseable {
             CallPolicy<R> policy,
             CallListener listener,
             MessageLite request,
-            Function<NodeCalls, CompletableFuture<R>> operation) {
+            Function<Endpoint, CompletableFuture<R>> operation) {
         int sizeBytes = request.getSerializedSize();
         try {
             if (sizeBytes > Limits.MAX_REQUEST_BYTES) {

@@ -6,6 +6,8 @@ import dev.tuvalu.api.Token;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.AdminGrpc;
 import dev.tuvalu.api.v1.IngestGrpc;
+import dev.tuvalu.api.v1.ScoreBatchRequest;
+import dev.tuvalu.api.v1.ScoreBatchResponse;
 import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.api.v1.ScoreResponse;
 import dev.tuvalu.api.v1.ScoringGrpc;
@@ -131,6 +133,16 @@ final class FakeCluster implements AutoCloseable {
         public void score(ScoreRequest request, StreamObserver<ScoreResponse> observer) {
             scoreCount.incrementAndGet();
             sendResponse(observer, ScoreResponse.newBuilder().setReplica(name).build(), errorCode);
+        }
+
+        @Override
+        public void scoreBatch(ScoreBatchRequest request, StreamObserver<ScoreBatchResponse> observer) {
+            scoreCount.addAndGet(request.getRequestsCount());
+            var response = ScoreBatchResponse.newBuilder();
+            request.getRequestsList()
+                    .forEach(_ ->
+                            response.addResultsBuilder().getResponseBuilder().setReplica(name));
+            sendResponse(observer, response.build(), errorCode);
         }
 
         @Override

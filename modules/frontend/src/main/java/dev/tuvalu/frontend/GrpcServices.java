@@ -53,6 +53,7 @@ final class GrpcServices {
                         .build(),
                 ServerServiceDefinition.builder(ScoringGrpc.getServiceDescriptor())
                         .addMethod(bindMethod(ScoringGrpc.getScoreMethod(), operations.score))
+                        .addMethod(bindMethod(ScoringGrpc.getScoreBatchMethod(), operations.scoreBatch))
                         .build(),
                 ServerServiceDefinition.builder(RowsGrpc.getServiceDescriptor())
                         .addMethod(bindMethod(RowsGrpc.getGetRowsMethod(), operations.rows))

@@ -17,6 +17,8 @@ import dev.tuvalu.api.v1.ExportShardRequest;
 import dev.tuvalu.api.v1.ExportShardResponse;
 import dev.tuvalu.api.v1.RowsRequest;
 import dev.tuvalu.api.v1.RowsResponse;
+import dev.tuvalu.api.v1.ScoreBatchRequest;
+import dev.tuvalu.api.v1.ScoreBatchResponse;
 import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.api.v1.ScoreResponse;
 import dev.tuvalu.api.v1.SendEventsRequest;
@@ -38,6 +40,7 @@ final class Operations {
     final Operation<SendEventsRequest, TokenResponse> events;
     final Operation<BarrierRequest, TokenResponse> barrier;
     final Operation<ScoreRequest, ScoreResponse> score;
+    final Operation<ScoreBatchRequest, ScoreBatchResponse> scoreBatch;
     final Operation<RowsRequest, RowsResponse> rows;
     final Operation<StatusRequest, StatusResponse> status;
     final Operation<TopologyRequest, Topology> topology;
@@ -94,6 +97,13 @@ final class Operations {
                 },
                 (request, reservation) ->
                         waits.scoreCandidates(requireNonNull(services.scoring()), request, reservation));
+        scoreBatch = createDataOperation(
+                "score_batch",
+                (request, _) -> {
+                    ScoreBatchHandler.validateBatch(request);
+                    return 0;
+                },
+                new ScoreBatchHandler(score)::scoreBatch);
         rows = createDataOperation(
                 "rows",
                 (request, isJson) -> {

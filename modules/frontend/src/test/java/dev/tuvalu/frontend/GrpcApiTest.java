@@ -13,6 +13,8 @@ import dev.tuvalu.api.v1.Column;
 import dev.tuvalu.api.v1.DigestRequest;
 import dev.tuvalu.api.v1.IngestGrpc;
 import dev.tuvalu.api.v1.RowsRequest;
+import dev.tuvalu.api.v1.ScoreBatchRequest;
+import dev.tuvalu.api.v1.ScoreBatchResponse;
 import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.TokenResponse;
@@ -222,5 +224,22 @@ class GrpcApiTest {
             assertThat(error.getMessage()).startsWith(messagePrefix);
             assertThat(error.getCode()).isEqualTo(code);
         });
+    }
+
+    @Test
+    void scoresEachRequestOfABatchIndependently() {
+        var batch = ScoreBatchRequest.newBuilder()
+                .addRequests(SCORE_REQUEST.toBuilder().removeColumns(0))
+                .addRequests(SCORE_REQUEST);
+
+        ScoreBatchResponse response = fixture.grpc.scoreBatch(batch.build()).join();
+
+        assertThat(response.getResults(0).getErrorCode()).isEqualTo("INVALID_ARGUMENT");
+        assertThat(response.getResults(0).getErrorMessage()).contains("is missing");
+        assertThat(response.getResults(1).getResponse().getScoresList()).containsExactly(0.41f);
+        batch.addRequestsBuilder().setMinToken(FakeNode.TOKEN);
+        assertFailure(fixture.grpc.scoreBatch(batch.build()), ErrorCode.INVALID_ARGUMENT, "requests[2].min_token:");
+        batch.addAllRequests(Collections.nCopies(62, SCORE_REQUEST));
+        assertFailure(fixture.grpc.scoreBatch(batch.build()), ErrorCode.TOO_LARGE, "requests: has 65 elements");
     }
 }
