@@ -3,8 +3,8 @@ package dev.tuvalu.cli;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.tuvalu.cli.local.ClusterEndpoint;
-import dev.tuvalu.cli.local.ClusterSpec;
 import dev.tuvalu.cli.local.LocalCluster;
+import dev.tuvalu.cli.local.LocalClusterOptions;
 import dev.tuvalu.cli.local.TemporaryCluster;
 import dev.tuvalu.client.ClientSettings;
 import dev.tuvalu.loadgen.BenchSettings;
@@ -102,15 +102,16 @@ final class BenchCommand extends Subcommand {
     }
 
     private PartialReport runOnSelectedCluster(BenchSettings settings) throws IOException {
-        var spec = new ClusterSpec(null, trainerCount, replicaCount, config.getFile(), config.getOverrides());
+        var localOptions =
+                new LocalClusterOptions(null, trainerCount, replicaCount, config.getFile(), config.getOverrides());
         if (cluster.isSpecified()) {
             checkArgument(
-                    spec.equals(new ClusterSpec(null, null, null, null, List.of())),
+                    localOptions.equals(new LocalClusterOptions(null, null, null, null, List.of())),
                     "--trainers, --replicas, --config and --set cannot change the cluster that --dir or --url selects");
             return runGenerator(cluster.resolveEndpoint(), settings);
         }
         printProgress("Starting a temporary cluster");
-        try (TemporaryCluster temporary = LocalCluster.startTemporaryCluster(spec)) {
+        try (TemporaryCluster temporary = LocalCluster.startTemporaryCluster(localOptions)) {
             return runGenerator(temporary.cluster().getEndpoint(), settings);
         }
     }

@@ -1,7 +1,7 @@
 package dev.tuvalu.cli;
 
-import dev.tuvalu.cli.local.ClusterSpec;
 import dev.tuvalu.cli.local.LocalCluster;
+import dev.tuvalu.cli.local.LocalClusterOptions;
 import dev.tuvalu.cli.local.TemporaryCluster;
 import dev.tuvalu.loadgen.connection.GrpcConnection;
 import dev.tuvalu.loadgen.demo.Demo;
@@ -16,7 +16,7 @@ final class DemoCommand extends Subcommand {
     public Integer call() throws IOException {
         getOutput().println("Starting a temporary cluster, with each node in its own process...");
         try (TemporaryCluster temporary =
-                        LocalCluster.startTemporaryCluster(new ClusterSpec(null, null, null, null, List.of()));
+                        LocalCluster.startTemporaryCluster(new LocalClusterOptions(null, null, null, null, List.of()));
                 GrpcConnection connection = temporary.cluster().getEndpoint().openConnection()) {
             new Demo(connection, getOutput()).runDemo();
         }

@@ -1,7 +1,7 @@
 package dev.tuvalu.cli;
 
-import dev.tuvalu.cli.local.ClusterSpec;
 import dev.tuvalu.cli.local.LocalCluster;
+import dev.tuvalu.cli.local.LocalClusterOptions;
 import dev.tuvalu.cli.local.LocalNode;
 import java.io.IOException;
 import java.util.List;
@@ -30,8 +30,9 @@ final class UpCommand extends Subcommand {
 
     @Override
     public Integer call() throws IOException {
-        var spec = new ClusterSpec(basePort, trainerCount, replicaCount, config.getFile(), config.getOverrides());
-        LocalCluster cluster = LocalCluster.startCluster(directory.getDirectory(), spec);
+        var options =
+                new LocalClusterOptions(basePort, trainerCount, replicaCount, config.getFile(), config.getOverrides());
+        LocalCluster cluster = LocalCluster.startCluster(directory.getDirectory(), options);
         List<LocalNode> nodes = cluster.listNodes();
         getOutput().printf("%d nodes are ready.%n", nodes.size());
         for (LocalNode node : nodes) {

@@ -30,8 +30,8 @@ final class ClusterStarter {
         this.directory = directory;
     }
 
-    /** Applies {@code spec} and starts every node that is not running. Returns whether this created the cluster. */
-    boolean startMissingNodes(ClusterSpec spec) throws IOException {
+    /** Applies {@code options} and starts every node that is not running. Returns whether this created the cluster. */
+    boolean startMissingNodes(LocalClusterOptions options) throws IOException {
         Optional<ClusterFile> stored = Files.exists(directory.getClusterFile())
                 ? Optional.of(ClusterFile.readFile(directory))
                 : Optional.empty();
@@ -43,17 +43,17 @@ final class ClusterStarter {
         List<String> runningNames =
                 nodes.stream().filter(LocalNode::isRunning).map(LocalNode::name).toList();
         int storedBasePort = stored.map(ClusterFile::basePort).orElse(DEFAULT_BASE_PORT);
-        int basePort = Objects.requireNonNullElse(spec.basePort(), storedBasePort);
+        int basePort = Objects.requireNonNullElse(options.basePort(), storedBasePort);
         checkRange("--base-port", basePort, MIN_BASE_PORT, MAX_BASE_PORT);
         checkArgument(
                 basePort == storedBasePort || runningNames.isEmpty(),
                 "--base-port is %s, but nodes are running with %s; run \"tuvalu down\" first",
                 basePort,
                 storedBasePort);
-        List<NodeSlot> slots = planSlots(spec, nodes);
+        List<NodeSlot> slots = planSlots(options, nodes);
         slots.removeIf(slot -> runningNames.contains(slot.getName()));
 
-        StoredConfig.updateConfig(directory, spec, stored.isPresent(), !runningNames.isEmpty());
+        StoredConfig.updateConfig(directory, options, stored.isPresent(), !runningNames.isEmpty());
         if (stored.isEmpty()) {
             new CredentialFiles(directory.root()).createFiles();
         }
@@ -92,14 +92,14 @@ final class ClusterStarter {
         }
     }
 
-    private static List<NodeSlot> planSlots(ClusterSpec spec, List<LocalNode> nodes) {
+    private static List<NodeSlot> planSlots(LocalClusterOptions options, List<LocalNode> nodes) {
         List<NodeSlot> slots = new ArrayList<>();
         for (NodeRole role : NodeRole.values()) {
             int storedCount =
                     (int) nodes.stream().filter(node -> node.hasRole(role)).count();
             int count = switch (role) {
-                case TRAINER -> chooseNodeCount(role, "--trainers", spec.trainerCount(), storedCount);
-                case REPLICA -> chooseNodeCount(role, "--replicas", spec.replicaCount(), storedCount);
+                case TRAINER -> chooseNodeCount(role, "--trainers", options.trainerCount(), storedCount);
+                case REPLICA -> chooseNodeCount(role, "--replicas", options.replicaCount(), storedCount);
                 default -> role.defaultNodeCount;
             };
             slots.addAll(NodeSlot.listSlots(role, count));

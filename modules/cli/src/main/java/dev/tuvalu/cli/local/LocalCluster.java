@@ -28,11 +28,11 @@ public final class LocalCluster {
      * Creates the cluster if necessary, starts each node that is not running, and returns when all are ready. When a
      * node of a new cluster exits, the creation is undone and only the logs remain.
      */
-    public static LocalCluster startCluster(Path path, ClusterSpec spec) throws IOException {
+    public static LocalCluster startCluster(Path path, LocalClusterOptions options) throws IOException {
         var cluster = new LocalCluster(ClusterDirectory.createPrivateDirectory(path));
         ClusterDirectory directory = cluster.directory;
         List<LocalNode> earlierNodes = Files.exists(directory.getClusterFile()) ? cluster.listNodes() : List.of();
-        boolean created = directory.runLocked(() -> new ClusterStarter(directory).startMissingNodes(spec));
+        boolean created = directory.runLocked(() -> new ClusterStarter(directory).startMissingNodes(options));
         try {
             cluster.awaitReady(earlierNodes);
         } catch (NodeExitException e) {
@@ -47,8 +47,8 @@ public final class LocalCluster {
     }
 
     /** Starts a cluster on free ports in a temporary directory; closing it stops the nodes and deletes their data. */
-    public static TemporaryCluster startTemporaryCluster(ClusterSpec spec) throws IOException {
-        return TemporaryCluster.startCluster(spec);
+    public static TemporaryCluster startTemporaryCluster(LocalClusterOptions options) throws IOException {
+        return TemporaryCluster.startCluster(options);
     }
 
     public static LocalCluster openCluster(Path path) throws IOException {

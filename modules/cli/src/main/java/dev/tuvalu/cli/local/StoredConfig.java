@@ -46,13 +46,14 @@ final class StoredConfig {
     }
 
     /**
-     * Adds the configuration of {@code spec} to the stored one, or refuses it by the names of its keys.
+     * Adds the configuration of {@code options} to the stored one, or refuses it by the names of its keys.
      *
      * @param existing whether the cluster has been created
      * @param running whether any node is running, which would keep the old values
      */
-    static void updateConfig(ClusterDirectory directory, ClusterSpec spec, boolean existing, boolean running) {
-        Config supplied = Configuration.parseConfig(spec.configFile(), spec.overrides());
+    static void updateConfig(
+            ClusterDirectory directory, LocalClusterOptions options, boolean existing, boolean running) {
+        Config supplied = Configuration.parseConfig(options.configFile(), options.overrides());
         Config stored = existing
                 ? parseStoredKeys(directory)
                 : MachineDefaults.selectDefaults(Runtime.getRuntime().availableProcessors());

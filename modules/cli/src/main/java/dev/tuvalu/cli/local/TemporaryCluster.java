@@ -29,14 +29,18 @@ public record TemporaryCluster(LocalCluster cluster) implements AutoCloseable {
                 "No %d consecutive ports from %d are free".formatted(NodeRole.CLUSTER_PORT_COUNT, FIRST_PORT));
     }
 
-    static TemporaryCluster startCluster(ClusterSpec spec) throws IOException {
-        int basePort = spec.basePort() == null ? findFreeBasePort() : spec.basePort();
+    static TemporaryCluster startCluster(LocalClusterOptions options) throws IOException {
+        int basePort = options.basePort() == null ? findFreeBasePort() : options.basePort();
         Path path = Files.createTempDirectory("tuvalu-");
         Runtime.getRuntime().addShutdownHook(new Thread(() -> deleteCluster(path)));
         return new TemporaryCluster(LocalCluster.startCluster(
                 path,
-                new ClusterSpec(
-                        basePort, spec.trainerCount(), spec.replicaCount(), spec.configFile(), spec.overrides())));
+                new LocalClusterOptions(
+                        basePort,
+                        options.trainerCount(),
+                        options.replicaCount(),
+                        options.configFile(),
+                        options.overrides())));
     }
 
     @Override

@@ -24,7 +24,7 @@ class StoredConfigTest {
                 root.resolve("supplied.conf"), "features.clip.ttl = 20s\nactions.share = null\ncluster.shards = 2");
         StoredConfig.updateConfig(
                 directory,
-                new ClusterSpec(
+                new LocalClusterOptions(
                         null, null, null, file, List.of("cluster.shards=4", "features.user.ttl=${features.clip.ttl}")),
                 false,
                 false);
@@ -84,6 +84,6 @@ class StoredConfigTest {
 
     private void updateConfig(boolean running, String... overrides) {
         StoredConfig.updateConfig(
-                directory, new ClusterSpec(null, null, null, null, List.of(overrides)), true, running);
+                directory, new LocalClusterOptions(null, null, null, null, List.of(overrides)), true, running);
     }
 }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param overrides configuration in {@code KEY=VALUE} form, which takes precedence over {@code configFile}
  */
-public record ClusterSpec(
+public record LocalClusterOptions(
         @Nullable Integer basePort,
         @Nullable Integer trainerCount,
         @Nullable Integer replicaCount,
