@@ -1,11 +1,11 @@
 package dev.tuvalu.monitoring;
 
 import dev.tuvalu.core.cluster.Cluster;
+import dev.tuvalu.core.data.EnumNames;
 import dev.tuvalu.core.proto.Role;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
-import java.util.Locale;
 import java.util.function.BooleanSupplier;
 
 /** Exports a node's readiness and its view of the membership, which includes the nodes that have no HTTP listener. */
@@ -19,19 +19,15 @@ public final class ClusterGauges {
             MeterRegistry registry, Cluster cluster, Role ownRole, BooleanSupplier readiness) {
         Gauge.builder("tuvalu.node.ready", () -> readiness.getAsBoolean() ? 1 : 0)
                 .description("1 while this node is ready, otherwise 0")
-                .tag("role", formatRole(ownRole))
+                .tag("role", EnumNames.formatName(ownRole))
                 .register(registry);
         for (Role role : MEMBER_ROLES) {
             Gauge.builder(
                             "tuvalu.cluster.members",
                             () -> cluster.getView().listMembers(role).size())
                     .description("Live nodes in the latest placement that this node has received")
-                    .tag("role", formatRole(role))
+                    .tag("role", EnumNames.formatName(role))
                     .register(registry);
         }
-    }
-
-    static String formatRole(Role role) {
-        return role.name().toLowerCase(Locale.ROOT);
     }
 }

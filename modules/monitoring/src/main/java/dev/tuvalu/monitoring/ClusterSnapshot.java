@@ -6,6 +6,7 @@ import dev.tuvalu.api.v1.PartitionStatus;
 import dev.tuvalu.api.v1.ShardStatus;
 import dev.tuvalu.api.v1.StatusResponse;
 import dev.tuvalu.core.cluster.ClusterView;
+import dev.tuvalu.core.data.EnumNames;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.Overview;
 import dev.tuvalu.core.proto.Overview.Problem;
@@ -61,8 +62,8 @@ record ClusterSnapshot(
                 .addAllReplicas(listReplicaLags());
         streamStatuses(Role.REPLICA)
                 .filter(StatusResponse::getReady)
-                .flatMap(ClusterSnapshot::streamCopies)
-                .filter(copy -> copy.getState().equals("serving"))
+                .flatMap(CopyState::streamCopies)
+                .filter(CopyState.SERVING::matches)
                 .mapToLong(ShardStatus::getAgeMs)
                 .max()
                 .ifPresent(overview::setAgeMs);
@@ -96,7 +97,7 @@ record ClusterSnapshot(
     private RoleCount countMembers(Role role) {
         List<Member> members = view.listMembers(role);
         return RoleCount.newBuilder()
-                .setRole(ClusterGauges.formatRole(role))
+                .setRole(EnumNames.formatName(role))
                 .setReadyCount((int) members.stream()
                         .map(this::getState)
                         .filter(READY::equals)
@@ -112,7 +113,7 @@ record ClusterSnapshot(
                 .max(Comparator.comparingInt(ClusterSnapshot::countRegisteredStorageNodes))
                 .orElse(StatusResponse.getDefaultInstance());
         return RoleCount.newBuilder()
-                .setRole(ClusterGauges.formatRole(Role.STORAGE))
+                .setRole(EnumNames.formatName(Role.STORAGE))
                 .setReadyCount(writer.getWritableStorageCount())
                 .setNodeCount(countRegisteredStorageNodes(writer))
                 .build();
@@ -150,7 +151,7 @@ record ClusterSnapshot(
 
     private ReplicaLag createReplicaLag(Member replica) {
         var lag = ReplicaLag.newBuilder().setName(replica.getName());
-        streamCopies(samples.getOrDefault(replica.getName(), NodeSample.getDefaultInstance())
+        CopyState.streamCopies(samples.getOrDefault(replica.getName(), NodeSample.getDefaultInstance())
                         .getStatus())
                 .forEach(copy -> lag.addShards(copy.getShard())
                         .addStates(copy.getState())
@@ -167,10 +168,5 @@ record ClusterSnapshot(
                 .map(member -> samples.get(member.getName()))
                 .filter(Objects::nonNull)
                 .map(NodeSample::getStatus);
-    }
-
-    private static Stream<ShardStatus> streamCopies(StatusResponse status) {
-        return Stream.concat(
-                status.getShardsList().stream(), status.hasDense() ? Stream.of(status.getDense()) : Stream.empty());
     }
 }

@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.Empty;
 import dev.tuvalu.api.v1.StatusResponse;
+import dev.tuvalu.core.data.EnumNames;
+import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.core.runtime.FreshnessStage;
 import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.core.runtime.RpcMethod;
@@ -60,7 +62,7 @@ public final class NodeSampler {
                 .setResidentBytes((long) readGauge(registry.find("process.resident.memory")));
         addHistogram(sample, "score", scoring);
         for (FreshnessStage stage : FreshnessStage.values()) {
-            if (REPLICA_STAGES.contains(stage) == status.getRole().equals("replica")) {
+            if (REPLICA_STAGES.contains(stage) == status.getRole().equals(EnumNames.formatName(Role.REPLICA))) {
                 addHistogram(
                         sample,
                         stage.getLabel(),

@@ -9,6 +9,7 @@ import dev.tuvalu.api.v1.ShardStatus;
 import dev.tuvalu.api.v1.StatusResponse;
 import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.core.cluster.ClusterView;
+import dev.tuvalu.core.data.EnumNames;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.Overview;
 import dev.tuvalu.core.proto.Overview.Problem;
@@ -162,9 +163,8 @@ class OverviewCollectorTest {
         members.put(
                 name,
                 Member.newBuilder().setName(name).setAddress(name).setRole(role).build());
-        var status = StatusResponse.newBuilder()
-                .setRole(ClusterGauges.formatRole(role))
-                .setReady(true);
+        var status =
+                StatusResponse.newBuilder().setRole(EnumNames.formatName(role)).setReady(true);
         for (int shard = 0; shard < SHARD_COUNT; shard++) {
             status.addShards(ShardStatus.newBuilder()
                     .setShard(shard)

@@ -12,6 +12,7 @@ import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.controller.MembershipClient;
 import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.core.cluster.ClusterView;
+import dev.tuvalu.core.data.EnumNames;
 import dev.tuvalu.core.data.RequestLimits;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.proto.Member;
@@ -23,7 +24,6 @@ import dev.tuvalu.monitoring.NodeSampler;
 import dev.tuvalu.monitoring.OverviewCollector;
 import dev.tuvalu.shard.ShardExport;
 import dev.tuvalu.shard.ShardStore;
-import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -49,7 +49,7 @@ record NodeAdmin(
     public StatusResponse getStatus() {
         return status.get()
                 .setName(context.name())
-                .setRole(formatRole(role))
+                .setRole(EnumNames.formatName(role))
                 .setReady(isReady())
                 .setWritableStorageCount(NodeSampler.countStorageNodes(context.metrics(), "writable"))
                 .setReadOnlyStorageCount(NodeSampler.countStorageNodes(context.metrics(), "read_only"))
@@ -71,7 +71,7 @@ record NodeAdmin(
         for (Member member : view.getPlacement().getMembersList()) {
             topology.addNodes(Topology.Node.newBuilder()
                     .setName(member.getName())
-                    .setRole(formatRole(member.getRole()))
+                    .setRole(EnumNames.formatName(member.getRole()))
                     .setUrl(member.getUrl())
                     .setReady(member.getReady())
                     .setDraining(member.getDraining())
@@ -132,9 +132,5 @@ record NodeAdmin(
                     "Node %s is an ingest node and holds no shard".formatted(context.name()));
         }
         return store;
-    }
-
-    static String formatRole(Role role) {
-        return role.name().toLowerCase(Locale.ROOT);
     }
 }

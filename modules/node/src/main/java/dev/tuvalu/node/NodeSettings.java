@@ -6,6 +6,7 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
 import com.google.common.net.HostAndPort;
 import com.typesafe.config.Config;
+import dev.tuvalu.core.data.EnumNames;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.Role;
 import java.util.List;
@@ -27,10 +28,10 @@ record NodeSettings(Role role, String name, String host, int port, String machin
     static NodeSettings fromConfig(Config config) {
         String roleName = config.getString("node.role");
         Role role = ROLES.stream()
-                .filter(candidate -> NodeAdmin.formatRole(candidate).equals(roleName))
+                .filter(candidate -> EnumNames.formatName(candidate).equals(roleName))
                 .findAny()
                 .orElseThrow(() -> new IllegalArgumentException("node.role is \"%s\"; expected one of %s"
-                        .formatted(roleName, Lists.transform(ROLES, NodeAdmin::formatRole))));
+                        .formatted(roleName, Lists.transform(ROLES, EnumNames::formatName))));
         String host = config.getString("node.host");
         String machine = config.getString("node.machine");
         return new NodeSettings(

@@ -12,14 +12,14 @@ import org.jspecify.annotations.Nullable;
  */
 public record LocalNode(
         String name,
-        String role,
+        NodeRole role,
         long pid,
         String processStart,
         int port,
         @Nullable String url,
         @Nullable String dataDirectory) {
     public boolean hasRole(NodeRole expectedRole) {
-        return role.equals(expectedRole.toString());
+        return role == expectedRole;
     }
 
     public HostAndPort toAddress() {

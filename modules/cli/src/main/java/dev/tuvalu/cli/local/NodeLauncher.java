@@ -78,8 +78,7 @@ final class NodeLauncher {
         long pid = builder.start().pid();
         String scheme = security.tls().isPresent() ? "https" : "http";
         String url = slot.role().isStateful() ? null : "%s://%s:%d".formatted(scheme, NodeSlot.HOST, port + 1);
-        return new LocalNode(
-                name, slot.role().toString(), pid, Processes.readProcessStart(pid), port, url, dataDirectory);
+        return new LocalNode(name, slot.role(), pid, Processes.readProcessStart(pid), port, url, dataDirectory);
     }
 
     private List<String> buildCommand(NodeSlot slot, @Nullable String dataDirectory, boolean firstStart)

@@ -7,6 +7,7 @@ import dev.tuvalu.api.v1.StatusResponse;
 import dev.tuvalu.client.ClientSettings;
 import dev.tuvalu.client.NodeClient;
 import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.monitoring.CopyState;
 import java.io.IOException;
 import java.net.Socket;
 import java.util.concurrent.CompletableFuture;
@@ -62,7 +63,7 @@ public final class NodeProbe {
                 .join();
         for (ShardStatus shard : status.getShardsList()) {
             if (!status.getReady()
-                    && shard.getState().equals("loading")
+                    && CopyState.LOADING.matches(shard)
                     && !shard.getError().isEmpty()) {
                 throw new TuvaluException(
                         ErrorCode.TOO_LARGE, "%s: %s The nodes keep running.".formatted(node.name(), shard.getError()));

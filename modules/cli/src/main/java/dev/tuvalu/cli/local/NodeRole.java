@@ -1,6 +1,7 @@
 package dev.tuvalu.cli.local;
 
-import java.util.Locale;
+import com.fasterxml.jackson.annotation.JsonValue;
+import dev.tuvalu.core.data.EnumNames;
 
 /** A node's role, with its share of a local cluster's 200 ports. */
 public enum NodeRole {
@@ -30,8 +31,9 @@ public enum NodeRole {
     }
 
     /** Returns the name used in configuration, in {@code cluster.json} and on the public interface. */
+    @JsonValue
     @Override
     public String toString() {
-        return name().toLowerCase(Locale.ROOT);
+        return EnumNames.formatName(this);
     }
 }

@@ -1,9 +1,9 @@
 package dev.tuvalu.cli.local;
 
+import dev.tuvalu.core.data.EnumNames;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
-import java.util.Locale;
 import java.util.stream.IntStream;
 
 /** The position of a node in a local cluster, which determines its name and ports. */
@@ -30,7 +30,7 @@ record NodeSlot(NodeRole role, int index) {
     static NodeSlot parseName(String name) {
         int separator = name.lastIndexOf('-');
         return new NodeSlot(
-                NodeRole.valueOf(name.substring(0, separator).toUpperCase(Locale.ROOT)),
+                EnumNames.parseName(NodeRole.class, name.substring(0, separator)),
                 Integer.parseInt(name.substring(separator + 1)));
     }
 

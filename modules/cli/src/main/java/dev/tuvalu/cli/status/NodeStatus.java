@@ -5,6 +5,7 @@ import dev.tuvalu.api.v1.PartitionStatus;
 import dev.tuvalu.api.v1.ShardStatus;
 import dev.tuvalu.api.v1.StatusResponse;
 import dev.tuvalu.cli.local.NodeRole;
+import dev.tuvalu.monitoring.CopyState;
 import java.util.Locale;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 record NodeStatus(
         String name,
-        String role,
+        NodeRole role,
         State state,
         @Nullable Long pid,
         @Nullable String url,
@@ -47,14 +48,18 @@ record NodeStatus(
     }
 
     boolean hasRole(NodeRole expectedRole) {
-        return role.equals(expectedRole.toString());
+        return role == expectedRole;
     }
 
     static NodeStatus summarizeResponse(
-            String name, String role, State state, @Nullable Long pid, @Nullable String url, StatusResponse response) {
-        Long lagMs = Stream.concat(response.getShardsList().stream(), Stream.of(response.getDense()))
-                .filter(shard ->
-                        shard.getState().equals("serving") || shard.getState().equals("lagging"))
+            String name,
+            NodeRole role,
+            State state,
+            @Nullable Long pid,
+            @Nullable String url,
+            StatusResponse response) {
+        Long lagMs = CopyState.streamCopies(response)
+                .filter(shard -> CopyState.SERVING.matches(shard) || CopyState.LAGGING.matches(shard))
                 .map(ShardStatus::getLagMs)
                 .max(Long::compare)
                 .orElse(null);
@@ -70,7 +75,7 @@ record NodeStatus(
                         .mapToLong(ShardStatus::getRowCount)
                         .sum(),
                 response.getShardsList().stream()
-                        .filter(shard -> shard.getState().equals("owner"))
+                        .filter(CopyState.OWNER::matches)
                         .mapToLong(ShardStatus::getRowCount)
                         .sum(),
                 response.getTableBytes(),

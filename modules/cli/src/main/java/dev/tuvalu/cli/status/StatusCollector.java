@@ -8,9 +8,11 @@ import dev.tuvalu.cli.local.ClusterEndpoint;
 import dev.tuvalu.cli.local.LocalCluster;
 import dev.tuvalu.cli.local.LocalNode;
 import dev.tuvalu.cli.local.NodeProbe;
+import dev.tuvalu.cli.local.NodeRole;
 import dev.tuvalu.cli.status.NodeStatus.State;
 import dev.tuvalu.client.ClientSettings;
 import dev.tuvalu.client.NodeClient;
+import dev.tuvalu.core.data.EnumNames;
 import dev.tuvalu.core.runtime.EventLoop;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -24,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class StatusCollector {
     private record Target(
             String name,
-            String role,
+            NodeRole role,
             @Nullable Long pid,
             @Nullable String url) {
         NodeStatus createStatus(State state, StatusResponse response) {
@@ -88,8 +90,11 @@ public final class StatusCollector {
     }
 
     private CompletableFuture<NodeStatus> fetchRemoteNode(Topology.Node node) {
-        var target =
-                new Target(node.getName(), node.getRole(), null, node.getUrl().isEmpty() ? null : node.getUrl());
+        var target = new Target(
+                node.getName(),
+                EnumNames.parseName(NodeRole.class, node.getRole()),
+                null,
+                node.getUrl().isEmpty() ? null : node.getUrl());
         return fetchNode(target, node.getDraining() ? State.DRAINING : node.getReady() ? State.READY : State.NOT_READY);
     }
 

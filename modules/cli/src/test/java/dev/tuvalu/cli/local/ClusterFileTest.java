@@ -21,7 +21,13 @@ class ClusterFileTest {
     void writeFile(@TempDir Path root) throws IOException {
         long pid = ProcessHandle.current().pid();
         var node = new LocalNode(
-                "replica-0", "replica", pid, Processes.readProcessStart(pid), 7480, "http://127.0.0.1:7481", null);
+                "replica-0",
+                NodeRole.REPLICA,
+                pid,
+                Processes.readProcessStart(pid),
+                7480,
+                "http://127.0.0.1:7481",
+                null);
         directory = new ClusterDirectory(root);
         file = new ClusterFile(ClusterFile.FORMAT_VERSION, root.toString(), 7400, "token", List.of(node));
         file.writeFile(directory);

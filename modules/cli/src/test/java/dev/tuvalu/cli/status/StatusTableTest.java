@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tuvalu.api.v1.ShardStatus;
 import dev.tuvalu.api.v1.StatusResponse;
+import dev.tuvalu.cli.local.NodeRole;
 import dev.tuvalu.cli.status.NodeStatus.State;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,13 +14,13 @@ class StatusTableTest {
     @Test
     void listsOnlyTheOutliersOfALargeCluster() {
         List<NodeStatus> nodes = new ArrayList<>();
-        nodes.add(createNode("trainer-0", "trainer", State.READY, "owner", 0));
-        nodes.add(createNode("trainer-1", "trainer", State.READY, "standby", 0));
+        nodes.add(createNode("trainer-0", NodeRole.TRAINER, State.READY, "owner", 0));
+        nodes.add(createNode("trainer-1", NodeRole.TRAINER, State.READY, "standby", 0));
         for (int index = 0; index < 58; index++) {
-            nodes.add(createNode("replica-" + index, "replica", State.READY, "serving", 100));
+            nodes.add(createNode("replica-" + index, NodeRole.REPLICA, State.READY, "serving", 100));
         }
-        nodes.add(createNode("replica-58", "replica", State.READY, "serving", 4200));
-        nodes.add(createNode("replica-59", "replica", State.NOT_READY, "loading", Long.MAX_VALUE));
+        nodes.add(createNode("replica-58", NodeRole.REPLICA, State.READY, "serving", 4200));
+        nodes.add(createNode("replica-59", NodeRole.REPLICA, State.NOT_READY, "loading", Long.MAX_VALUE));
 
         assertThat(StatusTable.formatStatus(new ClusterStatus(nodes), false)).isEqualTo("""
                 61 of 62 nodes are ready. 3 of 4 registered storage nodes are writable. The model has 1,000 rows.
@@ -38,12 +39,12 @@ class StatusTableTest {
 
     @Test
     void omitsTheModelSizeAndStorageWhenOnlyReplicasAnswer() {
-        var status = new ClusterStatus(List.of(createNode("replica-0", "replica", State.READY, "serving", 100)));
+        var status = new ClusterStatus(List.of(createNode("replica-0", NodeRole.REPLICA, State.READY, "serving", 100)));
 
         assertThat(StatusTable.formatStatus(status, false)).startsWith("1 of 1 nodes are ready.\n");
     }
 
-    private static NodeStatus createNode(String name, String role, State state, String shardState, long lagMillis) {
+    private static NodeStatus createNode(String name, NodeRole role, State state, String shardState, long lagMillis) {
         StatusResponse response = StatusResponse.newBuilder()
                 .addShards(ShardStatus.newBuilder()
                         .setState(shardState)
