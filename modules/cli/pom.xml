@@ -71,6 +71,27 @@
         </configuration>
       </plugin>
       <plugin>
+        <groupId>org.codehaus.mojo</groupId>
+        <artifactId>license-maven-plugin</artifactId>
+        <version>2.7.1</version>
+        <configuration>
+          <includedScopes>compile,runtime</includedScopes>
+          <excludedGroups>dev.tuvalu</excludedGroups>
+          <outputDirectory>${project.build.directory}/licenses</outputDirectory>
+          <sortArtifactByName>true</sortArtifactByName>
+          <failOnMissing>true</failOnMissing>
+          <force>true</force>
+        </configuration>
+        <executions>
+          <execution>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>add-third-party</goal>
+            </goals>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
         <artifactId>maven-assembly-plugin</artifactId>
         <version>3.8.0</version>
         <configuration>
