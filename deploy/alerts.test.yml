@@ -158,3 +158,61 @@ tests:
       - expr: *firing
         eval_time: 15m
         exp_samples: []
+
+  - name: each cause of the verdict fires its alert
+    interval: 15s
+    input_series:
+      - { series: 'tuvalu_cluster_unhealthy{instance="a", cause="node_missing"}', values: 1+0x60 }
+      - { series: 'tuvalu_cluster_unhealthy{instance="a", cause="role_unavailable"}', values: 1+0x60 }
+      - { series: 'tuvalu_cluster_unhealthy{instance="a", cause="partition_unavailable"}', values: 1+0x60 }
+      - { series: 'tuvalu_cluster_unhealthy{instance="a", cause="shard_unavailable"}', values: 1+0x60 }
+      - { series: 'tuvalu_cluster_unhealthy{instance="a", cause="ledgers_under_replicated"}', values: 1+0x60 }
+      - { series: 'tuvalu_cluster_unhealthy{instance="a", cause="disk_low"}', values: 1+0x60 }
+      - { series: 'tuvalu_cluster_unhealthy{instance="a", cause="disk_full"}', values: 1+0x60 }
+      - { series: 'tuvalu_cluster_unhealthy{instance="a", cause="table_memory_exhausted"}', values: 1+0x60 }
+      - { series: 'tuvalu_cluster_unhealthy{instance="a", cause="settings_differ"}', values: 1+0x60 }
+      # A node that is cut off from the controllers suppresses nothing.
+      - { series: 'tuvalu_cluster_unhealthy{instance="b", cause="node_missing"}', values: NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="TuvaluNodeMissing", alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - { labels: "{}", value: 1 }
+      - expr: *firing
+        eval_time: 15m
+        exp_samples:
+          - { labels: '{alertname="TuvaluNodeMissing"}', value: 1 }
+          - { labels: '{alertname="TuvaluRoleUnavailable"}', value: 1 }
+          - { labels: '{alertname="TuvaluRecoveryStuck"}', value: 2 }
+          - { labels: '{alertname="TuvaluLedgersUnderReplicated"}', value: 1 }
+          - { labels: '{alertname="TuvaluDiskLow"}', value: 1 }
+          - { labels: '{alertname="TuvaluDiskFull"}', value: 1 }
+          - { labels: '{alertname="TuvaluTableMemoryExhausted"}', value: 1 }
+          - { labels: '{alertname="TuvaluSettingsDiffer"}', value: 1 }
+
+  - name: a restart, a short repair and a rolling change of settings fire nothing
+    interval: 15s
+    input_series:
+      - { series: 'tuvalu_cluster_unhealthy{instance="a", cause="node_missing"}', values: 0+0x56 1+0x3 }
+      - { series: 'tuvalu_cluster_unhealthy{instance="a", cause="shard_unavailable"}', values: 0+0x56 1+0x3 }
+      - { series: 'tuvalu_cluster_unhealthy{instance="a", cause="ledgers_under_replicated"}', values: 0+0x44 1+0x15 }
+      - { series: 'tuvalu_cluster_unhealthy{instance="a", cause="settings_differ"}', values: 0+0x19 1+0x40 }
+      - { series: 'tuvalu_cluster_unhealthy{instance="a", cause="disk_full"}', values: 0+0x60 }
+      - { series: 'tuvalu_storage_free_bytes{instance="a", storage_node="s"}', values: 1000000-10x60 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 15m
+        exp_samples: []
+
+  - name: one lost storage node of five, and a disk that fills
+    interval: 15s
+    input_series:
+      - { series: 'tuvalu_storage_nodes{instance="a", state="writable"}', values: 4+0x80 }
+      - { series: 'tuvalu_storage_nodes{instance="a", state="missing"}', values: 1+0x80 }
+      - { series: 'tuvalu_storage_free_bytes{instance="a", storage_node="s"}', values: 2000-10x80 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{alertname="TuvaluStorageNodeMissing"}', value: 1 }
+          - { labels: '{alertname="TuvaluDiskFilling"}', value: 1 }

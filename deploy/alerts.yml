@@ -31,8 +31,82 @@ groups:
           summary: No controller is acting, so a failed node would not be replaced
           runbook: Coordinator quorum loss
 
+  # These follow the cluster's verdict. "tuvalu status" and the status page name the nodes, logs or settings.
+  - name: tuvalu-verdict
+    rules:
+      - alert: TuvaluNodeMissing
+        expr: max by (job) (tuvalu_cluster_unhealthy{cause="node_missing"} == 1)
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: A node is missing, and has been neither drained nor removed
+          runbook: Lost, paused or cut-off nodes
+      - alert: TuvaluRoleUnavailable
+        expr: max by (job) (tuvalu_cluster_unhealthy{cause="role_unavailable"} == 1)
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: The cluster has no ingest node, no trainer or no ready replica
+          runbook: Lost, paused or cut-off nodes
+      - alert: TuvaluRecoveryStuck
+        expr: max by (job, cause) (tuvalu_cluster_unhealthy{cause=~"partition_unavailable|shard_unavailable"} == 1)
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "A log has no writer: {{ $labels.cause }}"
+          runbook: Stuck recovery
+      - alert: TuvaluLedgersUnderReplicated
+        expr: max by (job) (tuvalu_cluster_unhealthy{cause="ledgers_under_replicated"} == 1)
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: Ledgers still wait for their third copy
+          runbook: Storage node
+      - alert: TuvaluDiskLow
+        expr: max by (job) (tuvalu_cluster_unhealthy{cause="disk_low"} == 1)
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: A storage node has less than four times storage.min_free_space
+          runbook: Full disk
+      - alert: TuvaluDiskFull
+        expr: max by (job) (tuvalu_cluster_unhealthy{cause="disk_full"} == 1)
+        labels: { severity: critical }
+        annotations:
+          summary: Events are refused for lack of disk space
+          runbook: Full disk
+      - alert: TuvaluTableMemoryExhausted
+        expr: max by (job) (tuvalu_cluster_unhealthy{cause="table_memory_exhausted"} == 1)
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: Standbys or serving copies do not fit in table.max_memory
+          runbook: Memory and expiry
+      - alert: TuvaluSettingsDiffer
+        # Longer than a rolling restart.
+        expr: max by (job) (tuvalu_cluster_unhealthy{cause="settings_differ"} == 1)
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: Nodes have a value of a shared setting that is not in effect
+          runbook: Differing settings
+
   - name: tuvalu-storage
     rules:
+      - alert: TuvaluStorageNodeMissing
+        expr: min by (job) (tuvalu_storage_nodes{state="missing"}) > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} storage nodes are missing"
+          runbook: Storage node
+      - alert: TuvaluDiskFilling
+        expr: min by (job, storage_node) (predict_linear(tuvalu_storage_free_bytes[30m], 3600)) < 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "At this rate {{ $labels.storage_node }} becomes read-only within an hour"
+          runbook: Full disk
       - alert: TuvaluStorageWithoutSpare
         expr: max by (job) (tuvalu_storage_nodes{state="writable"}) == 3
         for: 1m

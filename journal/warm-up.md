@@ -60,13 +60,29 @@ classes in the profiles cost nothing measurable.
 - **It cannot predict every branch.** With the warm-up before the join, the first real requests discarded about 140 compiled
   methods. On one core the C2 thread therefore gets a nice value of 10 afterwards. Toggling that every 3 s in one run, 1.4 to
   2.6% of the requests took over 5 ms at the default priority, and 0.1 to 1.5% at the lower one.
-- **`tuvalu up` turns it off**, because its replicas share the machine's cores. The loopback cluster uses neither TLS nor
-  HTTP/JSON, so those paths still start cold.
+- **`tuvalu up` turns it off**, because its replicas share the machine's cores. The loopback cluster used neither TLS nor
+  HTTP/JSON.
 
-## The cost after a power loss of all machines
+## A power loss of all machines
 
-A replica reports no shard until it is warm, which keeps traffic off cold code while warm peers exist. When all replicas
+A replica reported no shard until it was warm, which keeps traffic off cold code while warm peers exist. When all replicas
 restart together, none does. In the history check at `8913874` (five two-core replicas in two serving groups, 1,000
-requests/s), the warm-ups took 25 to 53 s, against 17 to 32 s at the cluster's start. Acknowledgements resumed 14 s after the
-power loss and the Java client's scoring after 45 s, and each shard's `UNAVAILABLE` errors ended within a second of a
-holder's warm-up. Offering a cold copy when no warm one exists was not tried.
+requests/s), the warm-ups took 25 to 53 s. Acknowledgements resumed 14 s after the power loss and scoring after 45 s.
+
+A cold replica now offers its shards as soon as one of them has no other ready holder. Its synthetic requests go on only while
+no real ones arrive. The loopback cluster was replaced by one loopback server that scores from a private table over gRPC and
+HTTP, because the synthetic owner had to follow every change of the protocols between nodes. Real steps warm that path while
+the replica loads; peer reads and the code between the server and the table start cold.
+
+`scripts/benchmarks/power-loss.sh 45`, alternately, on a 32-core machine that other work kept at a load of 24 to 55:
+
+| Version | Shards loaded, s | Scoring resumed, s | First 200 HTTP requests, 45 s later: p50, ms | p99, ms |
+|---|---|---|---|---|
+| 0.1.0 | 13, 14, 17 | 23, 23, 29 | 2.4, 1.7, 2.8 | 11.5, 9.9, 6.2 |
+| Cold replicas serve, and HTTP is warmed up | 13, 15, 19 | 13, 15, 19 | 2.6, 2.9, 3.9 | 7.1, 10.5, 9.8 |
+
+The latencies show no gain from warming HTTP, and the medians are higher. The replicas were not confined to two cores there,
+and the machine's load hides differences of this size.
+
+JDK 25's ahead-of-time cache was not tried. It must be made by the exact JDK build that runs it, so the archive cannot carry
+one, and it stores profiles and not compiled code, so the compilers would still need their CPU time.

@@ -4,8 +4,9 @@ import { createElement, createSvgElement, createSwatch } from "./dom.js";
 import { formatOptional } from "./format.js";
 
 /**
- * @typedef {{label: string, color: string, getValue: (overview: Overview) => number | undefined}} Series
- * @typedef {{id: string, title: string, subtitle: string, formatValue: Formatter, isStacked?: boolean, series: Series[]}} ChartSpec
+ * @typedef {{label: string, color: string, getValue: (overview: Overview) => number | undefined, isLimit?: boolean}} Series a limit
+ * is dashed, does not extend the axis, and is omitted while it has no value
+ * @typedef {{id: string, title: string, subtitle: string, formatValue: Formatter, isStacked?: boolean, absentLabel?: string, series: Series[]}} ChartSpec
  * @typedef {{timeMillis: number, values: (number | undefined)[]}} Point one value per series; undefined is a gap
  * @typedef {{getX: (timeMillis: number) => number, getY: (value: number) => number}} Scale
  */
@@ -13,6 +14,9 @@ import { formatOptional } from "./format.js";
 /** The time axis starts with the shortest window, and takes the next one when the points have filled it. */
 const WINDOWS_SECONDS = [60, 120, 300, 600];
 const MAX_WINDOW_SECONDS = Math.max(...WINDOWS_SECONDS);
+/** The value axis fits this many recent seconds, and older values up to this percentile. It clips the rest. */
+const FITTED_SECONDS = 15;
+const FITTED_PERCENTILE = 0.9;
 const MARGIN_PIXELS = { top: 8, right: 2, bottom: 18, left: 50 };
 
 /** A panel that plots series over time, with their latest values in the legend. */
@@ -47,11 +51,13 @@ export class Chart {
 
   /** @param {Point["values"]} values */
   #drawLegend(values) {
-    const { series, formatValue, isStacked } = this.#spec;
+    const { series, formatValue, isStacked, absentLabel } = this.#spec;
     /** @param {number | undefined} value */
-    const createValue = (value) => createElement("b", {}, formatOptional(value, formatValue));
-    const items = series.map(({ label, color }, index) =>
-      createElement("li", {}, createSwatch(color), label, isStacked ? "" : createValue(values[index])),
+    const createValue = (value) => createElement("b", {}, formatOptional(value, formatValue, absentLabel));
+    const items = series.flatMap(({ label, color, isLimit }, index) =>
+      isLimit && values[index] === undefined
+        ? []
+        : createElement("li", {}, createSwatch(color), label, isStacked ? "" : createValue(values[index])),
     );
     const total = isStacked ? [createElement("li", {}, "total", createValue(stackValues(values).at(-1)))] : [];
     this.#legend.replaceChildren(...total, ...items);
@@ -64,14 +70,14 @@ export class Chart {
     }
     const spanSeconds = (lastPoint.timeMillis - firstPoint.timeMillis) / 1000;
     const windowSeconds = WINDOWS_SECONDS.find((seconds) => seconds >= spanSeconds) ?? MAX_WINDOW_SECONDS;
-    const maxValue = roundUpAxis(Math.max(...this.#points.flatMap(({ values }) => values.map((value) => value ?? 0))));
+    const maxValue = roundUpAxis(this.#computeFittedValue(lastPoint.timeMillis));
     const { top, left } = MARGIN_PIXELS;
     const right = this.#plot.clientWidth - MARGIN_PIXELS.right;
     const bottom = this.#plot.clientHeight - MARGIN_PIXELS.bottom;
     /** @type {Scale} */
     const scale = {
       getX: (timeMillis) => right - ((right - left) * (lastPoint.timeMillis - timeMillis)) / (windowSeconds * 1000),
-      getY: (value) => bottom - ((bottom - top) * value) / maxValue,
+      getY: (value) => bottom - ((bottom - top) * Math.min(value, maxValue)) / maxValue,
     };
     const gridLines = [0, maxValue / 2, maxValue].flatMap((value) => {
       const y = scale.getY(value);
@@ -85,16 +91,32 @@ export class Chart {
       createSvgElement("text", { x: left, y: bottom + 14 }, `${windowSeconds / 60} min ago`),
       createSvgElement("text", { x: right, y: bottom + 14, "text-anchor": "end" }, "now"),
       // In reverse, so that each stacked area covers the lower part of the next one.
-      ...this.#spec.series.map(({ color }, index) => this.#createPath(index, color, scale)).reverse(),
+      ...this.#spec.series
+        .flatMap((series, index) =>
+          series.isLimit && (lastPoint.values[index] ?? 0) > maxValue ? [] : this.#createPath(index, series, scale),
+        )
+        .reverse(),
     );
+  }
+
+  /** @param {number} nowMillis */
+  #computeFittedValue(nowMillis) {
+    /** @param {Point} point */
+    const getPeak = ({ values }) =>
+      Math.max(0, ...values.map((value, index) => (this.#spec.series[index]?.isLimit ? 0 : (value ?? 0))));
+    const recentPeaks = this.#points
+      .filter(({ timeMillis }) => nowMillis - timeMillis <= FITTED_SECONDS * 1000)
+      .map(getPeak);
+    const peaks = this.#points.map(getPeak).toSorted((first, second) => first - second);
+    return Math.max(...recentPeaks, peaks[Math.floor(FITTED_PERCENTILE * (peaks.length - 1))] ?? 0);
   }
 
   /**
    * @param {number} seriesIndex
-   * @param {string} color
+   * @param {Series} series
    * @param {Scale} scale
    */
-  #createPath(seriesIndex, color, { getX, getY }) {
+  #createPath(seriesIndex, { color, isLimit }, { getX, getY }) {
     const { isStacked } = this.#spec;
     const commands = this.#points.map(({ timeMillis, values }, index) => {
       const value = values[seriesIndex];
@@ -112,6 +134,7 @@ export class Chart {
       fill: isStacked ? color : "none",
       stroke: color,
       "stroke-width": isStacked ? 0.5 : 1.75,
+      "stroke-dasharray": isLimit ? "4 4" : "none",
       "stroke-linecap": "round",
       "stroke-linejoin": "round",
     });

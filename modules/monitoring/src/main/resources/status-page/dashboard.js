@@ -10,37 +10,68 @@ const otherCharts = OTHER_CHARTS.map((spec) => new Chart(spec));
 getElement("panels").prepend(freshnessChart.panel);
 getElement("panels").append(...otherCharts.map((chart) => chart.panel));
 
-/** @param {Overview | undefined} overview undefined dims the previous values and leaves a gap in the charts */
+/** @type {{collector: string, receivedMillis: number} | undefined} */
+let latest;
+
+/** @param {Overview} overview */
 export function updateDashboard(overview) {
-  getElement("dashboard").classList.toggle("outdated", overview === undefined);
-  if (overview !== undefined) {
-    getElement("collector").textContent = `Collected by ${overview.collector} at ${new Date().toLocaleTimeString()}`;
-    drawRoles(overview);
-    drawProblems(overview);
-    drawStages(overview);
-    drawLagMap(overview);
-  }
+  latest = { collector: overview.collector, receivedMillis: Date.now() };
+  document.body.classList.remove("outdated");
+  getElement("collector").textContent = `Collected by ${overview.collector} at ${new Date().toLocaleTimeString()}`;
+  const { verdict, reasons } = overview.health;
+  drawVerdict(verdict, `The cluster is ${verdict}`, reasons);
+  drawRoles(overview);
+  drawStages(overview);
+  drawLagMap(overview);
+  addPoints(overview);
+}
+
+/**
+ * Withdraws the verdict, dims the previous values and leaves a gap in the charts.
+ *
+ * @param {string} failure completes a sentence about this page's node
+ */
+export function markOutdated(failure) {
+  document.body.classList.add("outdated");
+  const dataAge = latest && `Data is ${Math.round((Date.now() - latest.receivedMillis) / 1000)} s old`;
+  getElement("collector").textContent = dataAge ?? "";
+  const message = `${latest?.collector ?? "This node"} ${failure}. Every ingest node, trainer and replica serves this page.`;
+  drawVerdict("unknown", dataAge ?? "No data", [{ severity: "unknown", message }]);
+  addPoints(undefined);
+}
+
+/** @param {Overview | undefined} overview */
+function addPoints(overview) {
   for (const chart of [freshnessChart, ...otherCharts]) {
     chart.addPoint(performance.now(), overview);
   }
 }
 
-/** @param {Overview} overview */
-function drawRoles({ roles }) {
-  getElement("roles").replaceChildren(
-    ...roles.map(({ role, ready_count: readyCount, node_count: nodeCount }) =>
-      createBadge(`${role} ${readyCount}/${nodeCount}`, readyCount === 0 || readyCount < nodeCount),
-    ),
+/**
+ * @param {string} verdict
+ * @param {string} title
+ * @param {{severity: string, message: string}[]} reasons
+ */
+function drawVerdict(verdict, title, reasons) {
+  document.title = `Tuvalu: ${verdict}`;
+  Object.assign(getElement("verdict"), { className: verdict, hidden: false });
+  getElement("verdict-title").textContent = title;
+  getElement("reasons").replaceChildren(
+    ...reasons.map(({ severity, message }) => createElement("li", { className: severity }, message)),
   );
 }
 
 /** @param {Overview} overview */
-function drawProblems({ problems, problem_count: problemCount }) {
-  const labels = problems.map(({ name, state }) => `${name}: ${state}`);
-  if (problemCount > problems.length) {
-    labels.push(`and ${problemCount - problems.length} more`);
-  }
-  getElement("problems").replaceChildren(...labels.map((label) => createBadge(label, true)));
+function drawRoles({ roles }) {
+  getElement("roles").replaceChildren(
+    ...roles.map(({ role, ready_count: readyCount, node_count: nodeCount, unhealthy_count: unhealthyCount }) =>
+      createElement(
+        "li",
+        { className: readyCount === 0 || unhealthyCount > 0 ? "unhealthy" : "" },
+        `${role} ${readyCount}/${nodeCount}`,
+      ),
+    ),
+  );
 }
 
 /** @param {Overview} overview */
@@ -53,12 +84,4 @@ function drawStages({ activity }) {
     return createElement("tr", {}, createElement("td", {}, createSwatch(color), stage), ...cells);
   });
   getElement("stages").replaceChildren(...rows);
-}
-
-/**
- * @param {string} label
- * @param {boolean} isDegraded
- */
-function createBadge(label, isDegraded) {
-  return createElement("li", { className: isDegraded ? "degraded" : "" }, label);
 }

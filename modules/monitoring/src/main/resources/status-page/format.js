@@ -28,7 +28,8 @@ export function formatBytes(bytes) {
 /**
  * @param {number | undefined} value
  * @param {Formatter} formatValue
+ * @param {string} absentLabel
  */
-export function formatOptional(value, formatValue) {
-  return value === undefined ? "–" : formatValue(value);
+export function formatOptional(value, formatValue, absentLabel = "–") {
+  return value === undefined ? absentLabel : formatValue(value);
 }

@@ -6,45 +6,58 @@ import { formatMillis } from "./format.js";
 const DELAYED_MILLIS = 1000;
 const LATE_MILLIS = 5000;
 /** With more shards, a replica's cells need the page's full width. */
-const MAX_NARROW_SHARDS = 40;
+const MAX_NARROW_SHARDS = 16;
+/** The shard numbers that fit into a row. */
+const MAX_LABELS = 32;
 const NAME_ORDER = new Intl.Collator("en", { numeric: true });
 
 /** @param {Overview} overview */
 export function drawLagMap({ replicas, roles, shard_count: denseShard }) {
   const replicaCount = roles.find(({ role }) => role === "replica")?.node_count ?? 0;
   const selection = replicas.length < replicaCount ? `the ${replicas.length} worst of ${replicaCount} replicas; ` : "";
-  getElement("lag-caption").textContent = `${selection}shards 0 to ${denseShard - 1}, then the dense network`;
+  getElement("lag-caption").textContent = `${selection}shards 0 to ${denseShard - 1}, then the dense network (D)`;
 
   const map = getElement("lag-map");
-  map.classList.toggle("many-shards", denseShard > MAX_NARROW_SHARDS);
+  const hasManyShards = denseShard > MAX_NARROW_SHARDS;
+  map.classList.toggle("many-shards", hasManyShards);
   map.style.setProperty("--shard-count", String(denseShard + 1));
+  const labelStep = 2 ** Math.ceil(Math.log2(Math.max(1, denseShard / MAX_LABELS)));
   map.replaceChildren(
     ...replicas
       .toSorted((first, second) => NAME_ORDER.compare(first.name, second.name))
-      .map((replica) => createRow(replica, denseShard)),
+      .map((replica) => createRow(replica, denseShard, labelStep)),
   );
 }
 
 /**
  * @param {ReplicaLag} replica
  * @param {number} denseShard
+ * @param {number} labelStep the distance between the cells that show their shard's number
  */
-function createRow({ name, shards, states, lags_ms: lagsMillis }, denseShard) {
+function createRow({ name, state: nodeState, shards, states, lags_ms: lagsMillis }, denseShard, labelStep) {
   const cells = shards.map((shard, index) => {
     const [state = "", lagMillis = 0] = [states[index], lagsMillis[index]];
     const shardName = shard === denseShard ? "dense network" : `shard ${shard}`;
-    const cell = createElement("span", {
-      className: classifyCopy(state, lagMillis),
-      title: `${name}, ${shardName}: ${state}, lag ${formatMillis(lagMillis)}`,
-    });
+    const label = shard === denseShard ? "D" : String(shard);
+    const cell = createElement(
+      "span",
+      {
+        className: classifyCopy(state, lagMillis),
+        title: `${name}, ${shardName}: ${state}, lag ${formatMillis(lagMillis)}`,
+      },
+      shard % labelStep === 0 || shard === denseShard ? label : "",
+    );
     cell.style.gridColumn = String(shard + 1);
     return cell;
   });
+  const isAbsent = nodeState === "missing" || nodeState === "unreachable";
   return createElement(
     "div",
     { className: "replica" },
     createElement("span", { title: name }, name),
-    createElement("span", { className: "copies" }, ...cells),
+    isAbsent
+      ? createElement("span", { className: "absent" }, nodeState)
+      : createElement("span", { className: "copies" }, ...cells),
     createElement("span", {}, cells.length === 0 ? "no data" : formatMillis(Math.max(...lagsMillis))),
   );
 }

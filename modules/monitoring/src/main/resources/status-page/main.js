@@ -1,11 +1,11 @@
 // Takes the API token from the form or the URL fragment, and polls the overview. The token is stored nowhere, and
 // leaves the page only in the Authorization header.
 
-import { updateDashboard } from "./dashboard.js";
+import { markOutdated, updateDashboard } from "./dashboard.js";
 import { getElement } from "./dom.js";
-import { fetchOverview } from "./overview.js";
+import { fetchOverview, HttpStatusError } from "./overview.js";
 
-const RETRY_DELAY_MILLIS = 2000;
+const RETRY_DELAY_MILLIS = 1000;
 const FRAGMENT_PREFIX = "#token=";
 
 const tokenInput = /** @type {HTMLInputElement} */ (getElement("token"));
@@ -45,6 +45,8 @@ async function pollOverviews(token) {
   isPolling = false;
   getElement("login").hidden = false;
   getElement("dashboard").hidden = true;
+  getElement("verdict").hidden = true;
+  getElement("roles").replaceChildren();
   showError("This is not the cluster's API token.");
 }
 
@@ -57,8 +59,8 @@ async function refreshPage(token) {
   try {
     overview = await fetchOverview(token);
   } catch (error) {
-    showError(`This node does not answer (${error}). Retrying; any other node serves the same page.`);
-    updateDashboard(undefined);
+    showError("");
+    markOutdated(error instanceof HttpStatusError ? `responds with ${error.message}` : "does not respond");
     return RETRY_DELAY_MILLIS;
   }
   if (overview === null) {

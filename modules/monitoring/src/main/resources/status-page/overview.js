@@ -2,7 +2,8 @@
  * The response of GET /v1/overview. overview.proto documents the fields.
  *
  * @typedef {{mean_ms: number, p50_ms: number, p99_ms: number}} Latency
- * @typedef {{name: string, shards: number[], states: string[], lags_ms: number[]}} ReplicaLag
+ * @typedef {{name: string, state: string, shards: number[], states: string[], lags_ms: number[]}} ReplicaLag
+ * @typedef {{cause: string, severity: string, message: string}} Reason
  *
  * @typedef {object} Activity
  * @property {Partial<Record<string, number>>} rates
@@ -13,13 +14,13 @@
  * @typedef {object} Overview
  * @property {string} collector
  * @property {number} refresh_interval_ms
- * @property {{role: string, ready_count: number, node_count: number}[]} roles
- * @property {{name: string, state: string}[]} problems
- * @property {number} problem_count
+ * @property {{role: string, ready_count: number, node_count: number, unhealthy_count: number}[]} roles
+ * @property {{verdict: string, reasons: Reason[], row_count?: number}} health
  * @property {Activity} activity
  * @property {number} [age_ms]
- * @property {number} row_count
- * @property {number} backlog_bytes
+ * @property {number} [training_delay_ms]
+ * @property {number} [row_capacity]
+ * @property {number} [backlog_bytes]
  * @property {Partial<Record<string, number>>} memory_bytes
  * @property {number} shard_count
  * @property {ReplicaLag[]} replicas
@@ -27,6 +28,8 @@
 
 const REQUEST_TIMEOUT_MILLIS = 5000;
 const PRINTABLE_ASCII = /^[ -~]+$/;
+
+export class HttpStatusError extends Error {}
 
 /**
  * @param {string} token
@@ -47,7 +50,7 @@ export async function fetchOverview(token) {
     return null;
   }
   if (!response.ok) {
-    throw new Error(`HTTP status ${response.status}`);
+    throw new HttpStatusError(`HTTP status ${response.status}`);
   }
   return response.json();
 }

@@ -8,10 +8,12 @@ const BLUE = "#3d7fdb";
 const ORANGE = "#e8802a";
 const GREEN = "#2fa37a";
 const RED = "#d6454f";
+const BROWN = "#a67c5b";
+const GRAY = "#8f99a8";
 
 /** The freshness stages in the order that an event passes them, with their colors. */
 export const STAGE_COLORS = {
-  log: "#8f99a8",
+  log: GRAY,
   worker: "#8cc0ee",
   pull: BLUE,
   compute: "#9a72d6",
@@ -22,16 +24,22 @@ export const STAGE_COLORS = {
   apply: RED,
 };
 
-/** @type {Series[]} Freshness starts at the acknowledgement, which ends the log stage. */
-const FRESHNESS_SERIES = Object.entries(STAGE_COLORS)
-  .filter(([stage]) => stage !== "log")
-  .map(([stage, color]) => createSeries(stage, color, ({ activity }) => activity.latencies[stage]?.mean_ms));
+/** Freshness starts at the acknowledgement, which ends the log stage. */
+const FRESHNESS_STAGES = Object.entries(STAGE_COLORS).filter(([stage]) => stage !== "log");
+
+/** @type {Series[]} */
+const FRESHNESS_SERIES = [
+  ...FRESHNESS_STAGES.map(([stage, color]) =>
+    createSeries(stage, color, (overview) => getStageMillis(overview, stage)),
+  ),
+  createSeries("backlog", BROWN, getBacklogMillis),
+];
 
 /** @type {ChartSpec} */
 export const FRESHNESS_CHART = {
   id: "freshness",
   title: "Freshness",
-  subtitle: "from acknowledgement to replica, as the sum of the stages' means",
+  subtitle: "from acknowledgement to replica: the stages' means, and any wait before them",
   formatValue: formatMillis,
   isStacked: true,
   series: FRESHNESS_SERIES,
@@ -60,6 +68,7 @@ export const OTHER_CHARTS = [
     id: "backlog",
     title: "Backlog",
     subtitle: "acknowledged but not trained",
+    absentLabel: "unknown",
     formatValue: formatBytes,
     series: [createSeries("all partitions", ORANGE, (overview) => overview.backlog_bytes)],
   },
@@ -87,18 +96,23 @@ export const OTHER_CHARTS = [
     id: "rows",
     title: "Rows",
     subtitle: "each counted once",
+    absentLabel: "unknown",
     formatValue: formatNumber,
-    series: [createSeries("all shards", BLUE, (overview) => overview.row_count)],
+    series: [
+      createSeries("all shards", BLUE, (overview) => overview.health.row_count),
+      createLimit("capacity", (overview) => overview.row_capacity),
+    ],
   },
   {
     id: "memory",
     title: "Memory",
-    subtitle: "largest node",
+    subtitle: "largest tables and process",
     formatValue: formatBytes,
     series: [
-      createSeries("replica tables", BLUE, (overview) => overview.memory_bytes.replica_tables),
-      createSeries("trainer tables", GREEN, (overview) => overview.memory_bytes.trainer_tables),
-      createSeries("resident", ORANGE, (overview) => overview.memory_bytes.resident),
+      createSeries("replica", BLUE, (overview) => overview.memory_bytes.replica_tables),
+      createSeries("trainer", GREEN, (overview) => overview.memory_bytes.trainer_tables),
+      createSeries("process", ORANGE, (overview) => overview.memory_bytes.resident),
+      createLimit("limit", (overview) => overview.memory_bytes.table_limit),
     ],
   },
   {
@@ -125,4 +139,33 @@ export const OTHER_CHARTS = [
  */
 function createSeries(label, color, getValue) {
   return { label, color, getValue };
+}
+
+/**
+ * @param {string} label
+ * @param {(overview: Overview) => number | undefined} getValue
+ * @returns {Series}
+ */
+function createLimit(label, getValue) {
+  return { label, color: GRAY, getValue, isLimit: true };
+}
+
+/**
+ * A stage that measures nothing while training is delayed counts as 0, so that the delay is still plotted.
+ *
+ * @param {Overview} overview
+ * @param {string} stage
+ */
+function getStageMillis({ activity, training_delay_ms: delayMillis }, stage) {
+  return activity.latencies[stage]?.mean_ms ?? (delayMillis ? 0 : undefined);
+}
+
+/**
+ * Returns the part of the proved delay that no stage explains: the wait in the event log.
+ *
+ * @param {Overview} overview
+ */
+function getBacklogMillis(overview) {
+  const stageMillis = FRESHNESS_STAGES.reduce((sum, [stage]) => sum + (getStageMillis(overview, stage) ?? 0), 0);
+  return overview.training_delay_ms === undefined ? undefined : Math.max(0, overview.training_delay_ms - stageMillis);
 }

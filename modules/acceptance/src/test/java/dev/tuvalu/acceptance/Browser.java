@@ -15,6 +15,7 @@ import java.util.logging.Level;
 import java.util.stream.Stream;
 import org.assertj.core.api.ListAssert;
 import org.openqa.selenium.By;
+import org.openqa.selenium.Dimension;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.OutputType;
 import org.openqa.selenium.chrome.ChromeDriver;
@@ -56,6 +57,10 @@ final class Browser implements AutoCloseable {
 
     void openPage(String url) {
         driver.get(url);
+    }
+
+    void resizeWindow(int widthPixels) {
+        driver.manage().window().setSize(new Dimension(widthPixels, 1400));
     }
 
     void submitText(String selector, String text) {

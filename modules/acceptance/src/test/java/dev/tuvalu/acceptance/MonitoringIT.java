@@ -9,7 +9,9 @@ import static org.awaitility.Awaitility.await;
 import dev.tuvalu.client.EventBatchBuilder;
 import dev.tuvalu.client.ScoreRequestBuilder;
 import dev.tuvalu.client.TuvaluClient;
+import dev.tuvalu.core.data.EnumNames;
 import dev.tuvalu.core.runtime.FreshnessStage;
+import dev.tuvalu.monitoring.HealthCause;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -22,6 +24,7 @@ import java.util.UUID;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.assertj.core.api.ListAssert;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AutoClose;
@@ -77,6 +80,15 @@ class MonitoringIT {
     }
 
     @Test
+    void documentsEveryCauseAndAlert() throws IOException {
+        assertThat(findMatches("(?m)^\\| `(\\w+)`", readFile("docs/monitoring.md")))
+                .containsAll(Stream.of(HealthCause.values())
+                        .map(EnumNames::formatName)
+                        .toList())
+                .containsAll(findMatches("alert: (\\w+)", readFile("deploy/alerts.yml")));
+    }
+
+    @Test
     void runbookHasTheSectionOfEveryAlert() throws IOException {
         assertThat(findMatches("(?m)^#+ (.+)", readFile("docs/runbook.md")))
                 .containsAll(findMatches("runbook: (.+)", readFile("deploy/alerts.yml")));
@@ -104,7 +116,9 @@ class MonitoringIT {
                         texts -> texts.isNotEmpty().allMatch(text -> text.matches(".*[1-9].*")));
                 browser.awaitTexts("#" + chart + " path[d^=M]", ListAssert::isNotEmpty);
             }
-            browser.awaitTexts("#lag-map .fresh", texts -> texts.hasSize(2 * 3));
+            browser.awaitTexts("#lag-map .fresh", texts -> texts.containsExactly("0", "1", "D", "0", "1", "D"));
+            browser.awaitTexts(
+                    "#verdict", texts -> texts.singleElement().asString().contains("The cluster is healthy"));
             browser.saveScreenshot("status-page");
             assertThat(browser.takeErrors()).isEmpty();
         }
@@ -120,21 +134,6 @@ class MonitoringIT {
                     [location.href, localStorage, sessionStorage, document.cookie, document.documentElement.outerHTML,
                      performance.getEntriesByType("resource")]""");
             assertThat(pageState).contains("/v1/overview").doesNotContain(getApiToken());
-        }
-    }
-
-    @Test
-    void pageNamesPausedReplicaUntilItResumes() throws IOException {
-        try (var browser = new Browser()) {
-            browser.openPage(cluster.getNode("trainer-0").url() + "/#token=" + getApiToken());
-            browser.awaitTexts("#roles li", texts -> texts.contains("replica 2/2"));
-            cluster.pauseNode("replica-1");
-            try {
-                browser.awaitTexts("#problems li", texts -> texts.contains("replica-1: missing"));
-            } finally {
-                cluster.resumeNode("replica-1");
-            }
-            browser.awaitTexts("#problems li", ListAssert::isEmpty);
         }
     }
 

@@ -72,7 +72,7 @@ class StatusPageIT {
         }
         browser.saveScreenshot("status-page-60-replicas");
         assertThat(Double.parseDouble(browser.evaluateAsJson("document.getElementById('lag-map').offsetHeight")))
-                .isLessThan(400);
+                .isLessThan(600);
     }
 
     @Test
@@ -92,7 +92,7 @@ class StatusPageIT {
         overview = formatOverview(name, 1, List.of(formatReplica(name, "serving", 1)));
 
         browser.awaitTexts(
-                "#collector, #problems li, .replica", texts -> texts.hasSize(3).allMatch(text -> text.contains(name)));
+                "#collector, #reasons li, .replica", texts -> texts.hasSize(3).allMatch(text -> text.contains(name)));
         assertThat(browser.evaluateAsJson("document.images.length")).isEqualTo("0");
     }
 
@@ -100,15 +100,35 @@ class StatusPageIT {
     void marksValuesAsOutdatedWhileTheNodeFailsAndThenRecovers() {
         String healthyOverview = formatOverview("replica-0", 1, List.of(formatReplica("replica-0", "serving", 1)));
         overview = healthyOverview;
-        browser.awaitTexts("#dashboard:not(.outdated)", ListAssert::isNotEmpty);
+        browser.awaitTexts("body:not(.outdated) #dashboard", ListAssert::isNotEmpty);
 
         overview = "";
         browser.awaitTexts(
-                "#error, #dashboard.outdated",
-                texts -> texts.hasSize(2).first().asString().contains("503"));
+                ".outdated #verdict", texts -> texts.singleElement().asString().contains("s old", "503"));
 
         overview = healthyOverview;
-        browser.awaitTexts("#error, #dashboard.outdated", ListAssert::isEmpty);
+        browser.awaitTexts(".outdated", ListAssert::isEmpty);
+    }
+
+    @Test
+    void spikeStopsScalingItsChartAndNoValueMovesThePanels() throws IOException {
+        String template = formatOverview("replica-0", 1, List.of(formatReplica("replica-0", "serving", 1)));
+        String getPositions = "[...document.querySelectorAll('#panels svg')].map(plot => plot.getBoundingClientRect())";
+        browser.resizeWindow(1280);
+        overview = template.replace("\"backlog_bytes\": 0", "\"backlog_bytes\": 100");
+        browser.awaitTexts("#backlog text", texts -> texts.contains("100 B"));
+        String positions = browser.evaluateAsJson(getPositions);
+
+        overview = template.replace("\"backlog_bytes\": 0", "\"backlog_bytes\": 8000000000")
+                .replace(
+                        "\"memory_bytes\": {}",
+                        "\"memory_bytes\": {\"replica_tables\": 123e6, \"trainer_tables\": 123e6, \"resident\": 123e6, \"table_limit\": 123e6}");
+        browser.awaitTexts("#backlog text", texts -> texts.contains("8 GB"));
+        assertThat(browser.evaluateAsJson(getPositions)).isEqualTo(positions);
+        browser.saveScreenshot("status-page-1280");
+
+        overview = template.replace("\"backlog_bytes\": 0", "\"backlog_bytes\": 100");
+        browser.awaitTexts("#backlog text", texts -> texts.contains("100 B"));
     }
 
     private void handleRequest(HttpExchange exchange) throws IOException {
@@ -125,7 +145,7 @@ class StatusPageIT {
     }
 
     private static String formatReplica(String name, String state, long lagMillis) {
-        return "{\"name\": \"%s\", \"shards\": %s, \"states\": %s, \"lags_ms\": %s}"
+        return "{\"name\": \"%s\", \"state\": \"ready\", \"shards\": %s, \"states\": %s, \"lags_ms\": %s}"
                 .formatted(
                         name,
                         IntStream.rangeClosed(0, SHARD_COUNT).boxed().toList(),
@@ -137,8 +157,8 @@ class StatusPageIT {
         return """
                 {"collector": "%1$s", "refresh_interval_ms": 100,
                  "roles": [{"role": "replica", "ready_count": %2$d, "node_count": %3$d}],
-                 "problems": [{"name": "%1$s", "state": "not ready"}], "problem_count": 1,
-                 "activity": {"rates": {}, "latencies": {}}, "row_count": 0, "backlog_bytes": 0, "memory_bytes": {},
+                 "health": {"verdict": "degraded", "reasons": [{"severity": "degraded", "message": "Not ready: %1$s"}]},
+                 "activity": {"rates": {}, "latencies": {}}, "backlog_bytes": 0, "memory_bytes": {},
                  "shard_count": %4$d, "replicas": %5$s}
                 """.formatted(unreadyNode, replicaCount - 1, replicaCount, SHARD_COUNT, replicas);
     }

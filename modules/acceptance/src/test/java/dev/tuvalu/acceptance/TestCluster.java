@@ -82,8 +82,7 @@ public final class TestCluster implements AutoCloseable {
 
     public TuvaluClient connectClient() throws IOException {
         ClusterEndpoint endpoint = getLocalCluster().getEndpoint();
-        return TuvaluClient.connect(
-                endpoint.seedUrls(), endpoint.createSettingsBuilder().build());
+        return TuvaluClient.connect(endpoint.seedUrls(), endpoint.createCommandSettings());
     }
 
     public NodeClient connectNode(String name) throws IOException {
@@ -112,6 +111,11 @@ public final class TestCluster implements AutoCloseable {
     public void killNode(String name) throws IOException {
         LocalNode node = signalNode(name, "KILL");
         await().atMost(EXIT_TIMEOUT).until(() -> !node.isRunning());
+    }
+
+    /** Sends SIGTERM, as a supervisor does, and returns at once. */
+    public void terminateNode(String name) throws IOException {
+        signalNode(name, "TERM");
     }
 
     public void pauseNode(String name) throws IOException {

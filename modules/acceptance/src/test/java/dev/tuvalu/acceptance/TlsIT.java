@@ -42,7 +42,7 @@ class TlsIT {
             CommandResult status =
                     CommandResult.runTuvalu("status", url, apiToken, "--ca-certificate", directory.resolve("node.pem"));
             status.assertSuccess();
-            assertThat(status.output()).contains("4 of 4 registered storage nodes are writable");
+            assertThat(status.output()).contains("4 of 4 storage nodes are writable");
             CommandResult.runTuvalu("status", url, apiToken).assertFailure("certification path");
         }
     }

@@ -7,14 +7,16 @@ import com.google.common.net.HostAndPort;
 import com.typesafe.config.Config;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
-import dev.tuvalu.api.v1.Topology;
+import dev.tuvalu.api.v1.ClusterHealth;
 import dev.tuvalu.cli.local.ClusterEndpoint;
 import dev.tuvalu.cli.local.LocalCluster;
 import dev.tuvalu.cli.local.LocalNode;
+import dev.tuvalu.cli.local.NodeProbe;
 import dev.tuvalu.cli.local.NodeRole;
 import dev.tuvalu.cli.local.Polling;
-import dev.tuvalu.cli.status.StatusCollector;
 import dev.tuvalu.client.NodeClient;
+import dev.tuvalu.core.data.EnumNames;
+import dev.tuvalu.monitoring.NodeState;
 import dev.tuvalu.storage.StorageClient;
 import java.time.Duration;
 import picocli.CommandLine.Command;
@@ -64,6 +66,7 @@ final class DrainCommand extends Subcommand {
         if (node.hasRole(NodeRole.STORAGE)) {
             drainStorageNode(cluster.loadConfig(), node.toAddress());
         } else {
+            checkAlive(node.isRunning());
             drainByUrl(cluster.getEndpoint(), Strings.nullToEmpty(node.url()));
         }
         cluster.stopNode(name);
@@ -84,13 +87,21 @@ final class DrainCommand extends Subcommand {
     }
 
     private String findUrl(ClusterEndpoint endpoint) {
-        return StatusCollector.fetchTopology(endpoint).getNodesList().stream()
-                .filter(node -> node.getName().equals(name))
-                .map(Topology.Node::getUrl)
-                .findFirst()
-                .orElseThrow(() -> new IllegalArgumentException(
-                        "The cluster has no live node named %s; a storage node is drained with --config"
-                                .formatted(name)));
+        ClusterHealth.Node node =
+                NodeProbe.fetchHealth(endpoint.seedUrls(), endpoint.createCommandSettings()).getNodesList().stream()
+                        .filter(candidate -> candidate.getName().equals(name))
+                        .filter(candidate ->
+                                EnumNames.parseName(NodeRole.class, candidate.getRole()) != NodeRole.STORAGE)
+                        .findFirst()
+                        .orElseThrow(() -> new IllegalArgumentException(
+                                "The cluster has no live node named %s; a storage node is drained with --config"
+                                        .formatted(name)));
+        checkAlive(EnumNames.parseName(NodeState.class, node.getState()) != NodeState.MISSING);
+        return node.getUrl();
+    }
+
+    private void checkAlive(boolean isAlive) {
+        checkArgument(isAlive, "%s is not running; \"tuvalu remove\" makes the cluster forget it", name);
     }
 
     private void awaitDrained(NodeClient client) {

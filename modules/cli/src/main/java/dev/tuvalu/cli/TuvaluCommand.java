@@ -21,6 +21,7 @@ import picocli.CommandLine.ScopeType;
             StartCommand.class,
             NodeCommand.class,
             DrainCommand.class,
+            RemoveCommand.class,
             InitCommand.class,
             ReplayCommand.class,
             EvaluateCommand.class,

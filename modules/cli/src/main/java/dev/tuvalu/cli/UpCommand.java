@@ -1,9 +1,12 @@
 package dev.tuvalu.cli;
 
+import dev.tuvalu.api.v1.ClusterHealth;
 import dev.tuvalu.cli.local.LocalCluster;
 import dev.tuvalu.cli.local.LocalClusterOptions;
 import dev.tuvalu.cli.local.LocalNode;
+import dev.tuvalu.cli.status.HealthSummary;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -28,12 +31,16 @@ final class UpCommand extends Subcommand {
     @Option(names = "--replicas", paramLabel = "N", description = "The number of replicas. Default: 2.")
     private @Nullable Integer replicaCount;
 
+    @Option(names = "--timeout", paramLabel = "SECONDS", description = "Default: ${DEFAULT-VALUE}.")
+    private long timeoutSeconds = LocalCluster.DEFAULT_READY_TIMEOUT.toSeconds();
+
     @Override
     public Integer call() throws IOException {
         var options =
                 new LocalClusterOptions(basePort, trainerCount, replicaCount, config.getFile(), config.getOverrides());
-        LocalCluster cluster = LocalCluster.startCluster(directory.getDirectory(), options);
-        List<LocalNode> nodes = cluster.listNodes();
+        ClusterHealth health = LocalCluster.startCluster(
+                directory.getDirectory(), options, Duration.ofSeconds(timeoutSeconds), getOutput()::println);
+        List<LocalNode> nodes = directory.openCluster().listNodes();
         getOutput().printf("%d nodes are ready.%n", nodes.size());
         for (LocalNode node : nodes) {
             if (node.url() != null) {
@@ -41,6 +48,7 @@ final class UpCommand extends Subcommand {
             }
         }
         getOutput().printf("The API token is in %s.%n", directory.getDirectory().resolve("api-token"));
+        getOutput().println(HealthSummary.fromHealth(health).formatText());
         return ExitCode.OK;
     }
 }

@@ -4,13 +4,17 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.tuvalu.api.v1.AdminGrpc;
 import dev.tuvalu.api.v1.BarrierRequest;
+import dev.tuvalu.api.v1.ClusterHealth;
 import dev.tuvalu.api.v1.DigestRequest;
 import dev.tuvalu.api.v1.DigestResponse;
 import dev.tuvalu.api.v1.DrainRequest;
 import dev.tuvalu.api.v1.DrainResponse;
 import dev.tuvalu.api.v1.ExportShardRequest;
 import dev.tuvalu.api.v1.ExportShardResponse;
+import dev.tuvalu.api.v1.HealthRequest;
 import dev.tuvalu.api.v1.IngestGrpc;
+import dev.tuvalu.api.v1.RemoveNodeRequest;
+import dev.tuvalu.api.v1.RemoveNodeResponse;
 import dev.tuvalu.api.v1.RowsGrpc;
 import dev.tuvalu.api.v1.RowsRequest;
 import dev.tuvalu.api.v1.RowsResponse;
@@ -95,6 +99,17 @@ public final class NodeClient implements NodeCalls {
     @Override
     public CompletableFuture<Topology> getTopology() {
         return startCall(AdminGrpc.getGetTopologyMethod(), TopologyRequest.getDefaultInstance(), readTimeoutNanos);
+    }
+
+    public CompletableFuture<ClusterHealth> getHealth() {
+        return startCall(AdminGrpc.getGetHealthMethod(), HealthRequest.getDefaultInstance(), readTimeoutNanos);
+    }
+
+    public CompletableFuture<RemoveNodeResponse> removeNode(String name) {
+        return startCall(
+                AdminGrpc.getRemoveNodeMethod(),
+                RemoveNodeRequest.newBuilder().setName(name).build(),
+                readTimeoutNanos);
     }
 
     public CompletableFuture<DigestResponse> getDigest(DigestRequest request) {

@@ -50,6 +50,7 @@ public final class MembershipClient {
     private long refusedVersion;
     private volatile long controllerHeardAtNanos;
     private volatile boolean drainRequested;
+    private volatile boolean stopRequested;
 
     /** Creates a client that calls {@code reportSupplier} on the control loop before each heartbeat. */
     public MembershipClient(
@@ -117,8 +118,45 @@ public final class MembershipClient {
         return !view.isMissing(name);
     }
 
-    /** Returns the time since an acting controller last responded, or since the start. */
-    public Duration getControllerResponseAge() {
+    /**
+     * Announces that the process is about to exit and is expected back. A writer's logs move to other nodes. A replica
+     * keeps its share of the shards, as during any short absence.
+     */
+    public void requestStop() {
+        stopRequested = true;
+    }
+
+    /** Returns whether the controller has moved what {@link #requestStop} moves. */
+    public boolean isHandedOver() {
+        ClusterView view = cluster.getView();
+        Member member = view.findMember(self.getName());
+        return member == null
+                || ((member.getStopping() || member.getDraining()) && !view.isWriterOrWorker(self.getName()));
+    }
+
+    /** Returns whether a controller is acting, and another node of this role is staying. */
+    public boolean hasSuccessor() {
+        return getControllerError().isEmpty()
+                && cluster.getView().listMembers(self.getRole()).stream()
+                        .anyMatch(other -> !other.getName().equals(self.getName())
+                                && !other.getDraining()
+                                && !other.getStopping());
+    }
+
+    /** Returns why this node's view may be outdated, or the empty string while an acting controller responds. */
+    public String getControllerError() {
+        if (!cluster.getView().getPlacement().hasRecord()) {
+            return "%s has not received a placement from the coordinators".formatted(self.getName());
+        }
+        // A takeover takes about one failure timeout, and a replica's heartbeats are the least frequent.
+        Duration responseAge = getControllerResponseAge();
+        return responseAge.compareTo(settings.failureTimeout().plus(settings.replicaTimeout())) <= 0
+                ? ""
+                : "No acting controller has responded to %s for %d s, so no failed node is replaced"
+                        .formatted(self.getName(), responseAge.toSeconds());
+    }
+
+    private Duration getControllerResponseAge() {
         return Duration.ofNanos(loop.getNanos() - controllerHeardAtNanos);
     }
 
@@ -166,10 +204,14 @@ public final class MembershipClient {
     }
 
     private void sendHeartbeats() {
+        NodeReport report = reportSupplier.get();
         long silenceNanos = loop.getNanos() - controllerHeardAtNanos;
         HeartbeatRequest request = heartbeat
-                .setMember(self.toBuilder().setDraining(drainRequested).build())
-                .setReport(reportSupplier.get().toBuilder()
+                .setMember(self.toBuilder()
+                        .setDraining(drainRequested || (stopRequested && self.getRole() != Role.REPLICA))
+                        .setStopping(stopRequested && !drainRequested))
+                .setReport(report.toBuilder()
+                        .setReady(report.getReady() && !stopRequested)
                         .putAllSettings(ownSettings)
                         .addAllRemovedMembers(removedMembers))
                 .setDelayNanos(delayMeter.measureDelayNanos())

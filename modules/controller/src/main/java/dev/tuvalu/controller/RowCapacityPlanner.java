@@ -4,6 +4,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import dev.tuvalu.controller.proto.NodeMemory;
+import dev.tuvalu.core.cluster.ClusterView;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.proto.Placement;
 import dev.tuvalu.core.proto.Role;
@@ -45,7 +46,7 @@ final class RowCapacityPlanner {
 
     /** Returns {@code next} with the registered nodes that follow those of {@code previous}, and their row capacity. */
     Plan addRowCapacity(Plan previous, Plan next, List<LiveNode> liveNodes, long nowNanos) {
-        List<NodeMemory> nodes = registry.updateNodes(previous.nodeMemories(), liveNodes, nowNanos);
+        List<NodeMemory> nodes = registry.updateNodes(markRemovedNodes(previous), liveNodes, nowNanos);
         Placement.Builder placement = next.placement().toBuilder();
         List<NodeMemory> trainers = filterByRole(nodes, Role.TRAINER);
         Stream.of(
@@ -123,6 +124,18 @@ final class RowCapacityPlanner {
                 layout.computeRowCapacity(node.getMaxTableBytes() / 100 * CAPACITY_PERCENT / copyCount),
                 "table.max_memory = %d bytes on %s, for %d shards"
                         .formatted(node.getMaxTableBytes(), node.getName(), copyCount));
+    }
+
+    /** A node that the cluster no longer expects counts as drained. */
+    private static List<NodeMemory> markRemovedNodes(Plan plan) {
+        var view = new ClusterView(plan.placement());
+        return plan.nodeMemories().stream()
+                .map(node -> plan.placement().hasRecord()
+                                && view.findMember(node.getName()) == null
+                                && !view.isMissing(node.getName())
+                        ? node.toBuilder().setDraining(true).build()
+                        : node)
+                .toList();
     }
 
     private static List<NodeMemory> filterByRole(List<NodeMemory> nodes, Role role) {

@@ -64,6 +64,8 @@ final class GrpcServices {
                         .addMethod(bindMethod(AdminGrpc.getGetDigestMethod(), operations.digest))
                         .addMethod(bindMethod(AdminGrpc.getExportShardMethod(), operations.export))
                         .addMethod(bindMethod(AdminGrpc.getDrainMethod(), operations.drain))
+                        .addMethod(bindMethod(AdminGrpc.getGetHealthMethod(), operations.health))
+                        .addMethod(bindMethod(AdminGrpc.getRemoveNodeMethod(), operations.remove))
                         .build(),
                 health.getHealthService().bindService(),
                 protectReflection(ProtoReflectionServiceV1.newInstance()),

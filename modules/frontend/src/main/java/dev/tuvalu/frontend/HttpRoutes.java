@@ -6,9 +6,12 @@ import static io.netty.handler.codec.http.HttpMethod.POST;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Map.entry;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.Empty;
 import dev.tuvalu.api.v1.BarrierRequest;
+import dev.tuvalu.api.v1.ClusterHealth;
 import dev.tuvalu.api.v1.DrainRequest;
+import dev.tuvalu.api.v1.HealthRequest;
 import dev.tuvalu.api.v1.StatusRequest;
 import dev.tuvalu.api.v1.TopologyRequest;
 import dev.tuvalu.core.service.AdminService;
@@ -24,6 +27,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.URLConnection;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeSet;
@@ -77,6 +81,13 @@ final class HttpRoutes {
                                 createEmptyDecoder(Empty.getDefaultInstance()),
                                 JsonResponses::writeMessage)),
                 entry(
+                        "/v1/health",
+                        new Call<>(
+                                GET,
+                                operations.health,
+                                createEmptyDecoder(HealthRequest.getDefaultInstance()),
+                                JsonResponses::writeMessage)),
+                entry(
                         "/v1/digest",
                         new Call<>(POST, operations.digest, JsonRequests::readDigest, JsonResponses::writeMessage)),
                 entry(
@@ -86,8 +97,8 @@ final class HttpRoutes {
                                 operations.drain,
                                 createEmptyDecoder(DrainRequest.getDefaultInstance()),
                                 JsonResponses::writeMessage)),
-                entry("/healthz", new Resource(Level.OPEN, false, () -> createHealthResponse(true))),
-                entry("/readyz", new Resource(Level.OPEN, false, () -> createHealthResponse(admin.isReady()))),
+                entry("/healthz", new Resource(Level.OPEN, false, () -> createOkResponse(""))),
+                entry("/readyz", new Resource(Level.OPEN, false, () -> createReadinessResponse(admin))),
                 entry("/metrics", new Resource(Level.OPEN_ON_LOOPBACK, true, () -> scrapeMetrics(metrics))));
     }
 
@@ -127,13 +138,28 @@ final class HttpRoutes {
         return response;
     }
 
-    private static FullHttpResponse createHealthResponse(boolean isHealthy) {
-        return isHealthy
-                ? HttpResponses.createJsonResponse("{\"status\":\"ok\"}\n".getBytes(UTF_8))
+    /**
+     * The status code is about this node alone, so that a load balancer does not remove every node for a fault that no
+     * other would avoid. The path needs no token, so the body has only constants, and no names or messages.
+     */
+    private static FullHttpResponse createReadinessResponse(AdminService admin) {
+        ClusterHealth health = admin.getVerdict();
+        List<String> causes = health.getReasonsList().stream()
+                .map(ClusterHealth.Reason::getCause)
+                .distinct()
+                .toList();
+        return admin.isReady()
+                ? createOkResponse(",\"verdict\":\"%s\",\"causes\":%s"
+                        .formatted(health.getVerdict(), Lists.transform(causes, cause -> '"' + cause + '"')))
                 : HttpResponses.createErrorResponse(
                         HttpResponseStatus.SERVICE_UNAVAILABLE,
                         "UNAVAILABLE",
-                        "The node is not ready; GET /v1/status shows its state");
+                        "The node is not ready, and the cluster is %s: %s; GET /v1/health and /v1/status have the details"
+                                .formatted(health.getVerdict(), causes));
+    }
+
+    private static FullHttpResponse createOkResponse(String furtherFields) {
+        return HttpResponses.createJsonResponse(("{\"status\":\"ok\"" + furtherFields + "}\n").getBytes(UTF_8));
     }
 
     private static FullHttpResponse scrapeMetrics(PrometheusMeterRegistry metrics) {

@@ -9,12 +9,16 @@ import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.Limits;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.BarrierRequest;
+import dev.tuvalu.api.v1.ClusterHealth;
 import dev.tuvalu.api.v1.DigestRequest;
 import dev.tuvalu.api.v1.DigestResponse;
 import dev.tuvalu.api.v1.DrainRequest;
 import dev.tuvalu.api.v1.DrainResponse;
 import dev.tuvalu.api.v1.ExportShardRequest;
 import dev.tuvalu.api.v1.ExportShardResponse;
+import dev.tuvalu.api.v1.HealthRequest;
+import dev.tuvalu.api.v1.RemoveNodeRequest;
+import dev.tuvalu.api.v1.RemoveNodeResponse;
 import dev.tuvalu.api.v1.RowsRequest;
 import dev.tuvalu.api.v1.RowsResponse;
 import dev.tuvalu.api.v1.ScoreBatchRequest;
@@ -48,6 +52,8 @@ final class Operations {
     final Operation<DigestRequest, DigestResponse> digest;
     final Operation<ExportShardRequest, ExportShardResponse> export;
     final Operation<DrainRequest, DrainResponse> drain;
+    final Operation<HealthRequest, ClusterHealth> health;
+    final Operation<RemoveNodeRequest, RemoveNodeResponse> remove;
 
     /** Covers the status or the topology of a large cluster. */
     private static final int ADMIN_RESPONSE_BYTES = 64 << 10;
@@ -124,6 +130,12 @@ final class Operations {
         topology = createAdminOperation("topology", _ -> completedFuture(admin.getTopology()));
         overview = createAdminOperation("overview", _ -> admin.getOverview());
         drain = createAdminOperation("drain", _ -> completedFuture(admin.drainNode()));
+        health = createAdminOperation("health", _ -> admin.collectHealth());
+        remove = createAdminOperation(
+                "remove",
+                request -> completedFuture(RemoveNodeResponse.newBuilder()
+                        .setRemoved(admin.removeNode(request.getName()))
+                        .build()));
         digest = createAdminOperation("digest", request -> {
             validator.validateDigest(request);
             return admin.getDigest(request);

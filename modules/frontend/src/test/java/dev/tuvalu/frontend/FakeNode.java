@@ -1,7 +1,10 @@
 package dev.tuvalu.frontend;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.typesafe.config.ConfigFactory;
 import dev.tuvalu.api.Token;
+import dev.tuvalu.api.v1.ClusterHealth;
 import dev.tuvalu.api.v1.DigestRequest;
 import dev.tuvalu.api.v1.DigestResponse;
 import dev.tuvalu.api.v1.DrainResponse;
@@ -117,6 +120,21 @@ final class FakeNode implements AdminService, IngestService, ScoringService, Row
     @Override
     public CompletableFuture<ExportShardResponse> exportShard(ExportShardRequest request) {
         return recordRequest(request, ExportShardResponse.getDefaultInstance());
+    }
+
+    @Override
+    public ClusterHealth getVerdict() {
+        return ClusterHealth.newBuilder()
+                .setVerdict("degraded")
+                .addReasons(ClusterHealth.Reason.newBuilder()
+                        .setCause("node_missing")
+                        .setMessage("Missing: trainer-7"))
+                .build();
+    }
+
+    @Override
+    public CompletableFuture<ClusterHealth> collectHealth() {
+        return completedFuture(getVerdict());
     }
 
     @Override

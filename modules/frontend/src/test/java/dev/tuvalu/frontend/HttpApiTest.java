@@ -241,6 +241,14 @@ class HttpApiTest {
     }
 
     @Test
+    void readinessNamesTheCausesAndOnlyHealthNamesTheNodes() throws Exception {
+        assertJson(fixture.getPath("/readyz"), "{'status': 'ok', 'verdict': 'degraded', 'causes': ['node_missing']}");
+        assertThat(fixture.getPath("/v1/health").body()).contains("trainer-7");
+        assertThat(fixture.sendRequest(fixture.createRequest("/v1/health")).statusCode())
+                .isEqualTo(401);
+    }
+
+    @Test
     void returnsJsonErrorsForUnknownPathAndMethod() throws Exception {
         assertError(fixture.getPath("/v1/event"), 404, "NOT_FOUND", "path: '/v1/event' is not one of");
         assertError(fixture.getPath("/missing.js"), 404, "NOT_FOUND", "path:");

@@ -128,6 +128,10 @@ public final class IngestNode implements IngestService {
                 .reduce(0, Math::max);
         return NodeReport.newBuilder()
                 .setReady(isReady())
+                .addAllWriters(partitions.stream()
+                        .filter(partition -> partition.getProgress().state() != State.UNASSIGNED)
+                        .map(Partition::describeWriter)
+                        .toList())
                 .addAllUnreachableNodes(reachability.listUnreachableNodes())
                 .setStorageStallMillis(TimeUnit.NANOSECONDS.toMillis(stallNanos))
                 .build();

@@ -6,6 +6,7 @@ import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.proto.EventMessage;
 import dev.tuvalu.core.proto.EventRequest;
 import dev.tuvalu.core.proto.StoredBatch;
+import dev.tuvalu.core.proto.WriterState;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.MessageStream;
 import dev.tuvalu.core.runtime.Scope;
@@ -52,8 +53,8 @@ final class Partition {
     private final EventLoop loop;
     private final EventServer eventServer;
     private long epoch;
-    /** The latest failure since the last commit, as a suffix for error messages. */
-    private String takeoverError = "";
+    /** The latest failure since the last commit, or the empty string. */
+    private volatile String takeoverError = "";
 
     private @Nullable CompletableFuture<PartitionRecovery.Result> recovery;
     private @Nullable PartitionLeader leader;
@@ -76,6 +77,15 @@ final class Partition {
 
     Progress getProgress() {
         return progress;
+    }
+
+    /** Thread-safe. */
+    WriterState describeWriter() {
+        return WriterState.newBuilder()
+                .setIndex(context.partition())
+                .setActive(progress.state() == State.LEADING)
+                .setError(takeoverError)
+                .build();
     }
 
     void assignLeadership(long assignedEpoch) {
@@ -186,7 +196,7 @@ final class Partition {
 
     private void scheduleRetry(Throwable error) {
         LOGGER.warn("Taking over partition={} again at epoch={}: {}", context.partition(), epoch, error.getMessage());
-        takeoverError = ": " + error.getMessage();
+        takeoverError = String.valueOf(error.getMessage());
         stopAttempt();
         publishRecovery(progress.advancedAtNanos());
         failureCount++;
@@ -223,6 +233,8 @@ final class Partition {
 
     private TuvaluException createNotLeaderError() {
         return new TuvaluException(
-                ErrorCode.UNAVAILABLE, "The node does not lead partition=" + context.partition() + takeoverError);
+                ErrorCode.UNAVAILABLE,
+                "The node does not lead partition=" + context.partition()
+                        + (takeoverError.isEmpty() ? "" : ": " + takeoverError));
     }
 }

@@ -10,6 +10,9 @@ import java.util.TreeMap;
  * causes no spike. Not thread-safe.
  */
 final class ActivityAccumulator {
+    /** Keeps the quality of the latest events visible in an interval without any. */
+    private static final double IDLE_TRAINER_WEIGHT = 1e-9;
+
     private final Map<String, Double> rates = new TreeMap<>();
     private final Map<String, LatencyAccumulator> latencies = new TreeMap<>();
     private double predictedEventCount;
@@ -25,7 +28,7 @@ final class ActivityAccumulator {
                         .computeIfAbsent(key, _ -> new LatencyAccumulator())
                         .addGrowth(previous.getHistogramsOrDefault(key, histogram), histogram));
         if (!Double.isNaN(current.getAuc())) {
-            double eventCount = computeGrowth(previous, current, NodeSampler.TRAINED_EVENTS);
+            double eventCount = IDLE_TRAINER_WEIGHT + computeGrowth(previous, current, NodeSampler.TRAINED_EVENTS);
             predictedEventCount += eventCount;
             weightedAucSum += eventCount * current.getAuc();
             weightedLogLossSum += eventCount * current.getLogLoss();

@@ -2,156 +2,165 @@ package dev.tuvalu.monitoring;
 
 import static java.util.Comparator.comparingLong;
 
+import com.google.common.collect.Lists;
+import dev.tuvalu.api.v1.ClusterHealth;
 import dev.tuvalu.api.v1.PartitionStatus;
 import dev.tuvalu.api.v1.ShardStatus;
 import dev.tuvalu.api.v1.StatusResponse;
 import dev.tuvalu.core.cluster.ClusterView;
 import dev.tuvalu.core.data.EnumNames;
+import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.Overview;
-import dev.tuvalu.core.proto.Overview.Problem;
 import dev.tuvalu.core.proto.Overview.ReplicaLag;
 import dev.tuvalu.core.proto.Overview.RoleCount;
 import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.monitoring.proto.NodeSample;
-import java.util.Arrays;
-import java.util.Collection;
-import java.util.Comparator;
+import java.util.Collections;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.function.BinaryOperator;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/**
- * The members of a cluster and the samples of those that answered one round.
- *
- * @param samples by node name
- * @param missingNames recent members that the placement no longer lists
- */
-record ClusterSnapshot(
-        ClusterView view, int shardCount, Map<String, NodeSample> samples, Collection<String> missingNames) {
-    static final int MAX_PROBLEMS = 40;
+/** The members of a cluster and the samples of those that responded in one round. */
+final class ClusterSnapshot {
     static final int MAX_MAP_REPLICAS = 120;
     static final int MAX_MAP_CELLS = 8_192;
-    private static final String READY = "ready";
+
+    /** Proofs are periodic, so the age of a current copy varies below this. */
+    private static final long MAX_CURRENT_AGE_MILLIS = 1000;
+
+    private final ClusterView view;
+    private final Schema schema;
+    private final Map<String, NodeSample> samples;
+    private final Verdict verdict;
+
+    /** {@code samples} is by node name, and {@code controllerError} is as for {@link Verdict}. */
+    ClusterSnapshot(ClusterView view, Schema schema, Map<String, NodeSample> samples, String controllerError) {
+        this.view = view;
+        this.schema = schema;
+        this.samples = samples;
+        this.verdict = new Verdict(view, controllerError, member -> getState(member, samples.get(member.getName())));
+    }
+
+    ClusterHealth buildHealth() {
+        ClusterHealth.Builder health = verdict.buildHealth().addAllNodes(verdict.describeNodes());
+        countRows().ifPresent(health::setRowCount);
+        return health.build();
+    }
 
     /** Returns the parts of an overview that need no previous round. Their size is independent of the node count. */
     Overview.Builder buildOverview() {
-        List<Problem> problems = listProblems();
         var overview = Overview.newBuilder()
-                .addAllRoles(ClusterGauges.MEMBER_ROLES.stream()
-                        .map(this::countMembers)
-                        .toList())
-                .addRoles(countStorageNodes())
-                .addAllProblems(problems.subList(0, Math.min(problems.size(), MAX_PROBLEMS)))
-                .setProblemCount(problems.size())
-                .setRowCount(countRows())
-                .setBacklogBytes(streamStatuses(Role.INGEST)
-                        .flatMap(status -> status.getPartitionsList().stream())
-                        .mapToLong(PartitionStatus::getBacklogBytes)
-                        .sum())
-                .putMemoryBytes("replica_tables", findMaxTableBytes(Role.REPLICA))
-                .putMemoryBytes("trainer_tables", findMaxTableBytes(Role.TRAINER))
+                .setHealth(buildHealth().toBuilder().clearNodes())
                 .putMemoryBytes(
                         "resident",
                         samples.values().stream()
                                 .mapToLong(NodeSample::getResidentBytes)
                                 .max()
                                 .orElse(0))
-                .setShardCount(shardCount)
+                .setShardCount(schema.shardCount())
                 .addAllReplicas(listReplicaLags());
-        streamStatuses(Role.REPLICA)
+        Stream.of(Role.COORDINATOR, Role.INGEST, Role.TRAINER, Role.REPLICA, Role.STORAGE)
+                .forEach(role -> overview.addRoles(countNodes(role)));
+        findMaxTableBytes(Role.REPLICA).ifPresent(bytes -> overview.putMemoryBytes("replica_tables", bytes));
+        findMaxTableBytes(Role.TRAINER).ifPresent(bytes -> overview.putMemoryBytes("trainer_tables", bytes));
+        sumBacklogBytes().ifPresent(overview::setBacklogBytes);
+        findMinLimit(StatusResponse::getRowCapacity).ifPresent(overview::setRowCapacity);
+        findMinLimit(StatusResponse::getMaxTableBytes)
+                .ifPresent(bytes -> overview.putMemoryBytes("table_limit", bytes));
+        LongSummaryStatistics ages = streamStatuses(Role.REPLICA)
                 .filter(StatusResponse::getReady)
-                .flatMap(CopyState::streamCopies)
-                .filter(CopyState.SERVING::matches)
-                .mapToLong(ShardStatus::getAgeMs)
-                .max()
-                .ifPresent(overview::setAgeMs);
+                .flatMapToLong(status -> CopyState.streamCopies(status)
+                        .filter(CopyState.SERVING::matches)
+                        .mapToLong(ShardStatus::getAgeMs)
+                        .max()
+                        .stream())
+                .summaryStatistics();
+        if (ages.getCount() > 0) {
+            overview.setAgeMs(ages.getMax())
+                    .setTrainingDelayMs(ages.getMin() > MAX_CURRENT_AGE_MILLIS ? ages.getMin() : 0);
+        }
         return overview;
     }
 
-    private String getState(Member member) {
-        NodeSample sample = samples.get(member.getName());
-        if (sample == null) {
-            return "unreachable";
-        }
-        if (member.getDraining()) {
-            return "draining";
-        }
-        return sample.getStatus().getReady() ? READY : "not ready";
+    /** A node's own response is more recent than the placement. */
+    private static NodeState getState(Member member, @Nullable NodeSample sample) {
+        return sample == null
+                ? NodeState.UNREACHABLE
+                : NodeState.fromMember(member.toBuilder()
+                        .setReady(sample.getStatus().getReady())
+                        .build());
     }
 
-    private List<Problem> listProblems() {
-        return Stream.concat(
-                        missingNames.stream()
-                                .map(name -> Problem.newBuilder().setName(name).setState("missing")),
-                        view.getPlacement().getMembersList().stream()
-                                .map(member -> Problem.newBuilder()
-                                        .setName(member.getName())
-                                        .setState(getState(member))))
-                .filter(problem -> !problem.getState().equals(READY))
-                .map(Problem.Builder::build)
-                .toList();
-    }
-
-    private RoleCount countMembers(Role role) {
-        List<Member> members = view.listMembers(role);
+    private RoleCount countNodes(Role role) {
+        List<NodeState> states = Lists.transform(verdict.listNodes(role), Verdict.Node::state);
         return RoleCount.newBuilder()
                 .setRole(EnumNames.formatName(role))
-                .setReadyCount((int) members.stream()
-                        .map(this::getState)
-                        .filter(READY::equals)
-                        .count())
-                .setNodeCount(members.size())
+                .setReadyCount(Collections.frequency(states, NodeState.READY))
+                .setUnhealthyCount((int)
+                        states.stream().filter(state -> state.cause != null).count())
+                .setNodeCount(states.size())
                 .build();
     }
 
-    /** Storage nodes are not members, so this takes the view of a node that writes to them. */
-    private RoleCount countStorageNodes() {
-        StatusResponse writer = samples.values().stream()
+    /** Counts each shard once, by its latest complete copy. */
+    private OptionalLong countRows() {
+        Map<Integer, ShardStatus> latestCopies = samples.values().stream()
+                .flatMap(sample -> sample.getStatus().getShardsList().stream())
+                .filter(copy -> !CopyState.LOADING.matches(copy))
+                .collect(Collectors.toMap(
+                        ShardStatus::getShard,
+                        copy -> copy,
+                        BinaryOperator.maxBy(comparingLong(ShardStatus::getVersion))));
+        return latestCopies.size() < schema.shardCount()
+                ? OptionalLong.empty()
+                : OptionalLong.of(latestCopies.values().stream()
+                        .mapToLong(ShardStatus::getRowCount)
+                        .sum());
+    }
+
+    private OptionalLong sumBacklogBytes() {
+        Map<Integer, Long> backlogs = streamStatuses(Role.INGEST)
+                .flatMap(status -> status.getPartitionsList().stream())
+                .filter(PartitionStatus::hasBacklogBytes)
+                .collect(Collectors.toMap(PartitionStatus::getPartition, PartitionStatus::getBacklogBytes, Math::max));
+        return backlogs.size() < schema.partitionCount()
+                ? OptionalLong.empty()
+                : OptionalLong.of(
+                        backlogs.values().stream().mapToLong(Long::longValue).sum());
+    }
+
+    /** A limit of 0 is unlimited, or belongs to a node without tables. */
+    private OptionalLong findMinLimit(ToLongFunction<StatusResponse> getLimit) {
+        return samples.values().stream()
                 .map(NodeSample::getStatus)
-                .max(Comparator.comparingInt(ClusterSnapshot::countRegisteredStorageNodes))
-                .orElse(StatusResponse.getDefaultInstance());
-        return RoleCount.newBuilder()
-                .setRole(EnumNames.formatName(Role.STORAGE))
-                .setReadyCount(writer.getWritableStorageCount())
-                .setNodeCount(countRegisteredStorageNodes(writer))
-                .build();
+                .mapToLong(getLimit)
+                .filter(limit -> limit > 0)
+                .min();
     }
 
-    private static int countRegisteredStorageNodes(StatusResponse status) {
-        return status.getWritableStorageCount() + status.getReadOnlyStorageCount();
-    }
-
-    /** Counts each shard once, by its largest copy. */
-    private long countRows() {
-        long[] rowCounts = new long[shardCount];
-        for (NodeSample sample : samples.values()) {
-            for (ShardStatus copy : sample.getStatus().getShardsList()) {
-                rowCounts[copy.getShard()] = Math.max(rowCounts[copy.getShard()], copy.getRowCount());
-            }
-        }
-        return Arrays.stream(rowCounts).sum();
-    }
-
-    private long findMaxTableBytes(Role role) {
-        return streamStatuses(role)
-                .mapToLong(StatusResponse::getTableBytes)
-                .max()
-                .orElse(0);
+    private OptionalLong findMaxTableBytes(Role role) {
+        return streamStatuses(role).mapToLong(StatusResponse::getTableBytes).max();
     }
 
     private List<ReplicaLag> listReplicaLags() {
-        return view.listMembers(Role.REPLICA).stream()
+        return verdict.listNodes(Role.REPLICA).stream()
                 .map(this::createReplicaLag)
                 .sorted(comparingLong(ClusterSnapshot::findMaxLagMillis).reversed())
-                .limit(Math.clamp(MAX_MAP_CELLS / (shardCount + 1), 1, MAX_MAP_REPLICAS))
+                .limit(Math.clamp(MAX_MAP_CELLS / (schema.shardCount() + 1), 1, MAX_MAP_REPLICAS))
                 .toList();
     }
 
-    private ReplicaLag createReplicaLag(Member replica) {
-        var lag = ReplicaLag.newBuilder().setName(replica.getName());
-        CopyState.streamCopies(samples.getOrDefault(replica.getName(), NodeSample.getDefaultInstance())
+    private ReplicaLag createReplicaLag(Verdict.Node replica) {
+        var lag = ReplicaLag.newBuilder().setName(replica.name()).setState(EnumNames.formatName(replica.state()));
+        CopyState.streamCopies(samples.getOrDefault(replica.name(), NodeSample.getDefaultInstance())
                         .getStatus())
                 .forEach(copy -> lag.addShards(copy.getShard())
                         .addStates(copy.getState())

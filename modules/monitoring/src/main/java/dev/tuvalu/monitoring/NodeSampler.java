@@ -41,11 +41,6 @@ public final class NodeSampler {
                                 context.getModelLoops().getLast()));
     }
 
-    /** Returns the storage nodes in {@code state} that this node knows of, or 0 if it has no storage client. */
-    public static int countStorageNodes(MeterRegistry registry, String state) {
-        return (int) readGauge(registry.find("tuvalu.storage.nodes").tag("state", state));
-    }
-
     private static NodeSample createSample(MeterRegistry registry, StatusResponse status) {
         Search scoring = registry.find("tuvalu.api.request.duration").tag("operation", "score");
         Search errors = registry.find("tuvalu.api.errors").tag("operation", Set.of("events", "score")::contains);
@@ -86,7 +81,7 @@ public final class NodeSampler {
                 key, histogram.addCumulativeCounts(snapshot.count()).build());
     }
 
-    private static double sumCounters(Search search) {
+    static double sumCounters(Search search) {
         return search.counters().stream().mapToDouble(Counter::count).sum();
     }
 

@@ -3,6 +3,7 @@ package dev.tuvalu.monitoring;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import com.google.protobuf.Empty;
+import dev.tuvalu.api.v1.ClusterHealth;
 import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.core.cluster.ClusterView;
 import dev.tuvalu.core.proto.Member;
@@ -11,7 +12,6 @@ import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.monitoring.proto.NodeSample;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Collects overviews in rounds, each with one call per member. All requests within a refresh interval share one round,
  * and the interval grows with the cluster, so the cost is bounded whatever the number of viewers and nodes. Confined to
- * one loop, except for {@link #getOverview}.
+ * one loop, except for the public methods.
  */
 public final class OverviewCollector {
     static final Duration MIN_REFRESH_INTERVAL = Duration.ofSeconds(1);
@@ -28,8 +28,6 @@ public final class OverviewCollector {
     static final Duration REFRESH_INTERVAL_PER_MEMBER = Duration.ofMillis(5);
     /** A rate over a longer time than this would not be current. */
     static final Duration MAX_SAMPLE_AGE = Duration.ofSeconds(30);
-    /** How long a node is reported as missing after the last round in which it was a member. */
-    static final Duration MISSING_DURATION = Duration.ofMinutes(5);
 
     private static final Duration SAMPLE_TIMEOUT = Duration.ofMillis(900);
 
@@ -38,11 +36,12 @@ public final class OverviewCollector {
     private final NodeContext context;
     private final Cluster cluster;
     private final EventLoop loop;
-    private final Map<String, Long> lastListedNanos = new TreeMap<>();
+    private final HealthMonitor healthMonitor;
     private Map<String, TimedSample> previousSamples = Map.of();
     private @Nullable Round round;
 
-    public OverviewCollector(NodeContext context, Cluster cluster) {
+    public OverviewCollector(NodeContext context, Cluster cluster, HealthMonitor healthMonitor) {
+        this.healthMonitor = healthMonitor;
         this.context = context;
         this.cluster = cluster;
         this.loop = context.getModelLoops().getLast();
@@ -53,6 +52,11 @@ public final class OverviewCollector {
         return CompletableFuture.supplyAsync(this::getCurrentRound, loop).thenCompose(current -> current.overview);
     }
 
+    /** Returns the verdict of the current round, in which a member that does not respond is unreachable. */
+    public CompletableFuture<ClusterHealth> getHealth() {
+        return CompletableFuture.supplyAsync(this::getCurrentRound, loop).thenCompose(current -> current.health);
+    }
+
     private Round getCurrentRound() {
         if (round == null || round.isExpired()) {
             round = new Round();
@@ -61,20 +65,9 @@ public final class OverviewCollector {
         return round;
     }
 
-    /** A draining node leaves on purpose, so it does not become missing. */
-    private List<String> updateMissingNames(ClusterView view) {
-        long nowNanos = loop.getNanos();
-        for (Member member : view.getPlacement().getMembersList()) {
-            lastListedNanos.compute(member.getName(), (_, _) -> member.getDraining() ? null : nowNanos);
-        }
-        lastListedNanos.values().removeIf(listedNanos -> nowNanos - listedNanos > MISSING_DURATION.toNanos());
-        return lastListedNanos.keySet().stream()
-                .filter(name -> view.findMember(name) == null)
-                .toList();
-    }
-
     private final class Round {
         final CompletableFuture<Overview> overview = new CompletableFuture<>();
+        final CompletableFuture<ClusterHealth> health = new CompletableFuture<>();
         private final ClusterView view = cluster.getView();
         private final long startNanos = loop.getNanos();
         private final Duration refreshInterval = Comparators.max(
@@ -109,9 +102,10 @@ public final class OverviewCollector {
             }
             var snapshot = new ClusterSnapshot(
                     view,
-                    context.schema().shardCount(),
+                    context.schema(),
                     Maps.transformValues(samples, TimedSample::sample),
-                    updateMissingNames(view));
+                    healthMonitor.getControllerError());
+            health.complete(snapshot.buildHealth());
             overview.complete(snapshot.buildOverview()
                     .setCollector(context.name())
                     .setRefreshIntervalMs(Math.toIntExact(refreshInterval.toMillis()))

@@ -4,15 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 import static org.assertj.core.api.Assertions.within;
 
+import com.google.common.collect.Lists;
 import com.typesafe.config.ConfigFactory;
+import dev.tuvalu.api.v1.ClusterHealth;
 import dev.tuvalu.api.v1.ShardStatus;
 import dev.tuvalu.api.v1.StatusResponse;
 import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.core.cluster.ClusterView;
 import dev.tuvalu.core.data.EnumNames;
+import dev.tuvalu.core.proto.ClusterRecord;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.Overview;
-import dev.tuvalu.core.proto.Overview.Problem;
 import dev.tuvalu.core.proto.Overview.ReplicaLag;
 import dev.tuvalu.core.proto.Placement;
 import dev.tuvalu.core.proto.Role;
@@ -21,6 +23,7 @@ import dev.tuvalu.testkit.Simulator;
 import io.micrometer.core.instrument.Gauge;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -34,11 +37,13 @@ class OverviewCollectorTest {
     private final Map<String, Member> members = new LinkedHashMap<>();
     private final SimulatedProcess viewer = startProcess("viewer", _ -> {});
     private final Cluster cluster = new Cluster(viewer.getContext().transport());
-    private final OverviewCollector collector = new OverviewCollector(viewer.getContext(), cluster);
+    private final OverviewCollector collector =
+            new OverviewCollector(viewer.getContext(), cluster, new HealthMonitor(cluster, () -> ""));
+    private final ClusterRecord.Builder record = ClusterRecord.newBuilder();
     private int sampleCount;
 
     @Test
-    void answersBeforeTheFirstPlacement() {
+    void respondsBeforeTheFirstPlacement() {
         assertThat(collectOverview().getRolesList()).allMatch(role -> role.getNodeCount() == 0);
     }
 
@@ -90,51 +95,33 @@ class OverviewCollectorTest {
         recordTraining(second, 100, 0.4);
 
         assertThat(collectNextOverview().getActivity().getAuc()).isCloseTo(0.7, within(1e-9));
-        assertThat(collectNextOverview().getActivity().hasAuc()).isFalse();
+        assertThat(collectNextOverview().getActivity().getAuc())
+                .as("without new events")
+                .isCloseTo(0.6, within(1e-9));
     }
 
     @Test
-    void reportsPausedNodeAsUnreachableAndThenAsMissing() {
+    void keepsPausedReplicaInTheLagMapAsUnreachableAndThenAsMissing() {
         addNode("replica-0", Role.REPLICA, 10);
         addNode("replica-1", Role.REPLICA, 10).pause();
+
         Overview overview = collectOverview();
-        assertThat(overview.getProblemsList())
-                .extracting(Problem::getName, Problem::getState)
-                .containsExactly(tuple("replica-1", "unreachable"));
+        assertThat(listMessages(overview)).contains("Not responding: replica-1");
         assertThat(overview.getReplicasList())
-                .extracting(ReplicaLag::getShardsCount)
-                .containsExactly(0, SHARD_COUNT);
+                .extracting(ReplicaLag::getState, ReplicaLag::getShardsCount)
+                .containsExactly(tuple("unreachable", 0), tuple("ready", SHARD_COUNT));
 
-        members.remove("replica-1");
-        assertThat(collectNextOverview().getProblemsList())
-                .extracting(Problem::getState)
-                .containsExactly("missing");
-
-        simulator.runFor(OverviewCollector.MISSING_DURATION);
-        assertThat(collectOverview().getProblemsList()).isEmpty();
+        record.addMissingMembers(members.remove("replica-1"));
+        assertThat(collectNextOverview().getReplicasList())
+                .extracting(ReplicaLag::getState)
+                .containsExactly("missing", "ready");
     }
 
     @Test
     void reportsCrashedCoordinatorThatThePlacementStillLists() {
         addNode("coordinator-0", Role.COORDINATOR, 0).crash();
 
-        assertThat(collectOverview().getProblemsList())
-                .extracting(Problem::getState)
-                .containsExactly("unreachable");
-    }
-
-    @Test
-    void doesNotReportDrainedNodeAsMissing() {
-        addNode("replica-0", Role.REPLICA, 10);
-        collectOverview();
-        members.computeIfPresent(
-                "replica-0", (_, member) -> member.toBuilder().setDraining(true).build());
-        assertThat(collectNextOverview().getProblemsList())
-                .extracting(Problem::getState)
-                .containsExactly("draining");
-
-        members.clear();
-        assertThat(collectNextOverview().getProblemsList()).isEmpty();
+        assertThat(listMessages(collectOverview())).contains("Not responding: coordinator-0");
     }
 
     @Test
@@ -144,7 +131,7 @@ class OverviewCollectorTest {
         }
         Overview overview = collectOverview();
         assertThat(overview.getRefreshIntervalMs()).isEqualTo(5_000);
-        assertThat(overview.getRowCount()).isEqualTo(SHARD_COUNT * ROWS_PER_SHARD);
+        assertThat(overview.getHealth().getRowCount()).isEqualTo(SHARD_COUNT * ROWS_PER_SHARD);
         assertThat(overview.getReplicas(0).getName()).isEqualTo("replica-999");
         assertThat(overview.getReplicasCount() * SHARD_COUNT).isLessThanOrEqualTo(ClusterSnapshot.MAX_MAP_CELLS);
         collectNextOverview();
@@ -155,8 +142,9 @@ class OverviewCollectorTest {
                 .forEach(SimulatedProcess::crash);
         simulator.runFor(Duration.ofMillis(overview.getRefreshIntervalMs()));
         Overview outage = collectOverview();
-        assertThat(outage.getProblemCount()).isEqualTo(1_000);
-        assertThat(outage.getProblemsCount()).isEqualTo(ClusterSnapshot.MAX_PROBLEMS);
+        assertThat(listMessages(outage)).anyMatch(message -> message.endsWith("replica-9 and 990 more"));
+        assertThat(outage.getHealth().hasRowCount()).isFalse();
+        assertThat(outage.getSerializedSize()).isLessThan(4096);
     }
 
     private SimulatedProcess addNode(String name, Role role, long lagMillis) {
@@ -192,14 +180,20 @@ class OverviewCollectorTest {
                 .register(trainer.getContext().metrics());
     }
 
+    private static List<String> listMessages(Overview overview) {
+        return Lists.transform(overview.getHealth().getReasonsList(), ClusterHealth.Reason::getMessage);
+    }
+
     private Overview collectNextOverview() {
         simulator.runFor(OverviewCollector.MIN_REFRESH_INTERVAL);
         return collectOverview();
     }
 
     private Overview collectOverview() {
-        cluster.updateView(new ClusterView(
-                Placement.newBuilder().addAllMembers(members.values()).build()));
+        cluster.updateView(new ClusterView(Placement.newBuilder()
+                .addAllMembers(members.values())
+                .setRecord(record)
+                .build()));
         CompletableFuture<Overview> overview = collector.getOverview();
         simulator.runUntil(overview::isDone, Duration.ofSeconds(5));
         return overview.join();

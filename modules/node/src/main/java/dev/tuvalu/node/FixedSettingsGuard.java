@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.slf4j.Logger;
@@ -49,9 +50,16 @@ public final class FixedSettingsGuard {
     }
 
     /** Checks any other node against the settings that a coordinator serves. */
-    static CompletableFuture<FixedSettings> checkMember(NodeContext context, List<String> coordinators) {
+    static CompletableFuture<FixedSettings> checkMember(
+            NodeContext context, List<String> coordinators, Consumer<Throwable> onFailedAttempt) {
         return checkSettings(
-                context, attempt -> fetchSettings(context, coordinators.get(attempt % coordinators.size())));
+                context,
+                attempt -> fetchSettings(context, coordinators.get(attempt % coordinators.size()))
+                        .whenComplete((_, error) -> {
+                            if (error != null) {
+                                onFailedAttempt.accept(EventLoop.unwrapFailure(error));
+                            }
+                        }));
     }
 
     private static CompletableFuture<FixedSettings> fetchSettings(NodeContext context, String coordinator) {

@@ -1,13 +1,18 @@
 package dev.tuvalu.node;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.api.v1.ClusterHealth;
 import dev.tuvalu.api.v1.DigestRequest;
 import dev.tuvalu.api.v1.DigestResponse;
 import dev.tuvalu.api.v1.DrainResponse;
 import dev.tuvalu.api.v1.ExportShardRequest;
 import dev.tuvalu.api.v1.ExportShardResponse;
 import dev.tuvalu.api.v1.StatusResponse;
+import dev.tuvalu.api.v1.StorageStatus;
 import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.controller.MembershipClient;
 import dev.tuvalu.core.cluster.Cluster;
@@ -20,7 +25,7 @@ import dev.tuvalu.core.proto.Overview;
 import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.core.service.AdminService;
-import dev.tuvalu.monitoring.NodeSampler;
+import dev.tuvalu.monitoring.HealthMonitor;
 import dev.tuvalu.monitoring.OverviewCollector;
 import dev.tuvalu.shard.ShardExport;
 import dev.tuvalu.shard.ShardStore;
@@ -35,6 +40,7 @@ record NodeAdmin(
         Role role,
         Cluster cluster,
         MembershipClient membership,
+        HealthMonitor health,
         OverviewCollector overviews,
         BooleanSupplier readiness,
         Supplier<StatusResponse.Builder> status,
@@ -47,12 +53,14 @@ record NodeAdmin(
 
     @Override
     public StatusResponse getStatus() {
-        return status.get()
-                .setName(context.name())
+        StatusResponse.Builder response = status.get();
+        Multiset<String> storageStates = HashMultiset.create(
+                Lists.transform(response.getStorage().getNodesList(), StorageStatus.Node::getState));
+        return response.setName(context.name())
                 .setRole(EnumNames.formatName(role))
                 .setReady(isReady())
-                .setWritableStorageCount(NodeSampler.countStorageNodes(context.metrics(), "writable"))
-                .setReadOnlyStorageCount(NodeSampler.countStorageNodes(context.metrics(), "read_only"))
+                .setWritableStorageCount(storageStates.count("writable"))
+                .setReadOnlyStorageCount(storageStates.count("read_only"))
                 .build();
     }
 
@@ -86,6 +94,16 @@ record NodeAdmin(
                     .setRequestSide(feature.side() == Schema.Side.REQUEST));
         }
         return topology.build();
+    }
+
+    @Override
+    public ClusterHealth getVerdict() {
+        return health.getHealth();
+    }
+
+    @Override
+    public CompletableFuture<ClusterHealth> collectHealth() {
+        return overviews.getHealth();
     }
 
     @Override

@@ -1,9 +1,12 @@
 package dev.tuvalu.node;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.tuvalu.api.v1.StatusResponse;
 import dev.tuvalu.controller.Controller;
 import dev.tuvalu.controller.MembershipClient;
 import dev.tuvalu.core.cluster.Cluster;
+import dev.tuvalu.core.data.EnumNames;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.NodeReport;
 import dev.tuvalu.core.proto.Role;
@@ -14,14 +17,14 @@ import dev.tuvalu.ingest.IngestNode;
 import dev.tuvalu.log.LedgerCollector;
 import dev.tuvalu.log.LogSettings;
 import dev.tuvalu.log.StorageHealth;
-import dev.tuvalu.monitoring.ClusterGauges;
+import dev.tuvalu.monitoring.HealthMonitor;
 import dev.tuvalu.monitoring.NodeSampler;
 import dev.tuvalu.monitoring.OverviewCollector;
+import dev.tuvalu.monitoring.ProblemDetector;
 import dev.tuvalu.node.proto.FixedSettings;
 import dev.tuvalu.serving.ReplicaNode;
 import dev.tuvalu.serving.ScorerSettings;
 import dev.tuvalu.shard.CapacityReporter;
-import dev.tuvalu.shard.ShardStore;
 import dev.tuvalu.table.TableMemory;
 import dev.tuvalu.trainer.TrainerNode;
 import dev.tuvalu.trainer.owner.LogSealer;
@@ -44,6 +47,11 @@ public final class RoleAssembler {
     private final Cluster cluster;
     private final CompletableFuture<Void> started = new CompletableFuture<>();
 
+    /** Why the node has not joined yet, as a suffix for messages. */
+    private volatile String joinError = "";
+
+    private volatile @Nullable Departure departure;
+
     public RoleAssembler(NodeContext unboundContext, Member self, List<String> coordinators) {
         this.unboundContext = unboundContext;
         this.transport = new ClusterTransport(unboundContext.transport());
@@ -64,47 +72,63 @@ public final class RoleAssembler {
         return started;
     }
 
+    /** Moves the node's work and traffic to other nodes, and completes when its process may exit. Thread-safe. */
+    public CompletableFuture<Void> leaveCluster() {
+        Departure current = departure;
+        return current == null ? completedFuture(null) : current.startDeparture();
+    }
+
     public void startCoordinator(Storage storage) {
+        Supplier<StatusResponse> status = () -> StatusResponse.newBuilder()
+                .setRole(EnumNames.formatName(Role.COORDINATOR))
+                .setReady(true)
+                .setStorage(storage.ledgers().getStatus())
+                .build();
+        var detector = new ProblemDetector(context, status);
         var controller = new Controller(
                 unboundContext,
                 cluster,
                 storage.metadata(),
                 self,
                 coordinators,
-                () -> NodeReport.newBuilder().setReady(true).build());
+                () -> detector.completeReport(
+                        NodeReport.newBuilder().setReady(true).build()));
         var sealer = new LogSealer(context, cluster, storage);
         var collector = new LedgerCollector(storage, context.controlLoop(), LogSettings.fromConfig(context.config()));
         startAfter(FixedSettingsGuard.checkCoordinator(unboundContext, storage.metadata()), clusterId -> {
             sealer.start();
             controller.start(clusterId);
             collector.start(controller::isActing);
-            NodeSampler.registerHandler(
-                    context, () -> StatusResponse.newBuilder().setReady(true).build());
+            NodeSampler.registerHandler(context, status);
         });
     }
 
     public NodeServices startIngest(Storage storage) {
         var health = new StorageHealth(storage, context.controlLoop());
         var ingest = new IngestNode(context, cluster, health.getMonitoredStorage());
-        MembershipClient membership = joinAsWriter(health, ingest::start, ingest::createReport);
-        Supplier<StatusResponse.Builder> status = () -> health.completeStatus(
-                StatusResponse.newBuilder().addAllPartitions(ingest.listPartitions()), ingest.getDiskSpaceError());
-        var admin = createAdmin(membership, () -> health.isProbed() && ingest.isReady(), status, null);
+        health.start();
+        NodeAdmin admin = joinCluster(new MemberRole(
+                ingest::start,
+                () -> health.isProbed() && ingest.isReady(),
+                () -> health.completeReport(ingest.createReport()),
+                () -> health.completeStatus(
+                        StatusResponse.newBuilder().addAllPartitions(ingest.listPartitions()),
+                        ingest.getDiskSpaceError()),
+                null));
         return new NodeServices(admin, ingest, null, null);
     }
 
     public NodeServices startTrainer(Storage storage, TableMemory memory) {
         var health = new StorageHealth(storage, context.controlLoop());
         var trainer = new TrainerNode(context, cluster, health.getMonitoredStorage(), memory);
-        MembershipClient membership =
-                joinAsWriter(health, trainer::start, () -> trainer.getStore().addMemoryReport(trainer.createReport()));
-        BooleanSupplier readiness = () -> health.isProbed() && trainer.isReady();
         var capacity = new CapacityReporter(context, cluster, trainer.getStore(), Role.TRAINER);
-        var admin = createAdmin(
-                membership,
-                readiness,
+        health.start();
+        NodeAdmin admin = joinCluster(new MemberRole(
+                trainer::start,
+                () -> health.isProbed() && trainer.isReady(),
+                () -> health.completeReport(trainer.getStore().addMemoryReport(trainer.createReport())),
                 () -> capacity.addCapacity(health.completeStatus(trainer.buildStatus(), /* diskSpaceError= */ "")),
-                trainer.getStore());
+                trainer.getStore()));
         return new NodeServices(admin, null, null, trainer.getRowService());
     }
 
@@ -112,43 +136,52 @@ public final class RoleAssembler {
     public NodeServices startReplica(TableMemory memory, BooleanSupplier isWarm) {
         var replica = new ReplicaNode(context, cluster, memory);
         var gate = new ColdReplicaGate(context.name(), cluster, isWarm);
-        MembershipClient membership = joinCluster(
-                replica::start,
-                () -> replica.getStore()
-                        .addMemoryReport(gate.isOpen() ? replica.createReport() : NodeReport.getDefaultInstance()));
         var capacity = new CapacityReporter(context, cluster, replica.getStore(), Role.REPLICA);
-        var admin = createAdmin(
-                membership,
+        NodeAdmin admin = joinCluster(new MemberRole(
+                replica::start,
                 () -> gate.isOpen() && replica.isReady(),
+                () -> replica.getStore()
+                        .addMemoryReport(gate.isOpen() ? replica.createReport() : NodeReport.getDefaultInstance()),
                 () -> capacity.addCapacity(replica.buildStatus()),
-                replica.getStore());
+                replica.getStore()));
         return new NodeServices(admin, null, replica.getService(), replica.getRowService());
     }
 
-    private NodeAdmin createAdmin(
-            MembershipClient membership,
-            BooleanSupplier readiness,
-            Supplier<StatusResponse.Builder> status,
-            @Nullable ShardStore store) {
-        var overviews = new OverviewCollector(context, cluster);
-        var admin = new NodeAdmin(context, self.getRole(), cluster, membership, overviews, readiness, status, store);
-        ClusterGauges.registerGauges(context.metrics(), cluster, self.getRole(), readiness);
+    private NodeAdmin joinCluster(MemberRole role) {
+        var detector = new ProblemDetector(context, () -> role.status().get().build());
+        var membership = new MembershipClient(
+                unboundContext,
+                cluster,
+                self,
+                coordinators,
+                () -> detector.completeReport(role.report().get()));
+        var nodeDeparture = new Departure(context.controlLoop(), membership);
+        departure = nodeDeparture;
+        BooleanSupplier readiness =
+                () -> !nodeDeparture.hasStarted() && role.readiness().getAsBoolean();
+        var health = new HealthMonitor(cluster, () -> membership.getControllerError() + joinError);
+        health.registerGauges(context.metrics(), self.getRole(), readiness);
+        var overviews = new OverviewCollector(context, cluster, health);
+        var admin = new NodeAdmin(
+                context,
+                self.getRole(),
+                cluster,
+                membership,
+                health,
+                overviews,
+                readiness,
+                role.status(),
+                role.store());
         NodeSampler.registerHandler(context, admin::getStatus);
+        startAfter(
+                FixedSettingsGuard.checkMember(
+                        unboundContext, coordinators, error -> joinError = ": " + error.getMessage()),
+                clusterId -> {
+                    joinError = "";
+                    role.start().run();
+                    membership.start(clusterId);
+                });
         return admin;
-    }
-
-    private MembershipClient joinAsWriter(StorageHealth health, Runnable startRole, Supplier<NodeReport> createReport) {
-        health.start();
-        return joinCluster(startRole, () -> health.completeReport(createReport.get()));
-    }
-
-    private MembershipClient joinCluster(Runnable startRole, Supplier<NodeReport> createReport) {
-        var membership = new MembershipClient(unboundContext, cluster, self, coordinators, createReport);
-        startAfter(FixedSettingsGuard.checkMember(unboundContext, coordinators), clusterId -> {
-            startRole.run();
-            membership.start(clusterId);
-        });
-        return membership;
     }
 
     private void startAfter(CompletableFuture<FixedSettings> settingsCheck, Consumer<String> startRole) {

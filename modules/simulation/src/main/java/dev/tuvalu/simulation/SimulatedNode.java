@@ -1,6 +1,7 @@
 package dev.tuvalu.simulation;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.typesafe.config.Config;
@@ -37,6 +38,7 @@ public final class SimulatedNode {
     private final SimulatedProcess process;
     private @Nullable NodeServices services;
     private boolean isWarm = true;
+    private Supplier<CompletableFuture<Void>> leaveCluster = () -> completedFuture(null);
     private Supplier<ClusterView> view = () -> ClusterView.EMPTY;
 
     SimulatedNode(Simulator simulator, Config config, String name, Role role, List<String> coordinators) {
@@ -62,6 +64,11 @@ public final class SimulatedNode {
     /** Restarts the process with the cluster's configuration and {@code overrides}, such as {@code KEY=VALUE}. */
     public void restartWithOverrides(String overrides) {
         process.restart(ConfigFactory.parseString(overrides).withFallback(config));
+    }
+
+    /** Acts as on SIGTERM; the process exits some time later. */
+    public void requestStop() {
+        process.getContext().controlLoop().onComplete(leaveCluster.get(), _ -> process.crash(), _ -> process.crash());
     }
 
     /** Sets whether a replica's warm-up has ended, which lasts across restarts. */
@@ -125,6 +132,7 @@ public final class SimulatedNode {
     private void startRole(SimulatedProcess started) {
         var assembler = new RoleAssembler(started.getContext(), member, coordinators);
         view = assembler.getCluster()::getView;
+        leaveCluster = assembler::leaveCluster;
         switch (member.getRole()) {
             case COORDINATOR -> assembler.startCoordinator(started.getStorage());
             case INGEST -> services = assembler.startIngest(started.getStorage());

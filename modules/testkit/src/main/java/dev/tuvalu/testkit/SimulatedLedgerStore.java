@@ -1,6 +1,8 @@
 package dev.tuvalu.testkit;
 
 import com.google.protobuf.ByteString;
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.StorageStatus;
 import dev.tuvalu.core.storage.LedgerStore;
 import dev.tuvalu.core.storage.LedgerStore.LabeledLedger;
@@ -20,6 +22,7 @@ public final class SimulatedLedgerStore {
     private final StoreConditions conditions;
     private final List<SimulatedLedger> ledgers = new ArrayList<>();
     private CommitListener commitListener = (_, _, _) -> {};
+    private String unrecoverableLog = "";
     private StorageStatus status = StorageStatus.getDefaultInstance();
 
     SimulatedLedgerStore(Simulator simulator) {
@@ -38,6 +41,11 @@ public final class SimulatedLedgerStore {
     /** Sets what every client reports about the storage nodes. It has no effect on the ledgers. */
     public void setStatus(StorageStatus status) {
         this.status = status;
+    }
+
+    /** Fails every recovery of the named log's ledgers, such as {@code events-0}, until another name is set. */
+    public void setUnrecoverableLog(String logName) {
+        unrecoverableLog = logName;
     }
 
     /** Lists the ledgers that have not been deleted, in order of creation. */
@@ -93,8 +101,13 @@ public final class SimulatedLedgerStore {
 
             @Override
             public CompletableFuture<Long> recover(long ledgerId) {
-                return conditions.submitOperation(
-                        client, () -> getLedger(ledgerId).recover());
+                return conditions.submitOperation(client, () -> {
+                    SimulatedLedger ledger = getLedger(ledgerId);
+                    if (ledger.getLabel().path().equals("/logs/" + unrecoverableLog)) {
+                        throw new TuvaluException(ErrorCode.UNAVAILABLE, "Cannot recover ledger " + ledgerId);
+                    }
+                    return ledger.recover();
+                });
             }
 
             @Override

@@ -30,6 +30,7 @@ import dev.tuvalu.trainer.worker.Worker;
 import io.micrometer.core.instrument.Gauge;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.function.ToDoubleFunction;
@@ -107,6 +108,11 @@ public final class TrainerNode {
     public NodeReport createReport() {
         return NodeReport.newBuilder()
                 .setReady(isReady())
+                .addAllWriters(shards.values().stream()
+                        .map(TrainerShard::getOwnership)
+                        .filter(Objects::nonNull)
+                        .map(Ownership::describeWriter)
+                        .toList())
                 .addAllLoadedShards(store.listCompleteShards())
                 .addAllUnreachableNodes(reachability.listUnreachableNodes())
                 .setStorageStallMillis(shards.values().stream()

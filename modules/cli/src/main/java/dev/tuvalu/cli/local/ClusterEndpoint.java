@@ -21,10 +21,18 @@ public record ClusterEndpoint(
         return ClientSettings.newBuilder(apiToken).setTrustManagers(trustManagers);
     }
 
+    /** Returns the settings for a few calls to one node. */
+    public ClientSettings createProbeSettings() {
+        return createSettingsBuilder().setConnectionsPerNode(1).build();
+    }
+
+    /** Returns the settings for a process's first call. */
+    public ClientSettings createCommandSettings() {
+        return createSettingsBuilder().setReadTimeout(COMMAND_READ_TIMEOUT).build();
+    }
+
     public GrpcConnection openConnection() {
-        return new GrpcConnection(
-                seedUrls,
-                createSettingsBuilder().setReadTimeout(COMMAND_READ_TIMEOUT).build());
+        return new GrpcConnection(seedUrls, createCommandSettings());
     }
 
     /** Omits the API token. */

@@ -4,7 +4,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.typesafe.config.Config;
 import com.typesafe.config.ConfigValueFactory;
-import dev.tuvalu.client.ClientSettings;
+import dev.tuvalu.api.v1.ClusterHealth;
 import dev.tuvalu.core.security.SecuritySettings;
 import dev.tuvalu.core.security.TlsSettings;
 import java.io.IOException;
@@ -13,10 +13,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 
 /** A cluster whose nodes are detached processes on this machine. Every method reads the directory afresh. */
 public final class LocalCluster {
-    private static final Duration READY_TIMEOUT = Duration.ofMinutes(5);
+    public static final Duration DEFAULT_READY_TIMEOUT = Duration.ofMinutes(5);
 
     private final ClusterDirectory directory;
 
@@ -25,16 +26,20 @@ public final class LocalCluster {
     }
 
     /**
-     * Creates the cluster if necessary, starts each node that is not running, and returns when all are ready. When a
-     * node of a new cluster exits, the creation is undone and only the logs remain.
+     * Creates the cluster if necessary, starts each node that is not running, and returns its health once it works.
+     * When a node of a new cluster exits, the creation is undone and only the logs remain.
      */
-    public static LocalCluster startCluster(Path path, LocalClusterOptions options) throws IOException {
+    public static ClusterHealth startCluster(
+            Path path, LocalClusterOptions options, Duration timeout, Consumer<String> progressListener)
+            throws IOException {
         var cluster = new LocalCluster(ClusterDirectory.createPrivateDirectory(path));
         ClusterDirectory directory = cluster.directory;
         List<LocalNode> earlierNodes = Files.exists(directory.getClusterFile()) ? cluster.listNodes() : List.of();
         boolean created = directory.runLocked(() -> new ClusterStarter(directory).startMissingNodes(options));
         try {
-            cluster.awaitReady(earlierNodes);
+            progressListener.accept(
+                    "Waiting for the nodes, whose logs are in %s.".formatted(directory.getLogDirectory()));
+            return new StartupWait(cluster, directory, earlierNodes).awaitReady(timeout, progressListener);
         } catch (NodeExitException e) {
             if (created) {
                 cluster.stopCluster();
@@ -43,7 +48,6 @@ public final class LocalCluster {
             }
             throw e;
         }
-        return cluster;
     }
 
     /** Starts a cluster on free ports in a temporary directory; closing it stops the nodes and deletes their data. */
@@ -129,49 +133,8 @@ public final class LocalCluster {
         });
     }
 
-    /** Returns when every node has been ready; fails as soon as one is not running. */
-    public void awaitReady() throws IOException {
-        awaitReady(List.of());
-    }
-
-    /** Restarts any of {@code earlierNodes} that exits meanwhile, because a killed process can take seconds to exit. */
-    private void awaitReady(List<LocalNode> earlierNodes) throws IOException {
-        ClientSettings settings =
-                getEndpoint().createSettingsBuilder().setConnectionsPerNode(1).build();
-        List<LocalNode> nodes = listNodes();
-        long deadlineNanos = System.nanoTime() + READY_TIMEOUT.toNanos();
-        for (LocalNode node : nodes) {
-            boolean settled = Polling.waitUntil(
-                    () -> nodes.stream().anyMatch(other -> !other.isRunning() || other.isPaused())
-                            || NodeProbe.isReady(node, settings),
-                    Duration.ofNanos(deadlineNanos - System.nanoTime()));
-            if (restartExitedNode(nodes, earlierNodes)) {
-                awaitReady(earlierNodes);
-                return;
-            }
-            if (!settled) {
-                throw new IOException("%s is not ready after %d s; the nodes keep running, and their logs are in %s"
-                        .formatted(node.name(), READY_TIMEOUT.toSeconds(), directory.getLogDirectory()));
-            }
-        }
-    }
-
-    /**
-     * Returns whether it restarted a node; fails if one is paused, or has exited and is not in {@code earlierNodes}.
-     */
-    private boolean restartExitedNode(List<LocalNode> nodes, List<LocalNode> earlierNodes) throws IOException {
-        for (LocalNode node : nodes) {
-            if (!node.isRunning()) {
-                if (!earlierNodes.contains(node)) {
-                    throw new NodeExitException(directory, node.name());
-                }
-                startNode(node.name());
-                return true;
-            }
-            if (node.isPaused()) {
-                throw new IOException("%s is paused; resume it with: kill -CONT %d".formatted(node.name(), node.pid()));
-            }
-        }
-        return false;
+    /** Returns when the cluster works with all of its nodes; fails as soon as one is not running. */
+    public ClusterHealth awaitReady() throws IOException {
+        return new StartupWait(this, directory, List.of()).awaitReady(DEFAULT_READY_TIMEOUT, _ -> {});
     }
 }

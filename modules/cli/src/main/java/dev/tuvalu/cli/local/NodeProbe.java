@@ -2,29 +2,85 @@ package dev.tuvalu.cli.local;
 
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.api.v1.ClusterHealth;
 import dev.tuvalu.api.v1.ShardStatus;
 import dev.tuvalu.api.v1.StatusResponse;
 import dev.tuvalu.client.ClientSettings;
 import dev.tuvalu.client.NodeClient;
+import dev.tuvalu.core.data.EnumNames;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.monitoring.CopyState;
+import dev.tuvalu.monitoring.HealthCause;
+import dev.tuvalu.monitoring.Severity;
 import java.io.IOException;
 import java.net.Socket;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
 
-/** Asks nodes for their state. */
+/** Requests the state of nodes and of their cluster. */
 public final class NodeProbe {
     private static final int CONNECT_TIMEOUT_MILLIS = 1000;
 
+    private static final int MAX_OUTDATED_RESPONSES = 3;
+
     private NodeProbe() {}
 
-    /** Calls the node once, on a new connection, which no earlier failure has put into reconnection backoff. */
-    @SuppressWarnings("FutureReturnValueIgnored") // The dependent stage only closes the client.
     public static CompletableFuture<StatusResponse> fetchStatus(String url, ClientSettings settings) {
-        NodeClient client = NodeClient.connect(url, settings);
-        CompletableFuture<StatusResponse> status = client.getStatus();
-        status.whenComplete((_, _) -> client.close());
-        return status;
+        return callNode(url, settings, NodeClient::getStatus);
+    }
+
+    /**
+     * Returns the health from the first node that has a current placement, or else from the first that responds. A node
+     * that is cut off from the coordinators cannot judge the others.
+     *
+     * @throws TuvaluException if no node responds
+     */
+    public static ClusterHealth fetchHealth(List<String> urls, ClientSettings settings) {
+        List<ClusterHealth> outdated = new ArrayList<>();
+        List<String> failures = new ArrayList<>();
+        for (int index = 0; index < urls.size() && outdated.size() < MAX_OUTDATED_RESPONSES; index++) {
+            try {
+                ClusterHealth health = callNode(urls.get(index), settings, NodeClient::getHealth)
+                        .join();
+                if (health.getReasonsList().stream().noneMatch(HealthCause.NO_CONTROLLER::matches)) {
+                    return health;
+                }
+                outdated.add(health);
+            } catch (CompletionException e) {
+                throwIfUnauthenticated(urls.get(index), e);
+                failures.add(String.valueOf(EventLoop.unwrapFailure(e).getMessage()));
+            }
+        }
+        return outdated.stream()
+                .max(Comparator.comparingInt(ClusterHealth::getNodesCount))
+                .orElseThrow(() -> new TuvaluException(
+                        ErrorCode.UNAVAILABLE,
+                        "No node returned the cluster's health: " + String.join("; ", failures)));
+    }
+
+    /** Like {@link #fetchHealth}, but reports the absence of any response as a critical verdict. */
+    public static ClusterHealth fetchLocalHealth(List<LocalNode> nodes, ClientSettings settings) {
+        List<String> urls = nodes.stream()
+                .filter(node -> node.isRunning() && !node.isPaused())
+                .map(LocalNode::url)
+                .filter(Objects::nonNull)
+                .toList();
+        try {
+            return fetchHealth(urls, settings);
+        } catch (TuvaluException e) {
+            return ClusterHealth.newBuilder()
+                    .setVerdict(EnumNames.formatName(Severity.CRITICAL))
+                    .addReasons(HealthCause.ROLE_UNAVAILABLE.createReason(
+                            urls.isEmpty()
+                                    ? "No ingest node, trainer or replica is running"
+                                    : String.valueOf(e.getMessage())))
+                    .build();
+        }
     }
 
     /** Reports a refused API token as such, because the node is reachable and no retry helps. */
@@ -70,5 +126,15 @@ public final class NodeProbe {
             }
         }
         return status.getReady();
+    }
+
+    /** Calls the node once, on a new connection, which no earlier failure has put into reconnection backoff. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The dependent stage only closes the client.
+    private static <R> CompletableFuture<R> callNode(
+            String url, ClientSettings settings, Function<NodeClient, CompletableFuture<R>> call) {
+        NodeClient client = NodeClient.connect(url, settings);
+        CompletableFuture<R> response = call.apply(client);
+        response.whenComplete((_, _) -> client.close());
+        return response;
     }
 }

@@ -33,14 +33,17 @@ public record TemporaryCluster(LocalCluster cluster) implements AutoCloseable {
         int basePort = options.basePort() == null ? findFreeBasePort() : options.basePort();
         Path path = Files.createTempDirectory("tuvalu-");
         Runtime.getRuntime().addShutdownHook(new Thread(() -> deleteCluster(path)));
-        return new TemporaryCluster(LocalCluster.startCluster(
+        LocalCluster.startCluster(
                 path,
                 new LocalClusterOptions(
                         basePort,
                         options.trainerCount(),
                         options.replicaCount(),
                         options.configFile(),
-                        options.overrides())));
+                        options.overrides()),
+                LocalCluster.DEFAULT_READY_TIMEOUT,
+                _ -> {});
+        return new TemporaryCluster(LocalCluster.openCluster(path));
     }
 
     @Override

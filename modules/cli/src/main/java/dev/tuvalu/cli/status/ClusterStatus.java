@@ -1,42 +1,42 @@
 package dev.tuvalu.cli.status;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import dev.tuvalu.api.v1.ClusterHealth;
 import dev.tuvalu.cli.local.NodeRole;
+import dev.tuvalu.core.data.EnumNames;
+import dev.tuvalu.monitoring.NodeState;
+import dev.tuvalu.monitoring.Severity;
 import java.io.IOException;
-import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The state of every node.
+ * The cluster's verdict and the state of every node.
  *
- * @param ready whether each of {@code nodes} is ready
- * @param rowCount the rows of the model, as the reachable shard owners report them
- * @param storage the storage nodes, when {@code nodes} does not list them and an ingest node or trainer has answered
+ * @param ready whether each of {@code nodes} is ready, and the verdict is not critical
+ * @param rowCount the rows of the model; null while a shard has no reachable copy
+ * @param storage the storage nodes, when {@code nodes} does not list them and the cluster knows any
  */
 public record ClusterStatus(
-        boolean ready, long rowCount, @Nullable StorageCounts storage, List<NodeStatus> nodes) {
-    ClusterStatus(List<NodeStatus> nodes) {
+        boolean ready,
+        @JsonUnwrapped HealthSummary health,
+        @Nullable Long rowCount,
+        @Nullable StorageCounts storage,
+        List<NodeStatus> nodes) {
+    ClusterStatus(ClusterHealth health, List<NodeStatus> nodes) {
         this(
-                nodes.stream().allMatch(node -> node.state() == NodeStatus.State.READY),
-                nodes.stream().mapToLong(NodeStatus::ownedRowCount).sum(),
-                findStorageCounts(nodes),
+                nodes.stream().allMatch(node -> node.state() == NodeState.READY)
+                        && !health.getVerdict().equals(EnumNames.formatName(Severity.CRITICAL)),
+                HealthSummary.fromHealth(health),
+                health.hasRowCount() ? health.getRowCount() : null,
+                nodes.stream().anyMatch(node -> node.hasRole(NodeRole.STORAGE))
+                        ? null
+                        : StorageCounts.countNodes(health),
                 nodes);
-    }
-
-    private static @Nullable StorageCounts findStorageCounts(List<NodeStatus> nodes) {
-        if (nodes.stream().anyMatch(node -> node.hasRole(NodeRole.STORAGE))) {
-            return null;
-        }
-        return nodes.stream()
-                .filter(node -> node.hasRole(NodeRole.INGEST) || node.hasRole(NodeRole.TRAINER))
-                .filter(node -> node.state() != NodeStatus.State.UNREACHABLE)
-                .map(NodeStatus::storage)
-                .max(Comparator.comparingInt(StorageCounts::getTotal))
-                .orElse(null);
     }
 
     public String toJson() throws IOException {

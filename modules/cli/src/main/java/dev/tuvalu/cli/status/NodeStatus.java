@@ -1,12 +1,11 @@
 package dev.tuvalu.cli.status;
 
-import com.fasterxml.jackson.annotation.JsonIgnore;
 import dev.tuvalu.api.v1.PartitionStatus;
 import dev.tuvalu.api.v1.ShardStatus;
 import dev.tuvalu.api.v1.StatusResponse;
 import dev.tuvalu.cli.local.NodeRole;
 import dev.tuvalu.monitoring.CopyState;
-import java.util.Locale;
+import dev.tuvalu.monitoring.NodeState;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 record NodeStatus(
         String name,
         NodeRole role,
-        State state,
+        NodeState state,
         @Nullable Long pid,
         @Nullable String url,
         int shardCount,
@@ -31,22 +30,7 @@ record NodeStatus(
         long tableBytes,
         long backlogBytes,
         @Nullable Long lagMs,
-        @Nullable String error,
-        @JsonIgnore StorageCounts storage) {
-    enum State {
-        READY,
-        NOT_READY,
-        DRAINING,
-        UNREACHABLE,
-        PAUSED,
-        STOPPED;
-
-        @Override
-        public String toString() {
-            return name().toLowerCase(Locale.ROOT);
-        }
-    }
-
+        @Nullable String error) {
     boolean hasRole(NodeRole expectedRole) {
         return role == expectedRole;
     }
@@ -54,7 +38,7 @@ record NodeStatus(
     static NodeStatus summarizeResponse(
             String name,
             NodeRole role,
-            State state,
+            NodeState state,
             @Nullable Long pid,
             @Nullable String url,
             StatusResponse response) {
@@ -88,7 +72,6 @@ record NodeStatus(
                                 response.getShardsList().stream().map(ShardStatus::getError))
                         .filter(error -> !error.isEmpty())
                         .findFirst()
-                        .orElse(null),
-                new StorageCounts(response.getWritableStorageCount(), response.getReadOnlyStorageCount()));
+                        .orElse(null));
     }
 }

@@ -1,117 +1,112 @@
 package dev.tuvalu.cli.status;
 
-import dev.tuvalu.api.ErrorCode;
-import dev.tuvalu.api.TuvaluException;
+import com.google.common.base.Strings;
+import dev.tuvalu.api.v1.ClusterHealth;
 import dev.tuvalu.api.v1.StatusResponse;
-import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.cli.local.ClusterEndpoint;
 import dev.tuvalu.cli.local.LocalCluster;
 import dev.tuvalu.cli.local.LocalNode;
 import dev.tuvalu.cli.local.NodeProbe;
 import dev.tuvalu.cli.local.NodeRole;
-import dev.tuvalu.cli.status.NodeStatus.State;
 import dev.tuvalu.client.ClientSettings;
-import dev.tuvalu.client.NodeClient;
 import dev.tuvalu.core.data.EnumNames;
-import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.monitoring.NodeState;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Asks all nodes at once, so that unreachable ones cost one timeout together. */
+/** Calls all nodes at once, so that unreachable ones cost one timeout together. */
 public final class StatusCollector {
     private record Target(
             String name,
             NodeRole role,
             @Nullable Long pid,
             @Nullable String url) {
-        NodeStatus createStatus(State state, StatusResponse response) {
+        NodeStatus createStatus(NodeState state, StatusResponse response) {
             return NodeStatus.summarizeResponse(name, role, state, pid, url, response);
         }
 
-        CompletableFuture<NodeStatus> reportState(State state) {
+        CompletableFuture<NodeStatus> reportState(NodeState state) {
             return CompletableFuture.completedFuture(createStatus(state, StatusResponse.getDefaultInstance()));
         }
     }
 
-    private final ClientSettings settings;
-
-    private StatusCollector(ClusterEndpoint endpoint) {
-        settings = endpoint.createSettingsBuilder().setConnectionsPerNode(1).build();
-    }
+    private StatusCollector() {}
 
     /** Covers every node of {@code cluster.json}, stopped ones included. */
     public static ClusterStatus collectLocalStatus(LocalCluster cluster) throws IOException {
-        var collector = new StatusCollector(cluster.getEndpoint());
-        return joinStatuses(cluster.listNodes().stream().map(collector::fetchLocalNode));
+        ClientSettings settings = cluster.getEndpoint().createProbeSettings();
+        List<LocalNode> nodes = cluster.listNodes();
+        ClusterHealth health =
+                NodeProbe.fetchLocalHealth(nodes, cluster.getEndpoint().createCommandSettings());
+        return joinStatuses(health, nodes.stream().map(node -> fetchLocalNode(node, health, settings)));
     }
 
-    /** Covers the nodes that the controller considers alive. */
+    /** Covers the nodes that the cluster expects, apart from the storage nodes, which are counted. */
     public static ClusterStatus collectRemoteStatus(ClusterEndpoint endpoint) {
-        var collector = new StatusCollector(endpoint);
-        return joinStatuses(fetchTopology(endpoint).getNodesList().stream().map(collector::fetchRemoteNode));
+        ClientSettings settings = endpoint.createProbeSettings();
+        ClusterHealth health = NodeProbe.fetchHealth(endpoint.seedUrls(), endpoint.createCommandSettings());
+        return joinStatuses(
+                health,
+                health.getNodesList().stream()
+                        .filter(node -> EnumNames.parseName(NodeRole.class, node.getRole()) != NodeRole.STORAGE)
+                        .map(node -> fetchRemoteNode(node, settings)));
     }
 
-    /** Returns the topology from the first seed URL that answers. */
-    public static Topology fetchTopology(ClusterEndpoint endpoint) {
-        List<String> failures = new ArrayList<>();
-        for (String url : endpoint.seedUrls()) {
-            try (NodeClient client =
-                    NodeClient.connect(url, endpoint.createSettingsBuilder().build())) {
-                return client.getTopology().join();
-            } catch (CompletionException e) {
-                NodeProbe.throwIfUnauthenticated(url, e);
-                failures.add(String.valueOf(EventLoop.unwrapFailure(e).getMessage()));
-            }
-        }
-        throw new TuvaluException(
-                ErrorCode.UNAVAILABLE, "No node returned the topology: " + String.join("; ", failures));
-    }
-
-    private static ClusterStatus joinStatuses(Stream<CompletableFuture<NodeStatus>> calls) {
+    private static ClusterStatus joinStatuses(ClusterHealth health, Stream<CompletableFuture<NodeStatus>> calls) {
         List<CompletableFuture<NodeStatus>> startedCalls = calls.toList();
         return new ClusterStatus(
-                startedCalls.stream().map(CompletableFuture::join).toList());
+                health, startedCalls.stream().map(CompletableFuture::join).toList());
     }
 
-    private CompletableFuture<NodeStatus> fetchLocalNode(LocalNode node) {
+    private static CompletableFuture<NodeStatus> fetchLocalNode(
+            LocalNode node, ClusterHealth health, ClientSettings settings) {
         if (!node.isRunning()) {
-            return new Target(node.name(), node.role(), null, node.url()).reportState(State.STOPPED);
+            return new Target(node.name(), node.role(), null, node.url()).reportState(NodeState.STOPPED);
         }
         var target = new Target(node.name(), node.role(), node.pid(), node.url());
         if (node.isPaused()) {
-            return target.reportState(State.PAUSED);
+            return target.reportState(NodeState.PAUSED);
         }
-        return NodeProbe.isListening(node) ? fetchNode(target, State.READY) : target.reportState(State.NOT_READY);
+        if (!NodeProbe.isListening(node)) {
+            return target.reportState(NodeState.NOT_READY);
+        }
+        NodeState clusterState = health.getNodesList().stream()
+                .filter(known -> known.getName().equals(node.name()))
+                .map(known -> EnumNames.parseName(NodeState.class, known.getState()))
+                .findAny()
+                .orElse(NodeState.READY);
+        return fetchNode(target, clusterState, settings);
     }
 
-    private CompletableFuture<NodeStatus> fetchRemoteNode(Topology.Node node) {
+    private static CompletableFuture<NodeStatus> fetchRemoteNode(ClusterHealth.Node node, ClientSettings settings) {
         var target = new Target(
                 node.getName(),
                 EnumNames.parseName(NodeRole.class, node.getRole()),
                 null,
-                node.getUrl().isEmpty() ? null : node.getUrl());
-        return fetchNode(target, node.getDraining() ? State.DRAINING : node.getReady() ? State.READY : State.NOT_READY);
+                Strings.emptyToNull(node.getUrl()));
+        NodeState state = EnumNames.parseName(NodeState.class, node.getState());
+        return state == NodeState.MISSING ? target.reportState(state) : fetchNode(target, state, settings);
     }
 
-    /** A node's own answer, where it has a public listener, corrects {@code assumedState}. */
-    private CompletableFuture<NodeStatus> fetchNode(Target target, State assumedState) {
+    /** A node's own response, where it has a public listener, corrects the readiness in {@code clusterState}. */
+    private static CompletableFuture<NodeStatus> fetchNode(
+            Target target, NodeState clusterState, ClientSettings settings) {
         String url = target.url();
         if (url == null) {
-            return target.reportState(assumedState);
+            return target.reportState(clusterState);
         }
+        boolean isCorrected = clusterState == NodeState.READY || clusterState == NodeState.NOT_READY;
         return NodeProbe.fetchStatus(url, settings)
                 .thenApply(response -> {
-                    State reportedState = response.getReady() ? State.READY : State.NOT_READY;
-                    return target.createStatus(assumedState == State.DRAINING ? assumedState : reportedState, response);
+                    NodeState reportedState = response.getReady() ? NodeState.READY : NodeState.NOT_READY;
+                    return target.createStatus(isCorrected ? reportedState : clusterState, response);
                 })
                 .exceptionallyCompose(error -> {
                     NodeProbe.throwIfUnauthenticated(url, error);
-                    return target.reportState(State.UNREACHABLE);
+                    return target.reportState(NodeState.UNREACHABLE);
                 });
     }
 }

@@ -2,10 +2,9 @@ package dev.tuvalu.cli.status;
 
 import com.google.common.base.Strings;
 import dev.tuvalu.cli.local.NodeRole;
-import dev.tuvalu.cli.status.NodeStatus.State;
+import dev.tuvalu.monitoring.NodeState;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -14,10 +13,9 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Formats a cluster's status for a terminal: a line per role, then every node or, in a large cluster, the outliers. */
+/** Formats a cluster's status for a terminal: the verdict, a line per role, then every node or, in a large cluster, the outliers. */
 public final class StatusTable {
     private static final int MAX_LISTED_NODES = 20;
-    private static final int MAX_LISTED_ERRORS = 3;
 
     /** A replica is an outlier when its lag exceeds both this floor and a multiple of the median. */
     private static final long OUTLIER_MIN_LAG_MILLIS = 1000;
@@ -30,12 +28,12 @@ public final class StatusTable {
         List<NodeStatus> nodes = status.nodes();
         String summary = String.format(
                 Locale.ROOT,
-                "%d of %d nodes are ready.%s%s\n\n%s%s\n\n",
+                "%d of %d nodes are ready.%s%s\n%s\n\n%s\n\n",
                 countReadyNodes(nodes),
                 nodes.size(),
                 formatStorage(status.storage()),
                 formatModelSize(status),
-                formatErrors(nodes),
+                status.health().formatText(),
                 formatRoles(nodes));
         if (listAllNodes || nodes.size() <= MAX_LISTED_NODES) {
             return summary + formatNodes(nodes);
@@ -55,7 +53,7 @@ public final class StatusTable {
         long medianLagMillis = lags.isEmpty() ? 0 : lags.get(lags.size() / 2);
         long limitMillis = Math.max(OUTLIER_MIN_LAG_MILLIS, OUTLIER_LAG_FACTOR * medianLagMillis);
         ToLongFunction<NodeStatus> severity =
-                node -> node.state() == State.READY ? Objects.requireNonNullElse(node.lagMs(), 0L) : Long.MAX_VALUE;
+                node -> node.state() == NodeState.READY ? Objects.requireNonNullElse(node.lagMs(), 0L) : Long.MAX_VALUE;
         return nodes.stream()
                 .filter(node -> severity.applyAsLong(node) > limitMillis)
                 .sorted(Comparator.comparingLong(severity).reversed())
@@ -65,23 +63,13 @@ public final class StatusTable {
     private static String formatStorage(@Nullable StorageCounts storage) {
         return storage == null
                 ? ""
-                : " %d of %d registered storage nodes are writable.".formatted(storage.writable(), storage.getTotal());
+                : " %d of %d storage nodes are writable.".formatted(storage.writable(), storage.getTotal());
     }
 
-    /** Only shard owners report the model's rows, so the count is unknown without a ready trainer. */
     private static String formatModelSize(ClusterStatus status) {
-        boolean hasReadyTrainer =
-                status.nodes().stream().anyMatch(node -> node.hasRole(NodeRole.TRAINER) && node.state() == State.READY);
-        return hasReadyTrainer ? String.format(Locale.ROOT, " The model has %,d rows.", status.rowCount()) : "";
-    }
-
-    private static String formatErrors(List<NodeStatus> nodes) {
-        var seenErrors = new HashSet<String>();
-        return nodes.stream()
-                .filter(node -> node.error() != null && seenErrors.add(node.error()))
-                .limit(MAX_LISTED_ERRORS)
-                .map(node -> node.name() + ": " + node.error() + "\n\n")
-                .collect(Collectors.joining());
+        return status.rowCount() == null
+                ? ""
+                : String.format(Locale.ROOT, " The model has %,d rows.", status.rowCount());
     }
 
     private static String formatRoles(List<NodeStatus> nodes) {
@@ -128,7 +116,7 @@ public final class StatusTable {
     }
 
     private static long countReadyNodes(List<NodeStatus> nodes) {
-        return nodes.stream().filter(node -> node.state() == State.READY).count();
+        return nodes.stream().filter(node -> node.state() == NodeState.READY).count();
     }
 
     private static List<Long> listSortedLags(List<NodeStatus> nodes) {

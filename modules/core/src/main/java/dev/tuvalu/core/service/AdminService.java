@@ -1,5 +1,6 @@
 package dev.tuvalu.core.service;
 
+import dev.tuvalu.api.v1.ClusterHealth;
 import dev.tuvalu.api.v1.DigestRequest;
 import dev.tuvalu.api.v1.DigestResponse;
 import dev.tuvalu.api.v1.DrainResponse;
@@ -17,6 +18,12 @@ public interface AdminService {
     StatusResponse getStatus();
 
     Topology getTopology();
+
+    /** Returns the verdict on the cluster and its reasons, from this node's placement alone. */
+    ClusterHealth getVerdict();
+
+    /** Returns the verdict with the state of every node, after a recent call to each member. */
+    CompletableFuture<ClusterHealth> collectHealth();
 
     /** Returns a recent summary of the whole cluster, for the status page. */
     CompletableFuture<Overview> getOverview();

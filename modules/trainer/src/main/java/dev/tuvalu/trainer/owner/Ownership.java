@@ -3,6 +3,7 @@ package dev.tuvalu.trainer.owner;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.tuvalu.api.Backoff;
+import dev.tuvalu.core.proto.WriterState;
 import dev.tuvalu.core.runtime.Scope;
 import dev.tuvalu.log.LogWriter;
 import dev.tuvalu.shard.MemoryGuard;
@@ -20,7 +21,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A complete copy takes the log over, replays the steps that it lacks and starts a {@link ShardOwner}. Any other
  * copy first seals the log, so that replicas can prove their lag meanwhile, and restores itself from the checkpoint.
- * After a failure the sequence starts again. Confined to the copy's loop, except for the two state queries.
+ * After a failure the sequence starts again. Confined to the copy's loop, except for the state queries.
  */
 public final class Ownership {
     private static final Logger LOGGER = LoggerFactory.getLogger(Ownership.class);
@@ -37,6 +38,7 @@ public final class Ownership {
     private @Nullable LogWriter writer;
 
     private volatile boolean active;
+    private volatile String latestError = "";
     private volatile OptionalLong failingSinceNanos = OptionalLong.empty();
 
     public Ownership(TrainerContext context, ShardCopy copy, long epoch) {
@@ -60,6 +62,14 @@ public final class Ownership {
 
     public boolean isActive() {
         return active;
+    }
+
+    public WriterState describeWriter() {
+        return WriterState.newBuilder()
+                .setIndex(copy.getShard())
+                .setActive(active)
+                .setError(latestError)
+                .build();
     }
 
     /** Returns the time since the first of the current run of failures, or 0. */
@@ -114,6 +124,7 @@ public final class Ownership {
     private void markActive(ShardOwner owner) {
         if (owner.equals(deltaLog.getOwner())) {
             active = true;
+            latestError = "";
             failingSinceNanos = OptionalLong.empty();
             retryDelays.reset();
         }
@@ -138,6 +149,7 @@ public final class Ownership {
     }
 
     private void handleFailure(Throwable error) {
+        latestError = String.valueOf(error.getMessage());
         stopWriting();
         if (failingSinceNanos.isEmpty()) {
             LOGGER.warn("Cannot write shard {}; retrying: epoch={}: {}", copy.getShard(), epoch, error.getMessage());

@@ -1,0 +1,245 @@
+package dev.tuvalu.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.collect.Lists;
+import com.google.common.io.MoreFiles;
+import dev.tuvalu.cli.local.LocalNode;
+import dev.tuvalu.cli.local.NodeProbe;
+import dev.tuvalu.cli.local.NodeRole;
+import dev.tuvalu.client.EventBatchBuilder;
+import dev.tuvalu.client.NodeClient;
+import dev.tuvalu.client.TuvaluClient;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * The verdict of one real cluster in a series of failures, on a status page that is opened after each failure, and in the
+ * commands. Each state is saved as target/health-STATE.png.
+ */
+@Timeout(900)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class HealthIT {
+    @AutoClose
+    private static TestCluster cluster;
+
+    @AutoClose
+    private static Browser browser;
+
+    @BeforeAll
+    static void startCluster(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws IOException {
+        browser = new Browser();
+        cluster = TestCluster.startCluster(
+                directory.resolve("cluster"),
+                "--set=cluster.shards=4",
+                "--set=cluster.partitions=2",
+                "--set=table.segments=4",
+                "--set=table.max_memory=8MiB",
+                "--set=node.max_warm_up=0s",
+                "--set=storage.repair_delay=2s");
+        sendEvents(0, 1000);
+    }
+
+    @Test
+    @Order(1)
+    void pausedReplicaStaysInTheLagMap() throws IOException {
+        cluster.pauseNode("replica-1");
+        try {
+            awaitVerdict("paused-replica", "degraded", "removed: replica-1");
+            browser.awaitTexts(".replica:has(.absent)", texts -> texts.containsExactly("replica-1missingno data"));
+        } finally {
+            cluster.resumeNode("replica-1");
+        }
+        awaitVerdict("healthy", "healthy");
+    }
+
+    @Test
+    @Order(2)
+    void lostTrainerIsNamedUntilItIsRemoved() throws IOException {
+        cluster.runCommand("remove", "trainer-1").assertFailure("expected missing");
+        cluster.killNode("trainer-1");
+
+        awaitVerdict("lost-trainer", "degraded", "removed: trainer-1");
+        browser.awaitTexts("#roles .unhealthy", texts -> texts.containsExactly("trainer 1/2"));
+        assertThat(runRemoteStatus()).containsPattern("trainer-1 +missing").contains("The model has 4,000 rows");
+
+        cluster.runCommand("remove", "trainer-1").assertSuccess();
+        awaitVerdict("removed-trainer", "healthy");
+    }
+
+    @Test
+    @Order(3)
+    void trainerWithAnotherTtlIsNamedAndExpiresNothing() throws IOException {
+        restartWithSetting("features.user.ttl = 1s", "trainer-1");
+
+        awaitVerdict("differing-settings", "degraded", "features.user.ttl is 1s on trainer-1, but stays 30d");
+        await().during(Duration.ofSeconds(5))
+                .atMost(Duration.ofMinutes(1))
+                .until(() -> cluster.runCommand("status").output().contains("The model has 4,000 rows"));
+    }
+
+    @Test
+    @Order(4)
+    void freshnessIncludesTheWaitForTrainers() throws IOException {
+        cluster.killNode("trainer-0");
+        cluster.killNode("trainer-1");
+        sendEvents(0, 1000);
+
+        awaitVerdict("no-trainer", "critical", "No trainer is running", "may lack events");
+        browser.awaitTexts(
+                "#freshness .legend b",
+                texts -> texts.singleElement().asString().matches("([5-9]|\\d\\d+)(\\.\\d+)? s"));
+    }
+
+    @Test
+    @Order(5)
+    void backlogIsUnknownWithoutIngestNodes() throws IOException {
+        browser.awaitTexts(
+                "#backlog .legend b", texts -> texts.singleElement().asString().endsWith("kB"));
+        cluster.killNode("ingest-0");
+        cluster.killNode("ingest-1");
+
+        awaitVerdict("no-ingest", "critical", "No ingest node is running");
+        browser.awaitTexts("#backlog .legend b", texts -> texts.containsExactly("unknown"));
+
+        CommandResult up = cluster.runCommand("up");
+        up.assertSuccess();
+        assertThat(up.output()).contains("Waiting for the nodes", "The cluster is ");
+    }
+
+    @Test
+    @Order(6)
+    void terminatedNodeStopsBeingReadyFirstAndThePageAdmitsThatItIsOutdated() throws IOException {
+        awaitVerdict("recovered", "healthy");
+        try (NodeClient replica = cluster.connectNode("replica-0")) {
+            assertThat(replica.getStatus().join().getReady()).isTrue();
+            cluster.terminateNode("replica-0");
+            await().pollDelay(Duration.ZERO)
+                    .until(() -> !replica.getStatus().join().getReady());
+        }
+
+        browser.awaitTexts(
+                "#collector, #verdict-title",
+                texts -> texts.hasSize(2).allMatch(text -> text.matches("Data is [1-9]\\d* s old")));
+        browser.awaitTexts(
+                "#reasons", texts -> texts.singleElement().asString().startsWith("replica-0 does not respond"));
+        browser.saveScreenshot("health-own-node-lost");
+        cluster.runCommand("up").assertSuccess();
+    }
+
+    @Test
+    @Order(7)
+    void fullDiskIsNamed() throws IOException {
+        cluster.killNode("storage-3");
+        restartWithSetting("storage.min_free_space = 1000T", "storage-3");
+
+        awaitVerdict("full-disk", "degraded", "a drain: storage-3", "Disk space is low on storage-3");
+    }
+
+    @Test
+    @Order(8)
+    void lostStorageNodesAreNamedWithTheirLedgers() throws IOException {
+        cluster.killNode("storage-3");
+        awaitVerdict("one-storage-node-lost", "degraded", "removed: storage-3");
+        browser.awaitTexts("#roles .unhealthy", texts -> texts.containsExactly("storage 3/4"));
+
+        cluster.killNode("storage-2");
+        awaitVerdict(
+                "two-storage-nodes-lost", "critical", "2 of 4 storage nodes", "storage-2, storage-3", "third copy");
+        assertThat(runRemoteStatus()).contains("2 of 4 storage nodes are writable", "The model has 4,000 rows");
+
+        cluster.runCommand("up").assertSuccess();
+    }
+
+    @Test
+    @Order(9)
+    void evictionsNameTheMemoryLimit() throws IOException {
+        for (int firstId = 0; firstId < 40_000; firstId += 2000) {
+            sendEvents(firstId, 2000);
+        }
+
+        awaitVerdict("evictions", "degraded", "displace idle ones", "table.max_memory = 8388608");
+        browser.awaitTexts("#memory .legend li", texts -> texts.contains("limit8.39 MB"));
+    }
+
+    @Test
+    @Order(10)
+    void upFailsAndNamesThePartitionsWhoseLogsAreLost() throws IOException {
+        for (LocalNode node : cluster.getLocalCluster().listNodes()) {
+            if (!node.hasRole(NodeRole.COORDINATOR) && !node.hasRole(NodeRole.REPLICA)) {
+                cluster.killNode(node.name());
+            }
+        }
+        for (String name : List.of("storage-0", "storage-1", "storage-2", "storage-3")) {
+            MoreFiles.deleteRecursively(Path.of(cluster.getNode(name).dataDirectory()));
+        }
+        cluster.runCommand("up", "--timeout", 1).assertFailure("not ready after 1 s");
+
+        awaitVerdict(
+                "stuck-recovery",
+                "critical",
+                "No leader has recovered partition 0, 1",
+                "No owner has recovered shard 0");
+        CommandResult up = cluster.runCommand("up", "--timeout", 8);
+        up.assertFailure("No leader has recovered partition 0, 1");
+        assertThat(up.output()).containsPattern("After \\d+ s: ");
+    }
+
+    /** Waits for the verdict on a newly opened page, and then in {@code tuvalu status}. */
+    private static void awaitVerdict(String stateName, String verdict, String... reasons) throws IOException {
+        List<String> expectedTexts = Lists.asList("The cluster is " + verdict, reasons);
+        browser.openPage("about:blank");
+        browser.openPage(cluster.getNode("replica-0").url() + "/#token="
+                + cluster.getLocalCluster().getEndpoint().apiToken());
+        browser.awaitTexts("#verdict", texts -> texts.singleElement().asString().contains(expectedTexts));
+        await().atMost(Duration.ofMinutes(1))
+                .untilAsserted(
+                        () -> assertThat(cluster.runCommand("status").output()).contains(expectedTexts));
+        browser.saveScreenshot("health-" + stateName);
+    }
+
+    private static String runRemoteStatus() throws IOException {
+        CommandResult result = CommandResult.runTuvalu(
+                "status",
+                "--url=" + cluster.getNode("replica-0").url(),
+                "--api-token-file=" + cluster.getLocalCluster().getDirectory().resolve("api-token"));
+        result.assertSuccess();
+        return result.output();
+    }
+
+    /** Starts one stopped node while the stored configuration has an additional line. */
+    private static void restartWithSetting(String setting, String name) throws IOException {
+        Path file = cluster.getLocalCluster().getDirectory().resolve("tuvalu.conf");
+        String original = Files.readString(file);
+        Files.writeString(file, original + "\n" + setting);
+        cluster.runCommand("start", name).assertSuccess();
+        LocalNode node = cluster.getNode(name);
+        await().atMost(Duration.ofMinutes(2)).until(() -> NodeProbe.isListening(node));
+        Files.writeString(file, original);
+    }
+
+    /** Sends one event per ID, in which every feature has that ID. */
+    private static void sendEvents(int firstId, int eventCount) throws IOException {
+        var batch = new EventBatchBuilder(List.of("user", "clip", "author", "category"));
+        for (int id = firstId; id < firstId + eventCount; id++) {
+            batch.addEvent(id % 2 == 0 ? "like" : "skip", id, id, id, id);
+        }
+        try (TuvaluClient client = cluster.connectClient()) {
+            client.sendEvents(batch.build(UUID.randomUUID().toString())).join();
+        }
+    }
+}

@@ -1,0 +1,87 @@
+package dev.tuvalu.monitoring;
+
+import dev.tuvalu.api.v1.ClusterHealth;
+import dev.tuvalu.core.cluster.Cluster;
+import dev.tuvalu.core.cluster.ClusterView;
+import dev.tuvalu.core.data.EnumNames;
+import dev.tuvalu.core.proto.Role;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A node's current {@link Verdict}, which needs no call to another node, and the metrics that export it. Thread-safe. */
+public final class HealthMonitor {
+    private record CachedVerdict(ClusterView view, String controllerError, Verdict verdict) {}
+
+    private final Cluster cluster;
+    private final Supplier<String> controllerError;
+    private volatile @Nullable CachedVerdict cached;
+
+    /** {@code controllerError} says why this node has no current placement, and is empty if it has one. */
+    public HealthMonitor(Cluster cluster, Supplier<String> controllerError) {
+        this.cluster = cluster;
+        this.controllerError = controllerError;
+    }
+
+    /** Returns the verdict and its reasons, without the nodes. */
+    public ClusterHealth getHealth() {
+        return getVerdict().buildHealth().build();
+    }
+
+    public void registerGauges(MeterRegistry registry, Role ownRole, BooleanSupplier readiness) {
+        Gauge.builder("tuvalu.node.ready", () -> readiness.getAsBoolean() ? 1 : 0)
+                .description("1 while this node is ready, otherwise 0")
+                .tag("role", EnumNames.formatName(ownRole))
+                .register(registry);
+        for (Role role : List.of(Role.COORDINATOR, Role.INGEST, Role.TRAINER, Role.REPLICA)) {
+            Gauge.builder(
+                            "tuvalu.cluster.members",
+                            () -> cluster.getView().listMembers(role).size())
+                    .description("Live nodes in the latest placement that this node has received")
+                    .tag("role", EnumNames.formatName(role))
+                    .register(registry);
+        }
+        for (HealthCause cause : HealthCause.values()) {
+            // Only a collection of samples observes this cause, and Prometheus has "up" for it.
+            if (cause != HealthCause.NODE_UNREACHABLE) {
+                Gauge.builder("tuvalu.cluster.unhealthy", () -> measureCause(cause))
+                        .description("1 while the cluster's verdict has a reason with this cause, otherwise 0")
+                        .tags(
+                                "cause",
+                                EnumNames.formatName(cause),
+                                "severity",
+                                EnumNames.formatName(cause.getSeverity()))
+                        .register(registry);
+            }
+        }
+    }
+
+    String getControllerError() {
+        return controllerError.get();
+    }
+
+    /** A node that is cut off must not keep an alert firing with its outdated placement. */
+    private double measureCause(HealthCause cause) {
+        Verdict verdict = getVerdict();
+        if (cause != HealthCause.NO_CONTROLLER && verdict.hasCause(HealthCause.NO_CONTROLLER)) {
+            return Double.NaN;
+        }
+        return verdict.hasCause(cause) ? 1 : 0;
+    }
+
+    private Verdict getVerdict() {
+        ClusterView view = cluster.getView();
+        String error = getControllerError();
+        CachedVerdict current = cached;
+        if (current == null
+                || !current.view().equals(view)
+                || !current.controllerError().equals(error)) {
+            current = new CachedVerdict(view, error, new Verdict(view, error, NodeState::fromMember));
+            cached = current;
+        }
+        return current.verdict();
+    }
+}

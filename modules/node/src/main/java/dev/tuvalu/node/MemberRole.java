@@ -1,0 +1,21 @@
+package dev.tuvalu.node;
+
+import dev.tuvalu.api.v1.StatusResponse;
+import dev.tuvalu.core.proto.NodeReport;
+import dev.tuvalu.shard.ShardStore;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The parts in which an ingest node, a trainer and a replica differ as members of the cluster.
+ *
+ * @param start runs on the control loop once the node has joined
+ * @param store null on an ingest node
+ */
+record MemberRole(
+        Runnable start,
+        BooleanSupplier readiness,
+        Supplier<NodeReport> report,
+        Supplier<StatusResponse.Builder> status,
+        @Nullable ShardStore store) {}
