@@ -11,6 +11,7 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -66,6 +67,27 @@ class CommandLineIT {
                 .assertFailure("absent.conf");
         runTuvalu("up", "--dir", directory, "--replicas", 61).assertFailure("--replicas is 61; expected 1 to 60");
         runTuvalu("status", "--dir", directory).assertFailure("has no cluster.json");
+    }
+
+    @Test
+    void nodeExitsWithTheStatusThatSystemdDoesNotRestartOnAConfigurationError() throws IOException {
+        assertThat(ExternalTools.REPOSITORY.resolve("deploy/tuvalu@.service"))
+                .content()
+                .contains("RestartPreventExitStatus=2\n");
+        Map<String, String> causesByArgument = Map.of(
+                "--set=serving.max_lagg=5s",
+                "serving.max_lagg",
+                "--config=" + directory.resolve("absent.conf"),
+                "absent.conf",
+                "--secret-file=" + directory.resolve("absent-secret"),
+                "absent-secret");
+
+        for (Map.Entry<String, String> entry : causesByArgument.entrySet()) {
+            CommandResult result = runTuvalu("node", "--role=ingest", entry.getKey());
+
+            assertThat(result.exitStatus()).isEqualTo(2);
+            assertThat(result.errorOutput()).hasLineCount(1).contains(entry.getValue());
+        }
     }
 
     @Test

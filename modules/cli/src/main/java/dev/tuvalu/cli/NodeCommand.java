@@ -1,13 +1,19 @@
 package dev.tuvalu.cli;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.typesafe.config.Config;
+import com.typesafe.config.ConfigException;
 import com.typesafe.config.ConfigFactory;
 import com.typesafe.config.ConfigValueFactory;
 import dev.tuvalu.cli.local.NodeRole;
 import dev.tuvalu.core.runtime.FatalErrors;
+import dev.tuvalu.core.security.SecuritySettings;
+import dev.tuvalu.core.security.TlsSettings;
 import dev.tuvalu.node.Configuration;
 import dev.tuvalu.node.Nodes;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -21,7 +27,7 @@ import picocli.CommandLine.Option;
 
 @Command(name = "node", description = "Runs one node in the foreground. Flags override the configuration.")
 final class NodeCommand extends Subcommand {
-    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(15);
 
     @Mixin
     private final ConfigOptions configOptions = new ConfigOptions();
@@ -32,7 +38,7 @@ final class NodeCommand extends Subcommand {
     @Option(names = "--name", paramLabel = "NAME", description = "node.name. Default: ROLE-HOST-PORT.")
     private @Nullable String name;
 
-    @Option(names = "--host", paramLabel = "HOST", description = "node.host: the address to listen on and advertise.")
+    @Option(names = "--host", paramLabel = "HOST", description = "node.host: the address to advertise and listen on.")
     private @Nullable String host;
 
     @Option(names = "--port", paramLabel = "N", description = "node.port: the first of up to four consecutive ports.")
@@ -58,9 +64,17 @@ final class NodeCommand extends Subcommand {
 
     @Override
     public Integer call() throws InterruptedException {
-        Config config = loadConfig();
         Thread.setDefaultUncaughtExceptionHandler(NodeCommand::handleUncaughtException);
-        AutoCloseable node = Nodes.startNode(config);
+        AutoCloseable node;
+        try {
+            Config config = loadConfig();
+            checkCredentials(config);
+            node = Nodes.startNode(config);
+        } catch (ConfigException | IllegalArgumentException e) {
+            // A supervisor must be able to tell this from a failure that a restart may correct.
+            getErrorOutput().println("tuvalu node: " + e.getMessage());
+            return ExitCode.USAGE;
+        }
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(node), "shutdown"));
         // Only a signal or a fatal error ends a node.
         Thread.currentThread().join();
@@ -87,6 +101,20 @@ final class NodeCommand extends Subcommand {
         }
         String defaultName = "%s-%s-%d".formatted(role, config.getString("node.host"), config.getInt("node.port"));
         return config.withValue("node.name", ConfigValueFactory.fromAnyRef(defaultName));
+    }
+
+    /** Reports a missing or unreadable credential file as an error in the configuration. */
+    private void checkCredentials(Config config) {
+        try {
+            var security = SecuritySettings.fromConfig(config);
+            security.readClusterSecret();
+            security.tls().ifPresent(TlsSettings::createKeyManagerFactory);
+            if (!requireNonNull(role).isStateful()) {
+                security.readApiToken();
+            }
+        } catch (UncheckedIOException e) {
+            throw new IllegalArgumentException(e.getMessage(), e);
+        }
     }
 
     /** Waits at most {@code STOP_TIMEOUT}, which is safe because a node must survive a crash at any point. */

@@ -13,4 +13,8 @@ abstract class Subcommand implements Callable<Integer> {
     final PrintWriter getOutput() {
         return spec.commandLine().getOut();
     }
+
+    final PrintWriter getErrorOutput() {
+        return spec.commandLine().getErr();
+    }
 }

@@ -12,7 +12,15 @@ import dev.tuvalu.core.proto.Role;
 import java.util.List;
 
 /** The {@code node} section of the configuration, and {@code cluster.coordinators}. */
-record NodeSettings(Role role, String name, String host, int port, String machine, List<String> coordinators) {
+record NodeSettings(
+        Role role,
+        String name,
+        String host,
+        int port,
+        String listenHost,
+        String publicUrl,
+        String machine,
+        List<String> coordinators) {
     private static final ImmutableList<Role> ROLES =
             ImmutableList.of(Role.COORDINATOR, Role.STORAGE, Role.INGEST, Role.TRAINER, Role.REPLICA);
 
@@ -21,6 +29,10 @@ record NodeSettings(Role role, String name, String host, int port, String machin
                 name.matches("[A-Za-z0-9._-]{1,64}"),
                 "node.name is \"%s\"; expected 1 to 64 letters, digits, dots, hyphens or underscores",
                 name);
+        checkArgument(
+                publicUrl.isEmpty() || publicUrl.matches("https?://[^/?#@\\s]+:\\d{1,5}"),
+                "node.public_url is \"%s\"; expected http://HOST:PORT or https://HOST:PORT",
+                publicUrl);
         checkArgument(
                 !coordinators.isEmpty(), "cluster.coordinators is empty; expected the host:port of each coordinator");
     }
@@ -39,6 +51,8 @@ record NodeSettings(Role role, String name, String host, int port, String machin
                 config.getString("node.name"),
                 host,
                 config.getInt("node.port"),
+                config.getBoolean("node.listen_on_all_addresses") ? "0.0.0.0" : host,
+                config.getString("node.public_url"),
                 machine.isEmpty() ? host : machine,
                 config.getStringList("cluster.coordinators"));
     }
@@ -48,7 +62,9 @@ record NodeSettings(Role role, String name, String host, int port, String machin
     }
 
     Member createMember(String address, boolean usesTls) {
-        String url = (usesTls ? "https://" : "http://") + HostAndPort.fromParts(host, getPublicPort());
+        String url = publicUrl.isEmpty()
+                ? (usesTls ? "https://" : "http://") + HostAndPort.fromParts(host, getPublicPort())
+                : publicUrl;
         return Member.newBuilder()
                 .setName(name)
                 .setRole(role)

@@ -77,7 +77,11 @@ public final class Nodes implements AutoCloseable {
         int coreCount =
                 settings.role() == Role.COORDINATOR ? 1 : Runtime.getRuntime().availableProcessors();
         NettyTransport transport = resources.addResource(NettyTransport.start(
-                settings.host(), settings.port(), security, Math.clamp(coreCount / 2, 1, MAX_TRANSPORT_THREADS)));
+                settings.listenHost(),
+                settings.host(),
+                settings.port(),
+                security,
+                Math.clamp(coreCount / 2, 1, MAX_TRANSPORT_THREADS)));
         PrometheusMeterRegistry metrics = createMetrics(transport);
         List<EventLoop> dataLoops = IntStream.range(0, Math.min(coreCount, MAX_DATA_LOOPS))
                 .<EventLoop>mapToObj(index -> resources.addResource(new ThreadEventLoop("data-" + index)))
@@ -106,8 +110,10 @@ public final class Nodes implements AutoCloseable {
             case TRAINER -> assembler.startTrainer(connectStorage(metrics), new TableMemory());
             default -> startReplica(assembler, warmUp, metrics);
         };
-        var frontend = FrontendSettings.fromConfig(config, settings.host(), settings.getPublicPort());
+        var frontend = FrontendSettings.fromConfig(config, settings.listenHost(), settings.getPublicPort());
         resources.addResource(PublicServer.start(frontend, context.schema(), metrics, services));
+        // Resources close in reverse order, so the node still serves while it leaves.
+        resources.addResource(() -> assembler.leaveCluster().join());
         return assembler.getStarted();
     }
 

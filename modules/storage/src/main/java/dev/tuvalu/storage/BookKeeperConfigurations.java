@@ -82,7 +82,9 @@ final class BookKeeperConfigurations {
         bookie.setAdvertisedAddress(server.address().getHost());
         bookie.setBookiePort(server.address().getPort());
         // With any interface name the bookie binds its advertised address; without one it binds every address.
-        bookie.setListeningInterface("default");
+        if (!server.listensOnAllAddresses()) {
+            bookie.setListeningInterface("default");
+        }
         bookie.setAllowLoopback(true);
         bookie.setServerNumIOThreads(2);
         bookie.setNumReadWorkerThreads(4);

@@ -10,6 +10,7 @@ import java.time.Duration;
 record ServerSettings(
         String name,
         HostAndPort address,
+        boolean listensOnAllAddresses,
         String machine,
         Path dataDirectory,
         boolean createCluster,
@@ -30,6 +31,7 @@ record ServerSettings(
         return new ServerSettings(
                 config.getString("node.name"),
                 HostAndPort.fromParts(host, config.getInt("node.port")),
+                config.getBoolean("node.listen_on_all_addresses"),
                 machine.isEmpty() ? host : machine,
                 Path.of(dataDirectory).toAbsolutePath(),
                 config.getBoolean("node.create_cluster"),

@@ -60,7 +60,10 @@ final class ZooKeeperConfigurations {
         String portKey = usesTls ? "secureClientPort" : "clientPort";
         properties.setProperty(
                 portKey, Integer.toString(server.address().getPort() + StorageSettings.CLIENT_PORT_OFFSET));
-        properties.setProperty(portKey + "Address", server.address().getHost());
+        properties.setProperty(
+                portKey + "Address",
+                server.listensOnAllAddresses() ? "0.0.0.0" : server.address().getHost());
+        properties.setProperty("quorumListenOnAllIPs", Boolean.toString(server.listensOnAllAddresses()));
         if (usesTls) {
             properties.setProperty("sslQuorum", "true");
             properties.setProperty("serverCnxnFactory", NettyServerCnxnFactory.class.getName());

@@ -61,11 +61,12 @@ public final class NettyTransport implements Transport, MeterBinder, AutoCloseab
     private final AnonymousMemory anonymousMemory = new AnonymousMemory();
     private volatile boolean closed;
 
-    private NettyTransport(String host, int port, SecuritySettings security, int ioThreadCount) throws IOException {
+    private NettyTransport(String listenHost, String host, int port, SecuritySettings security, int ioThreadCount)
+            throws IOException {
         hmac = Hashing.hmacSha256(security.readClusterSecret().getBytes(UTF_8));
         sockets = new Sockets(security.tls(), ioThreadCount);
         try {
-            int boundPort = sockets.bindListener(host, port, this::acceptChannel);
+            int boundPort = sockets.bindListener(listenHost, port, this::acceptChannel);
             ownAddress = HostAndPort.fromParts(host, boundPort).toString();
         } catch (IOException e) {
             sockets.close();
@@ -75,8 +76,14 @@ public final class NettyTransport implements Transport, MeterBinder, AutoCloseab
 
     /** Listens on {@code host} and {@code port}; port 0 selects a free port. */
     public static NettyTransport start(String host, int port, SecuritySettings security, int ioThreadCount) {
+        return start(host, host, port, security, ioThreadCount);
+    }
+
+    /** Listens on {@code listenHost}, while other nodes call {@code host}. */
+    public static NettyTransport start(
+            String listenHost, String host, int port, SecuritySettings security, int ioThreadCount) {
         try {
-            return new NettyTransport(host, port, security, ioThreadCount);
+            return new NettyTransport(listenHost, host, port, security, ioThreadCount);
         } catch (IOException e) {
             throw new UncheckedIOException(e.getMessage(), e);
         }

@@ -27,6 +27,7 @@ final class StoredConfig {
             "node.name",
             "node.host",
             "node.port",
+            "node.public_url",
             "node.machine",
             "node.data_directory",
             "node.create_cluster",
