@@ -8,7 +8,7 @@ groups:
         for: 1m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} does not answer"
+          summary: "{{ $labels.instance }} does not respond"
           runbook: Lost, paused or cut-off nodes
       - alert: TuvaluNodeNotReady
         expr: tuvalu_node_ready == 0
@@ -175,7 +175,7 @@ groups:
         for: 10m
         labels: { severity: warning }
         annotations:
-          summary: "The mean prediction is {{ $value | printf \"%.3f\" }} from the share of positive events"
+          summary: "The mean prediction is {{ $value | printf \"%.3f\" }} from the ratio of positive events"
           runbook: Bad model
 
   - name: tuvalu-serving

@@ -25,12 +25,12 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Sends a node's heartbeats to every controller and applies the placements that they return. The node keeps its last
- * view while no controller answers. The public methods may be called from any thread.
+ * view while no controller responds. The public methods may be called from any thread.
  */
 public final class MembershipClient {
     private static final Logger LOGGER = LoggerFactory.getLogger(MembershipClient.class);
 
-    /** The share of the failure timeout after which a node votes, so that a takeover precedes any expiry. */
+    /** The fraction of the failure timeout after which a node votes, so that a takeover precedes any expiry. */
     private static final double VOTE_THRESHOLD = 0.7;
 
     private final NodeContext context;
@@ -48,7 +48,7 @@ public final class MembershipClient {
     private Plan plan = Plan.EMPTY;
     private ByteString storedPlan = ByteString.EMPTY;
     private long refusedVersion;
-    private volatile long controllerHeardAtNanos;
+    private volatile long controllerResponseNanos;
     private volatile boolean drainRequested;
     private volatile boolean stopRequested;
 
@@ -77,11 +77,11 @@ public final class MembershipClient {
         heartbeat.setClusterId(clusterId);
         loop.execute(() -> {
             heartbeat.setIncarnation(loop.getRandom().nextLong());
-            controllerHeardAtNanos = loop.getNanos();
+            controllerResponseNanos = loop.getNanos();
             Gauge.builder(
                             "tuvalu.controller.silence",
                             () -> getControllerResponseAge().toNanos() / 1e9)
-                    .description("Time since an acting controller last answered this node")
+                    .description("Time since an acting controller last responded to this node")
                     .baseUnit("seconds")
                     .register(context.metrics());
             delayMeter.start();
@@ -89,7 +89,7 @@ public final class MembershipClient {
         });
     }
 
-    /** Asks the controller to move this node's work away. The request lasts until the process ends. */
+    /** Requests that the controller move this node's work away. The request lasts until the process ends. */
     public void requestDrain() {
         drainRequested = true;
     }
@@ -120,7 +120,7 @@ public final class MembershipClient {
 
     /**
      * Announces that the process is about to exit and is expected back. A writer's logs move to other nodes. A replica
-     * keeps its share of the shards, as during any short absence.
+     * keeps its assigned shards, as during any short absence.
      */
     public void requestStop() {
         stopRequested = true;
@@ -157,7 +157,7 @@ public final class MembershipClient {
     }
 
     private Duration getControllerResponseAge() {
-        return Duration.ofNanos(loop.getNanos() - controllerHeardAtNanos);
+        return Duration.ofNanos(loop.getNanos() - controllerResponseNanos);
     }
 
     /** Returns the latest committed plan that this node knows. */
@@ -182,7 +182,7 @@ public final class MembershipClient {
         Map<String, String> previousSettings = plan.placement().getRecord().getSettingsMap();
         plan = decoded;
         storedPlan = bytes;
-        controllerHeardAtNanos = loop.getNanos();
+        controllerResponseNanos = loop.getNanos();
         if (!decoded.placement().hasRecord()) {
             // No work starts before the shared settings are known. The controller's next version has them.
             return;
@@ -205,7 +205,7 @@ public final class MembershipClient {
 
     private void sendHeartbeats() {
         NodeReport report = reportSupplier.get();
-        long silenceNanos = loop.getNanos() - controllerHeardAtNanos;
+        long responseAgeNanos = loop.getNanos() - controllerResponseNanos;
         HeartbeatRequest request = heartbeat
                 .setMember(self.toBuilder()
                         .setDraining(drainRequested || (stopRequested && self.getRole() != Role.REPLICA))
@@ -217,7 +217,7 @@ public final class MembershipClient {
                 .setDelayNanos(delayMeter.measureDelayNanos())
                 .setSequence(heartbeat.getSequence() + 1)
                 .setPlacementVersion(getKnownVersion())
-                .setControllerSilent(silenceNanos
+                .setControllerSilent(responseAgeNanos
                         > VOTE_THRESHOLD * settings.failureTimeout().toNanos())
                 .build();
         long sentNanos = loop.getNanos();
@@ -246,7 +246,7 @@ public final class MembershipClient {
         }
         if (response.getActing() && response.getPlacementVersion() >= plan.getVersion()) {
             cluster.getClock().recordSample(sentNanos, roundTripNanos, response.getReceivedNanos());
-            controllerHeardAtNanos = loop.getNanos();
+            controllerResponseNanos = loop.getNanos();
         }
         if (response.getPlacementVersion() > getKnownVersion()) {
             try {

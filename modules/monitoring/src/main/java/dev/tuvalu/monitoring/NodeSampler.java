@@ -21,7 +21,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
-/** Answers a collector with this node's status and the meters that the status page plots. */
+/** Responds to a collector with this node's status and the meters that the status page plots. */
 public final class NodeSampler {
     static final RpcMethod<Empty, NodeSample> GET_SAMPLE =
             new RpcMethod<>("GetSample", Empty.parser(), NodeSample.parser(), RpcMethod.TrafficClass.CONTROL);

@@ -12,7 +12,7 @@ class MemoryLimitTest {
     private static final long GIB = 1L << 30;
 
     @Test
-    void theDefaultMemoryLimitLeavesRoomForTheHeapAndAReserve() {
+    void theDefaultMemoryLimitExcludesTheHeapAndAReserve() {
         assertThat(MemoryLimit.computeMemoryLimit(20 * GIB, 4 * GIB)).isEqualTo(15 * GIB);
         assertThat(MemoryLimit.computeMemoryLimit(4 * GIB, GIB)).isEqualTo(3 * GIB - (768 << 20));
         assertThat(MemoryLimit.computeMemoryLimit(20 * GIB, 32 * GIB)).isEqualTo(2 * GIB);

@@ -122,7 +122,7 @@ public final class LocalCluster {
         return directory.runLocked(() -> {
             List<LocalNode> nodes =
                     listNodes().stream().filter(LocalNode::isRunning).toList();
-            // A node stops promptly only while those that it depends on still answer.
+            // A node stops promptly only while those that it depends on still respond.
             Processes.stopNodes(
                     nodes.stream().filter(node -> node.url() != null).toList());
             Processes.stopNodes(nodes.stream()

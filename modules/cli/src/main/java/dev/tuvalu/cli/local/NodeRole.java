@@ -3,7 +3,7 @@ package dev.tuvalu.cli.local;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.tuvalu.core.data.EnumNames;
 
-/** A node's role, with its share of a local cluster's 200 ports. */
+/** A node's role, with its range of a local cluster's 200 ports. */
 public enum NodeRole {
     COORDINATOR(0, 4, 3, 3),
     STORAGE(12, 1, 4, 4),
