@@ -171,6 +171,7 @@ tests:
       - { series: 'tuvalu_cluster_unhealthy{instance="a", cause="disk_full"}', values: 1+0x60 }
       - { series: 'tuvalu_cluster_unhealthy{instance="a", cause="table_memory_exhausted"}', values: 1+0x60 }
       - { series: 'tuvalu_cluster_unhealthy{instance="a", cause="settings_differ"}', values: 1+0x60 }
+      - { series: 'tuvalu_cluster_unhealthy{instance="a", cause="node_slow"}', values: 1+0x60 }
       # A node that is cut off from the controllers suppresses nothing.
       - { series: 'tuvalu_cluster_unhealthy{instance="b", cause="node_missing"}', values: NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN }
     promql_expr_test:
@@ -182,6 +183,7 @@ tests:
         eval_time: 15m
         exp_samples:
           - { labels: '{alertname="TuvaluNodeMissing"}', value: 1 }
+          - { labels: '{alertname="TuvaluNodeSlow"}', value: 1 }
           - { labels: '{alertname="TuvaluRoleUnavailable"}', value: 1 }
           - { labels: '{alertname="TuvaluRecoveryStuck"}', value: 2 }
           - { labels: '{alertname="TuvaluLedgersUnderReplicated"}', value: 1 }

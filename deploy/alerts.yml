@@ -34,6 +34,13 @@ groups:
   # These follow the cluster's verdict. "tuvalu status" and the status page name the nodes, logs or settings.
   - name: tuvalu-verdict
     rules:
+      - alert: TuvaluNodeSlow
+        expr: max by (job) (tuvalu_cluster_unhealthy{cause="node_slow"} == 1)
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: A node is much slower than its peers, which do its work
+          runbook: Slow nodes
       - alert: TuvaluNodeMissing
         expr: max by (job) (tuvalu_cluster_unhealthy{cause="node_missing"} == 1)
         for: 1m

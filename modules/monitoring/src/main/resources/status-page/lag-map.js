@@ -54,7 +54,7 @@ function createRow({ name, state: nodeState, shards, states, lags_ms: lagsMillis
   return createElement(
     "div",
     { className: "replica" },
-    createElement("span", { title: name }, name),
+    createElement("span", { className: nodeState === "slow" ? "slow" : "", title: `${name}: ${nodeState}` }, name),
     isAbsent
       ? createElement("span", { className: "absent" }, nodeState)
       : createElement("span", { className: "copies" }, ...cells),

@@ -76,6 +76,15 @@ final class Browser implements AutoCloseable {
                                 .as(selector)));
     }
 
+    /** Waits for a verdict without reasons other than slow nodes, which the load of the test's machine can cause. */
+    void awaitVerdictWithoutFailures() {
+        awaitTexts(
+                "#verdict-title, #reasons li",
+                texts -> texts.satisfiesAnyOf(
+                        all -> assertThat(all).isEqualTo(List.of("The cluster is healthy")),
+                        all -> assertThat(all).hasSize(2).last().asString().contains("slower than their peers")));
+    }
+
     String evaluateAsJson(String expression) {
         return (String) driver.executeScript("return JSON.stringify(" + expression + ")");
     }

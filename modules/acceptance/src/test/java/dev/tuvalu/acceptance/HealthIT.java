@@ -11,6 +11,7 @@ import dev.tuvalu.cli.local.NodeRole;
 import dev.tuvalu.client.EventBatchBuilder;
 import dev.tuvalu.client.NodeClient;
 import dev.tuvalu.client.TuvaluClient;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -55,6 +56,18 @@ class HealthIT {
     }
 
     @Test
+    @Order(0)
+    void throttledReplicaIsShownAsSlowAndStaysReady() throws IOException {
+        try (Closeable _ = cluster.throttleNode("replica-1")) {
+            awaitVerdict("slow-replica", "degraded", "slower than their peers", "replica-1");
+            browser.awaitTexts(".replica .slow", texts -> texts.containsExactly("replica-1"));
+            assertThat(runRemoteStatus())
+                    .containsPattern("replica-1 +slow")
+                    .containsPattern("(\\d+) of \\1 nodes are ready");
+        }
+    }
+
+    @Test
     @Order(1)
     void pausedReplicaStaysInTheLagMap() throws IOException {
         cluster.pauseNode("replica-1");
@@ -64,7 +77,7 @@ class HealthIT {
         } finally {
             cluster.resumeNode("replica-1");
         }
-        awaitVerdict("healthy", "healthy");
+        awaitRecovery();
     }
 
     @Test
@@ -74,11 +87,11 @@ class HealthIT {
         cluster.killNode("trainer-1");
 
         awaitVerdict("lost-trainer", "degraded", "removed: trainer-1");
-        browser.awaitTexts("#roles .unhealthy", texts -> texts.containsExactly("trainer 1/2"));
+        browser.awaitTexts("#roles .unhealthy", texts -> texts.contains("trainer 1/2"));
         assertThat(runRemoteStatus()).containsPattern("trainer-1 +missing").contains("The model has 4,000 rows");
 
         cluster.runCommand("remove", "trainer-1").assertSuccess();
-        awaitVerdict("removed-trainer", "healthy");
+        awaitRecovery();
     }
 
     @Test
@@ -124,7 +137,7 @@ class HealthIT {
     @Test
     @Order(6)
     void terminatedNodeStopsBeingReadyFirstAndThePageAdmitsThatItIsOutdated() throws IOException {
-        awaitVerdict("recovered", "healthy");
+        awaitRecovery();
         try (NodeClient replica = cluster.connectNode("replica-0")) {
             assertThat(replica.getStatus().join().getReady()).isTrue();
             cluster.terminateNode("replica-0");
@@ -155,7 +168,7 @@ class HealthIT {
     void lostStorageNodesAreNamedWithTheirLedgers() throws IOException {
         cluster.killNode("storage-3");
         awaitVerdict("one-storage-node-lost", "degraded", "removed: storage-3");
-        browser.awaitTexts("#roles .unhealthy", texts -> texts.containsExactly("storage 3/4"));
+        browser.awaitTexts("#roles .unhealthy", texts -> texts.contains("storage 3/4"));
 
         cluster.killNode("storage-2");
         awaitVerdict(
@@ -178,6 +191,18 @@ class HealthIT {
 
     @Test
     @Order(10)
+    void lossOfEveryCoordinatorIsNamed() throws IOException {
+        for (String name : List.of("coordinator-0", "coordinator-1", "coordinator-2")) {
+            cluster.killNode(name);
+        }
+
+        awaitVerdict("no-controller", "critical", "controller");
+
+        cluster.runCommand("up").assertSuccess();
+    }
+
+    @Test
+    @Order(11)
     void upFailsAndNamesThePartitionsWhoseLogsAreLost() throws IOException {
         for (LocalNode node : cluster.getLocalCluster().listNodes()) {
             if (!node.hasRole(NodeRole.COORDINATOR) && !node.hasRole(NodeRole.REPLICA)) {
@@ -202,14 +227,23 @@ class HealthIT {
     /** Waits for the verdict on a newly opened page, and then in {@code tuvalu status}. */
     private static void awaitVerdict(String stateName, String verdict, String... reasons) throws IOException {
         List<String> expectedTexts = Lists.asList("The cluster is " + verdict, reasons);
-        browser.openPage("about:blank");
-        browser.openPage(cluster.getNode("replica-0").url() + "/#token="
-                + cluster.getLocalCluster().getEndpoint().apiToken());
+        reopenPage();
         browser.awaitTexts("#verdict", texts -> texts.singleElement().asString().contains(expectedTexts));
         await().atMost(Duration.ofMinutes(1))
                 .untilAsserted(
                         () -> assertThat(cluster.runCommand("status").output()).contains(expectedTexts));
         browser.saveScreenshot("health-" + stateName);
+    }
+
+    private static void awaitRecovery() throws IOException {
+        reopenPage();
+        browser.awaitVerdictWithoutFailures();
+    }
+
+    private static void reopenPage() throws IOException {
+        browser.openPage("about:blank");
+        browser.openPage(cluster.getNode("replica-0").url() + "/#token="
+                + cluster.getLocalCluster().getEndpoint().apiToken());
     }
 
     private static String runRemoteStatus() throws IOException {

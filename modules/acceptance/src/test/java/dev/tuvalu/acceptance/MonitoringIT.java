@@ -117,8 +117,7 @@ class MonitoringIT {
                 browser.awaitTexts("#" + chart + " path[d^=M]", ListAssert::isNotEmpty);
             }
             browser.awaitTexts("#lag-map .fresh", texts -> texts.containsExactly("0", "1", "D", "0", "1", "D"));
-            browser.awaitTexts(
-                    "#verdict", texts -> texts.singleElement().asString().contains("The cluster is healthy"));
+            browser.awaitVerdictWithoutFailures();
             browser.saveScreenshot("status-page");
             assertThat(browser.takeErrors()).isEmpty();
         }

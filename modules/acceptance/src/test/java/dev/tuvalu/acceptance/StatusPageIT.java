@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.io.Resources;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import dev.tuvalu.api.v1.ClusterHealth;
+import dev.tuvalu.monitoring.HealthCause;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -73,6 +75,20 @@ class StatusPageIT {
         browser.saveScreenshot("status-page-60-replicas");
         assertThat(Double.parseDouble(browser.evaluateAsJson("document.getElementById('lag-map').offsetHeight")))
                 .isLessThan(600);
+    }
+
+    @Test
+    void showsEveryCauseWithItsSeverity() {
+        String template = formatOverview("replica-0", 1, List.of(formatReplica("replica-0", "serving", 1)));
+        for (HealthCause cause : HealthCause.values()) {
+            ClusterHealth.Reason reason = cause.createReason(cause.name());
+            overview = template.replace("degraded", reason.getSeverity())
+                    .replace("Not ready: replica-0", reason.getMessage());
+
+            browser.awaitTexts(
+                    "#verdict.%s :is(#verdict-title, li)".formatted(reason.getSeverity()),
+                    texts -> texts.containsExactly("The cluster is " + reason.getSeverity(), reason.getMessage()));
+        }
     }
 
     @Test

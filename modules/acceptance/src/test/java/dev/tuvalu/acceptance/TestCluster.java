@@ -11,6 +11,7 @@ import dev.tuvalu.cli.local.LocalNode;
 import dev.tuvalu.cli.local.TemporaryCluster;
 import dev.tuvalu.client.NodeClient;
 import dev.tuvalu.client.TuvaluClient;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.BindException;
@@ -120,6 +121,18 @@ public final class TestCluster implements AutoCloseable {
 
     public void pauseNode(String name) throws IOException {
         await().atMost(EXIT_TIMEOUT).until(signalNode(name, "STOP")::isPaused);
+    }
+
+    /** Pauses a node for 300 ms at a time, with short intervals between, until the result is closed. */
+    public Closeable throttleNode(String name) throws IOException {
+        String script = "until read -t 0; do kill -STOP $0 || exit; sleep 0.3; kill -CONT $0; sleep 0.03; done";
+        Process throttle = new ProcessBuilder(
+                        "bash", "-c", script, String.valueOf(getNode(name).pid()))
+                .start();
+        return () -> {
+            throttle.getOutputStream().close();
+            throttle.onExit().join();
+        };
     }
 
     public void resumeNode(String name) throws IOException {

@@ -28,7 +28,7 @@ final class RemoveCommand extends Subcommand {
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
     private static final ImmutableSet<NodeState> RESPONDING_STATES =
-            ImmutableSet.of(NodeState.READY, NodeState.NOT_READY);
+            ImmutableSet.of(NodeState.READY, NodeState.SLOW, NodeState.NOT_READY);
 
     @Mixin
     private final ClusterOptions clusterOptions = new ClusterOptions();

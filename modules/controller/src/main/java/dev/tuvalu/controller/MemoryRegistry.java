@@ -68,7 +68,7 @@ final class MemoryRegistry {
                 .setRole(node.getMember().getRole())
                 .setMachine(node.getMember().getMachine())
                 .setMaxTableBytes(node.getReport().getMaxTableBytes())
-                .setDraining(node.getMember().getDraining())
+                .setDraining(node.getMember().getDraining() && !node.getMember().getStopping())
                 .build();
     }
 }

@@ -16,7 +16,6 @@ import dev.tuvalu.core.proto.Overview.ReplicaLag;
 import dev.tuvalu.core.proto.Overview.RoleCount;
 import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.monitoring.proto.NodeSample;
-import java.util.Collections;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -103,7 +102,7 @@ final class ClusterSnapshot {
         List<NodeState> states = Lists.transform(verdict.listNodes(role), Verdict.Node::state);
         return RoleCount.newBuilder()
                 .setRole(EnumNames.formatName(role))
-                .setReadyCount(Collections.frequency(states, NodeState.READY))
+                .setReadyCount((int) states.stream().filter(NodeState::isReady).count())
                 .setUnhealthyCount((int)
                         states.stream().filter(state -> state.cause != null).count())
                 .setNodeCount(states.size())

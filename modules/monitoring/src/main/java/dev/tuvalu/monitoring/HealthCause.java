@@ -15,6 +15,7 @@ public enum HealthCause {
     NODE_MISSING(Severity.DEGRADED),
     NODE_UNREACHABLE(Severity.DEGRADED),
     NODE_NOT_READY(Severity.DEGRADED),
+    NODE_SLOW(Severity.DEGRADED),
     STORAGE_READ_ONLY(Severity.DEGRADED),
     DISK_LOW(Severity.DEGRADED),
     LEDGERS_UNDER_REPLICATED(Severity.DEGRADED),

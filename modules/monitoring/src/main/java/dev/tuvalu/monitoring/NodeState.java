@@ -13,6 +13,8 @@ public enum NodeState {
     MISSING(HealthCause.NODE_MISSING, "Missing, and neither drained nor removed"),
     UNREACHABLE(HealthCause.NODE_UNREACHABLE, "Not responding"),
     NOT_READY(HealthCause.NODE_NOT_READY, "Not ready"),
+    /** Ready, but quarantined. */
+    SLOW(HealthCause.NODE_SLOW, "Recently much slower than their peers, and therefore avoided"),
     READ_ONLY(HealthCause.STORAGE_READ_ONLY, "Read-only, because of a full disk or a drain"),
     /** Only the commands of a local cluster see this state and the next. */
     PAUSED(null, ""),
@@ -34,11 +36,21 @@ public enum NodeState {
         if (member.getDraining()) {
             return DRAINING;
         }
-        return member.getReady() ? READY : NOT_READY;
+        if (!member.getReady()) {
+            return NOT_READY;
+        }
+        return member.getSlow() ? SLOW : READY;
     }
 
     static NodeState fromStorageNode(StorageStatus.Node node) {
-        return node.getState().equals("writable") ? READY : EnumNames.parseName(NodeState.class, node.getState());
+        if (node.getState().equals("writable")) {
+            return node.getSlow() ? SLOW : READY;
+        }
+        return EnumNames.parseName(NodeState.class, node.getState());
+    }
+
+    public boolean isReady() {
+        return this == READY || this == SLOW;
     }
 
     @Override

@@ -112,9 +112,8 @@ final class Verdict {
 
     private void checkStorageCount() {
         List<Node> storageNodes = listNodes(Role.STORAGE);
-        long writableCount = storageNodes.stream()
-                .filter(node -> node.state() == NodeState.READY)
-                .count();
+        long writableCount =
+                storageNodes.stream().filter(node -> node.state().isReady()).count();
         if (!storageNodes.isEmpty() && writableCount < MIN_WRITABLE_STORAGE_NODES) {
             messages.put(
                     HealthCause.STORAGE_INSUFFICIENT,

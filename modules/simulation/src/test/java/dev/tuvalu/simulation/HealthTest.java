@@ -55,6 +55,22 @@ class HealthTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"coordinator-1", "ingest-1", "trainer-1", "replica-1"})
+    void slowNodeIsNamedUntilItsProbationEnds(String name) {
+        awaitHealthy();
+        SimulatedNode node = scenario.cluster.getNode(name);
+
+        SlowNodeTest.Slowness.DELAY.setActive(scenario, node, true);
+
+        assertThat(awaitReason(HealthCause.NODE_SLOW)).endsWith(": " + name);
+        assertThat(collectOverview().getRolesList()).allMatch(role -> role.getReadyCount() == role.getNodeCount());
+
+        SlowNodeTest.Slowness.DELAY.setActive(scenario, node, false);
+        scenario.simulator.runFor(ofSeconds(15));
+        awaitHealthy();
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"ingest-1", "trainer-1", "replica-1"})
     void drainedNodeIsForgotten(String name) {
         SimulatedNode node = scenario.cluster.getNode(name);

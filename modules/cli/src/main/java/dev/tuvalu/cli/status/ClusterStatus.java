@@ -8,7 +8,6 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import dev.tuvalu.api.v1.ClusterHealth;
 import dev.tuvalu.cli.local.NodeRole;
 import dev.tuvalu.core.data.EnumNames;
-import dev.tuvalu.monitoring.NodeState;
 import dev.tuvalu.monitoring.Severity;
 import java.io.IOException;
 import java.util.List;
@@ -29,7 +28,7 @@ public record ClusterStatus(
         List<NodeStatus> nodes) {
     ClusterStatus(ClusterHealth health, List<NodeStatus> nodes) {
         this(
-                nodes.stream().allMatch(node -> node.state() == NodeState.READY)
+                nodes.stream().allMatch(node -> node.state().isReady())
                         && !health.getVerdict().equals(EnumNames.formatName(Severity.CRITICAL)),
                 HealthSummary.fromHealth(health),
                 health.hasRowCount() ? health.getRowCount() : null,

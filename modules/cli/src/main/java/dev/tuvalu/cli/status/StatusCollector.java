@@ -98,15 +98,18 @@ public final class StatusCollector {
         if (url == null) {
             return target.reportState(clusterState);
         }
-        boolean isCorrected = clusterState == NodeState.READY || clusterState == NodeState.NOT_READY;
         return NodeProbe.fetchStatus(url, settings)
-                .thenApply(response -> {
-                    NodeState reportedState = response.getReady() ? NodeState.READY : NodeState.NOT_READY;
-                    return target.createStatus(isCorrected ? reportedState : clusterState, response);
-                })
+                .thenApply(response -> target.createStatus(correctState(clusterState, response.getReady()), response))
                 .exceptionallyCompose(error -> {
                     NodeProbe.throwIfUnauthenticated(url, error);
                     return target.reportState(NodeState.UNREACHABLE);
                 });
+    }
+
+    private static NodeState correctState(NodeState clusterState, boolean isReady) {
+        if (isReady) {
+            return clusterState == NodeState.NOT_READY ? NodeState.READY : clusterState;
+        }
+        return clusterState.isReady() ? NodeState.NOT_READY : clusterState;
     }
 }

@@ -116,7 +116,7 @@ public final class StatusTable {
     }
 
     private static long countReadyNodes(List<NodeStatus> nodes) {
-        return nodes.stream().filter(node -> node.state() == NodeState.READY).count();
+        return nodes.stream().filter(node -> node.state().isReady()).count();
     }
 
     private static List<Long> listSortedLags(List<NodeStatus> nodes) {

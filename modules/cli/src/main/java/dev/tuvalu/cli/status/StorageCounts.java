@@ -19,7 +19,7 @@ record StorageCounts(int writable, int readOnly, int missing) {
         return states.isEmpty()
                 ? null
                 : new StorageCounts(
-                        states.count(NodeState.READY),
+                        states.count(NodeState.READY) + states.count(NodeState.SLOW),
                         states.count(NodeState.READ_ONLY),
                         states.count(NodeState.MISSING));
     }
