@@ -68,7 +68,8 @@ final class FakeCluster implements AutoCloseable {
                 .setRole(node.role)
                 .setUrl(node.getUrl())
                 .setReady(true)
-                .setDraining(node.draining));
+                .setDraining(node.draining)
+                .setScorer(node.name.startsWith("scorer")));
         return topology.build();
     }
 

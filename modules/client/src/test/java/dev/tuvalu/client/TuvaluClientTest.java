@@ -54,6 +54,22 @@ class TuvaluClientTest {
     }
 
     @Test
+    void readsFromAScorerAndOnlyWithoutOneFromHolders() {
+        Node scorer = cluster.addNode("scorer-0", "replica");
+        try (var client = cluster.connectClient(createSettings().setMinHedgeDelay(FakeCluster.TIMEOUT))) {
+            for (int call = 0; call < 20; call++) {
+                assertThat(client.scoreCandidates(SCORE_REQUEST).join().getReplica())
+                        .isEqualTo("scorer-0");
+            }
+
+            scorer.killServer();
+
+            assertThat(client.scoreCandidates(SCORE_REQUEST).join().getReplica())
+                    .startsWith("replica");
+        }
+    }
+
+    @Test
     void routesEachBatchToThePartitionLeader() {
         cluster.partitionLeaders = List.of("ingest-0", "ingest-1");
         try (var client = cluster.connectClient(createSettings())) {

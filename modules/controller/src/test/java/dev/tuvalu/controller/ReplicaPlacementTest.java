@@ -34,6 +34,30 @@ final class ReplicaPlacementTest {
     }
 
     @Test
+    void spreadsScorersOverTheGroupsWithoutMovingAShardOrLimitingTheRows() {
+        PlannerFixture fixture = createCluster(2, 6);
+        Plan before = fixture.getPlan();
+        List<Integer> activeRowLimits = List.of(300, 200, 0);
+        for (int index = 0; index < activeRowLimits.size(); index++) {
+            PlannerFixture.Node scorer = fixture.addNode("replica-9" + index);
+            scorer.member.setScorer(true).setActiveRowLimit(activeRowLimits.get(index));
+            scorer.maxTableBytes = 1;
+        }
+        fixture.converge();
+
+        Placement placement = fixture.getPlacement();
+        assertThat(fixture.getPlan().shares()).isEqualTo(before.shares());
+        assertThat(fixture.getPlan().nodeMemories()).isEqualTo(before.nodeMemories());
+        assertThat(placement.getActiveRowLimit()).isEqualTo(200);
+        assertThat(placement.getShards(0).getReplicasList()).hasSize(4).endsWith("replica-90", "replica-91");
+        assertThat(placement.getShards(SHARD_COUNT).getReplicasList()).contains("replica-92");
+        assertThat(placement.getMembersList())
+                .filteredOn(Member::getScorer)
+                .extracting(Member::getServingGroup)
+                .containsExactly(0, 1, 0);
+    }
+
+    @Test
     void stopsOfferingDrainingFullReplicaOnceAnotherIsLoaded() {
         PlannerFixture fixture = createCluster(0, 1);
         fixture.addNode("replica-0").member.setDraining(true);

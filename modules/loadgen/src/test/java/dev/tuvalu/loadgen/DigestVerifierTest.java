@@ -6,6 +6,7 @@ import dev.tuvalu.loadgen.audit.DigestVerifier;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class DigestVerifierTest {
@@ -30,6 +31,16 @@ class DigestVerifierTest {
         assertThat(verifier.verifyCopies().differences())
                 .hasSize(2)
                 .allSatisfy(difference -> assertThat(difference).contains("[replica-0, trainer-0]", "[replica-1]"));
+    }
+
+    @Test
+    void comparesTheActiveRowsOfAScorerWithThoseOfTheFullCopies() {
+        cluster.scorers.add("replica-1");
+        assertThat(verifier.verifyCopies()).isEqualTo(new DigestVerifier.Result(2, 6, List.of(), new TreeMap<>()));
+
+        cluster.divergentNodes.add("replica-1");
+        assertThat(verifier.verifyCopies().differences())
+                .anyMatch(difference -> difference.startsWith("Shard 0 differs"));
     }
 
     @Test

@@ -37,6 +37,7 @@ final class FakeCluster implements ClusterConnection {
     /** The IDs of batches whose first attempt is saved but reported as failed. */
     final Set<String> lostAcknowledgements = new HashSet<>();
 
+    final Set<String> scorers = new HashSet<>();
     final Set<String> divergentNodes = new HashSet<>();
     final Set<String> unreachableNodes = new HashSet<>();
     /** Replicas that claim to reflect every token, but have no rows. */
@@ -122,6 +123,7 @@ final class FakeCluster implements ClusterConnection {
     public synchronized CompletableFuture<StatusResponse> getStatus(Topology.Node node) {
         String state = node.getRole().equals("trainer") ? "owner" : "serving";
         var shard = ShardStatus.newBuilder().setState(loadingNodes.remove(node.getName()) ? "loading" : state);
+        shard.setActiveRowLimit(scorers.contains(node.getName()) ? 8 : 0);
         eventCounts.forEach(counts -> shard.addEventCounts(counts.size()));
         var dense = ShardStatus.newBuilder()
                 .setShard(1)
@@ -138,6 +140,9 @@ final class FakeCluster implements ClusterConnection {
     @Override
     public CompletableFuture<DigestResponse> getDigest(Topology.Node node, DigestRequest request) {
         return request.getStartVersion() < minimumDigestVersion
+                        || (scorers.contains(node.getName())
+                                && request.getShard() == 0
+                                && request.getActiveRowLimit() != 8)
                 ? createTimeout()
                 : completedFuture(DigestResponse.newBuilder()
                         .setRowDigest(request.getStartVersion() + (divergentNodes.contains(node.getName()) ? 1 : 0))

@@ -35,7 +35,9 @@ class ActiveSetTest {
             .withReplicas(6)
             .withOverrides("serving.copies=2", "serving.scorers=\"replica-[01]\"", "serving.active_rows=64");
 
-    private static final Duration STEP_DELAY = ofMillis(900);
+    /** Short enough that no stream times out, after which a holder would follow the scorer. */
+    private static final Duration STEP_DELAY = ofMillis(600);
+
     private static final long ACTIVE_ID = 0;
     private static final long DORMANT_ID = 1;
     private static final long NEW_ID = 2;

@@ -90,6 +90,22 @@ class ActiveRegionTest {
     }
 
     @Test
+    void readThatOverlapsAnActivationFindsTheDisplacedRow() {
+        try (var shard = new TestShard(UpdateEncoding.INT2)) {
+            shard.commitStep(ALL_KEYS);
+            ShardTable scorer = loadScorer(shard, ACTIVE_ROW_LIMIT);
+            RowBatch expected = readRows(scorer, ALL_KEYS);
+            shard.clockMillis += 10;
+            shard.commitStep(ALL_KEYS.subList(700, 730)).applyTo(scorer);
+            RowBatch rows = readRows(scorer, ALL_KEYS);
+            assertThat(rows.getPresence()).isNotEqualTo(expected.getPresence());
+
+            assertThat(readVersion(scorer, 1, rows)).isEqualTo(1);
+            assertThat(rows).usingRecursiveComparison().isEqualTo(expected);
+        }
+    }
+
+    @Test
     void activationsAreLimitedByTheShardClock() {
         try (var shard = new TestShard(UpdateEncoding.INT2)) {
             List<Key> keys = createKeys(1, 0, 5000);

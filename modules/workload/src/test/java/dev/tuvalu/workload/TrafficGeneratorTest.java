@@ -15,6 +15,7 @@ import dev.tuvalu.workload.TrafficMix.Popularity;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -69,6 +70,22 @@ class TrafficGeneratorTest {
                 .sum();
         assertThat(newIdCount).isCloseTo(10_000, withinPercentage(5));
         assertThat(countIds(events, CLIP).count(generator.getViralClipId())).isCloseTo(50_000, withinPercentage(3));
+    }
+
+    @Test
+    void drawsAllButTheUniformShareFromTheRowsOfTheActivationEvents() {
+        var generator = new TrafficGenerator(population, new TrafficMix(Popularity.ACTIVE_SET, 0, 0, 0.05), 7);
+        var activation = new EventBatch(Population.FEATURES.size());
+        generator.addActivationEvents(activation, 0, population.getActiveSetCount(CLIP));
+        EventBatch events = generateEvents(generator);
+
+        for (int feature = 0; feature < Population.CATEGORY; feature++) {
+            Set<Long> activeIds = countIds(activation, feature).elementSet();
+            Multiset<Long> dormantIds = countIds(events, feature);
+            dormantIds.removeAll(activeIds);
+            assertThat((long) activeIds.size()).isEqualTo(population.getCount(feature) / 10);
+            assertThat((double) dormantIds.size()).isCloseTo(EVENT_COUNT * 0.05 * 0.9, withinPercentage(3));
+        }
     }
 
     @Test
