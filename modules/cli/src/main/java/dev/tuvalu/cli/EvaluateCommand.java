@@ -6,9 +6,9 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.typesafe.config.Config;
 import dev.tuvalu.core.data.Schema;
-import dev.tuvalu.dataset.EventHistory;
 import dev.tuvalu.dataset.EventSchema;
 import dev.tuvalu.dataset.InputFiles;
+import dev.tuvalu.dataset.SortedEvents;
 import dev.tuvalu.model.learning.Evaluator;
 import dev.tuvalu.model.learning.Quality;
 import dev.tuvalu.node.MemoryLimit;
@@ -62,7 +62,7 @@ final class EvaluateCommand extends Subcommand {
         Quality quality;
         long skippedCount;
         try (var evaluator = new Evaluator(schema, config, config.getDuration("trainer.batch_interval"));
-                EventHistory history = input.loadEvents(files, eventSchema);
+                SortedEvents history = input.loadEvents(files, eventSchema);
                 PredictionWriter predictions = predictionsFile == null ? null : new PredictionWriter(predictionsFile)) {
             quality = evaluateEvents(evaluator, history, predictions);
             skippedCount = history.getSummary().skippedCount();
@@ -82,7 +82,7 @@ final class EvaluateCommand extends Subcommand {
         }
     }
 
-    private Quality evaluateEvents(Evaluator evaluator, EventHistory history, @Nullable PredictionWriter predictions)
+    private Quality evaluateEvents(Evaluator evaluator, SortedEvents history, @Nullable PredictionWriter predictions)
             throws IOException {
         if (predictions != null) {
             evaluator.setRecorder(predictions);

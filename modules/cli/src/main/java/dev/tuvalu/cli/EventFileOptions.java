@@ -1,9 +1,9 @@
 package dev.tuvalu.cli;
 
-import dev.tuvalu.dataset.EventHistory;
 import dev.tuvalu.dataset.EventSchema;
 import dev.tuvalu.dataset.InputFiles;
-import dev.tuvalu.dataset.ReadOptions;
+import dev.tuvalu.dataset.InputOptions;
+import dev.tuvalu.dataset.SortedEvents;
 import dev.tuvalu.dataset.TimestampUnit;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -63,9 +63,9 @@ final class EventFileOptions {
     }
 
     /** Reads the result of {@link #listFiles}, and prints the notices to standard error. */
-    EventHistory loadEvents(List<Path> files, EventSchema schema) throws IOException {
-        EventHistory history = EventHistory.loadFiles(
-                files, schema, new ReadOptions(columnNames, header, !noQuoting, skipInvalid, timestampUnit));
+    SortedEvents loadEvents(List<Path> files, EventSchema schema) throws IOException {
+        SortedEvents history = SortedEvents.loadFiles(
+                files, schema, new InputOptions(columnNames, header, !noQuoting, skipInvalid, timestampUnit));
         history.getSummary().notices().forEach(this::printNotice);
         return history;
     }

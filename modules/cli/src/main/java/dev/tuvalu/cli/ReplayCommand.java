@@ -4,10 +4,10 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableSortedMap;
 import dev.tuvalu.api.v1.Topology;
-import dev.tuvalu.dataset.EventHistory;
 import dev.tuvalu.dataset.EventSchema;
 import dev.tuvalu.dataset.FileReplayer;
 import dev.tuvalu.dataset.InputFiles;
+import dev.tuvalu.dataset.SortedEvents;
 import dev.tuvalu.loadgen.audit.Visibility;
 import dev.tuvalu.loadgen.connection.BatchSender;
 import dev.tuvalu.loadgen.connection.GrpcConnection;
@@ -53,11 +53,11 @@ final class ReplayCommand extends Subcommand {
                     file);
         }
         try (GrpcConnection connection = cluster.resolveEndpoint().openConnection();
-                EventHistory history = input.loadEvents(files, createSchema(connection.getTopology()))) {
+                SortedEvents history = input.loadEvents(files, createSchema(connection.getTopology()))) {
             new FileReplayer(history, batch -> BatchSender.sendUntilAcknowledged(connection, batch))
                     .replayEvents(replayId, eventRate);
             new Visibility(connection).waitForAcknowledgedEvents(VISIBILITY_TIMEOUT);
-            EventHistory.Summary summary = history.getSummary();
+            SortedEvents.Summary summary = history.getSummary();
             getOutput().printf("%d events are saved, and visible on every ready replica.%n", summary.eventCount());
             if (input.skipsInvalidRows()) {
                 getOutput().printf("%d invalid rows were skipped.%n", summary.skippedCount());

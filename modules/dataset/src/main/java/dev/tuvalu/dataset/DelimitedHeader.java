@@ -12,7 +12,7 @@ import java.util.List;
 /**
  * The column names and the syntax of a delimited file.
  *
- * @param lineNumber the header's line, or 0 if the names come from {@link ReadOptions#header}
+ * @param lineNumber the header's line, or 0 if the names come from {@link InputOptions#header}
  */
 record DelimitedHeader(int lineNumber, List<String> names, String delimiter, boolean quoting) {
     private static final List<String> DELIMITERS = List.of(",", "\t", ";", "|", "::");
@@ -20,7 +20,7 @@ record DelimitedHeader(int lineNumber, List<String> names, String delimiter, boo
     private static final char NO_QUOTE = '\uFFFF';
 
     /** Returns the first of {@code lines} that names every required column, unless the options name the columns. */
-    static DelimitedHeader findHeader(String fileName, List<String> lines, Columns columns, ReadOptions options)
+    static DelimitedHeader findHeader(String fileName, List<String> lines, Columns columns, InputOptions options)
             throws IOException {
         if (!options.header().isEmpty()) {
             return createDeclaredHeader(lines, options);
@@ -72,7 +72,7 @@ record DelimitedHeader(int lineNumber, List<String> names, String delimiter, boo
     }
 
     /** Selects the delimiter that splits the first line into the number of values nearest to the header's. */
-    private static DelimitedHeader createDeclaredHeader(List<String> lines, ReadOptions options) {
+    private static DelimitedHeader createDeclaredHeader(List<String> lines, InputOptions options) {
         String firstLine =
                 lines.stream().filter(line -> !line.isBlank()).findFirst().orElse("");
         DelimitedHeader closest = splitWithEachDelimiter(0, firstLine, options.quoting()).stream()

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads each row of the input once into a sorter, and checks the properties of the input as a whole. */
 final class EventLoader {
     private final EventSchema schema;
-    private final ReadOptions options;
+    private final InputOptions options;
     private final EventSorter sorter;
     private final Notices notices = new Notices();
     private final TimestampParser timestamps;
@@ -30,7 +30,7 @@ final class EventLoader {
         private String firstLocation = "";
     }
 
-    EventLoader(EventSchema schema, ReadOptions options, EventSorter sorter) {
+    EventLoader(EventSchema schema, InputOptions options, EventSorter sorter) {
         this.schema = schema;
         this.options = options;
         this.sorter = sorter;
@@ -38,7 +38,7 @@ final class EventLoader {
         parser = new EventParser(schema, options.columnNames(), timestamps, notices);
     }
 
-    EventHistory.Summary loadFiles(List<Path> files) throws IOException {
+    SortedEvents.Summary loadFiles(List<Path> files) throws IOException {
         boolean hasContent = false;
         long totalBytes = files.stream().mapToLong(InputFiles::getSizeBytes).sum();
         try (var progress = new Progress("Reading", totalBytes, " KiB", 1024)) {
@@ -103,7 +103,7 @@ final class EventLoader {
         sorter.addEvent(event);
     }
 
-    private EventHistory.Summary summarizeInput() throws IOException {
+    private SortedEvents.Summary summarizeInput() throws IOException {
         boolean hasTimestamps = timedEvents.count > 0;
         Tally events = hasTimestamps ? timedEvents : untimedEvents;
         if (firstError != null) {
@@ -127,7 +127,7 @@ final class EventLoader {
                             + " other label, or change the labels, which are %s")
                     .formatted(events.positiveCount == 0 ? "negative" : "positive", schema.actionLabels()));
         }
-        return new EventHistory.Summary(
+        return new SortedEvents.Summary(
                 events.count, rowCount - events.count, hasTimestamps ? unit : null, notices.formatLines());
     }
 

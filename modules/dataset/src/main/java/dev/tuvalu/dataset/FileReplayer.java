@@ -26,12 +26,12 @@ public final class FileReplayer {
     private static final int BATCH_SIZE = 500;
     private static final int MAX_PENDING_BATCHES = 64;
 
-    private final EventHistory history;
+    private final SortedEvents history;
     private final EventSchema schema;
     private final Function<SendEventsRequest, CompletableFuture<?>> sender;
 
     /** The sender's future completes when the batch is acknowledged, or fails when the sender stops retrying. */
-    public FileReplayer(EventHistory history, Function<SendEventsRequest, CompletableFuture<?>> sender) {
+    public FileReplayer(SortedEvents history, Function<SendEventsRequest, CompletableFuture<?>> sender) {
         this.history = history;
         this.schema = history.getSchema();
         this.sender = sender;

@@ -20,7 +20,7 @@ import org.apache.commons.io.input.BOMInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** Selects a file's reader by its content. */
-record RecordReaderFactory(EventParser eventParser, ReadOptions options, Notices notices, Progress progress) {
+record RecordReaderFactory(EventParser eventParser, InputOptions options, Notices notices, Progress progress) {
     private static final int BUFFER_BYTES = 1 << 16;
     /** Bounds the title lines and the header, from which the format is determined. */
     private static final int PREVIEW_LENGTH = 1 << 16;

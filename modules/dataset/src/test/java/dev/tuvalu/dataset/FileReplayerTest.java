@@ -94,7 +94,7 @@ class FileReplayerTest {
     private long replayText(String text, String replayId) throws IOException {
         Path path = Files.writeString(directory.resolve("events.csv"), text);
         var schema = new EventSchema(List.of("user"), ImmutableSortedMap.of("skip", false));
-        try (EventHistory history = EventHistory.loadFiles(List.of(path), schema, ReadOptions.DEFAULTS)) {
+        try (SortedEvents history = SortedEvents.loadFiles(List.of(path), schema, InputOptions.DEFAULTS)) {
             new FileReplayer(history, this::saveBatch).replayEvents(replayId, Double.POSITIVE_INFINITY);
             return history.getSummary().eventCount();
         }

@@ -106,7 +106,7 @@ class ParquetRecordReaderTest {
     private static List<String> readEvents(List<String> features, Path... files) throws IOException {
         var schema = new EventSchema(features, ImmutableSortedMap.of("like", true, "skip", false));
         List<String> events = new ArrayList<>();
-        try (EventHistory history = EventHistory.loadFiles(List.of(files), schema, ReadOptions.DEFAULTS)) {
+        try (SortedEvents history = SortedEvents.loadFiles(List.of(files), schema, InputOptions.DEFAULTS)) {
             history.forEachEvent(
                     "test",
                     event -> events.add("%d %s %s"

@@ -16,8 +16,8 @@ import dev.tuvalu.loadgen.connection.ClusterConnection;
 import dev.tuvalu.loadgen.load.LoadContext;
 import dev.tuvalu.loadgen.load.OpenLoop;
 import dev.tuvalu.loadgen.load.Preloader;
-import dev.tuvalu.loadgen.load.Requests;
 import dev.tuvalu.loadgen.load.UsageMonitor;
+import dev.tuvalu.loadgen.load.WorkloadRequests;
 import dev.tuvalu.loadgen.report.Measurements;
 import dev.tuvalu.loadgen.report.NodeUsage;
 import dev.tuvalu.loadgen.report.PartialReport;
@@ -107,12 +107,12 @@ public final class Benchmark {
                 .toList();
         checkArgument(
                 features.equals(Population.FEATURES)
-                        && topology.getActionLabelsMap().keySet().containsAll(Requests.ACTION_NAMES),
+                        && topology.getActionLabelsMap().keySet().containsAll(WorkloadRequests.ACTION_NAMES),
                 "The cluster has the features %s and the actions %s; the benchmark needs %s and %s",
                 features,
                 topology.getActionLabelsMap().keySet(),
                 Population.FEATURES,
-                Requests.ACTION_NAMES);
+                WorkloadRequests.ACTION_NAMES);
         checkArgument(
                 !rendezvous.isRunIdUsed(),
                 "--run-id is \"%s\", which generator %s has already used on this cluster",

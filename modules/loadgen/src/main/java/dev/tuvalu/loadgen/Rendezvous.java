@@ -6,7 +6,7 @@ import dev.tuvalu.core.data.EventBatch;
 import dev.tuvalu.loadgen.connection.BatchSender;
 import dev.tuvalu.loadgen.connection.Calls;
 import dev.tuvalu.loadgen.connection.ClusterConnection;
-import dev.tuvalu.loadgen.load.Requests;
+import dev.tuvalu.loadgen.load.WorkloadRequests;
 import dev.tuvalu.workload.Population;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -53,10 +53,10 @@ final class Rendezvous {
         Arrays.fill(ids, getMarkerId(phase, generatorIndex));
         // An existing category keeps the number of category rows at 64.
         ids[Population.CATEGORY] = settings.createPopulation().getId(Population.CATEGORY, 0);
-        EventBatch events = Requests.createEventBatch();
+        EventBatch events = WorkloadRequests.createEventBatch();
         events.add(ids, false);
-        Calls.waitForResult(
-                BatchSender.sendUntilAcknowledged(connection, Requests.createEventsRequest(settings.runId(), events)));
+        Calls.waitForResult(BatchSender.sendUntilAcknowledged(
+                connection, WorkloadRequests.createEventsRequest(settings.runId(), events)));
         return events;
     }
 
@@ -76,7 +76,8 @@ final class Rendezvous {
         long[] ids = generators.stream()
                 .mapToLong(index -> getMarkerId(phase, index))
                 .toArray();
-        RowsResponse rows = Calls.waitForResult(connection.getRows(Requests.createRowsRequest(Population.USER, ids)));
+        RowsResponse rows =
+                Calls.waitForResult(connection.getRows(WorkloadRequests.createRowsRequest(Population.USER, ids)));
         return IntStream.range(0, ids.length)
                 .filter(index -> !rows.getPresent(index))
                 .mapToObj(generators::get)

@@ -17,7 +17,7 @@ import dev.tuvalu.loadgen.audit.Visibility;
 import dev.tuvalu.loadgen.connection.BatchSender;
 import dev.tuvalu.loadgen.connection.Calls;
 import dev.tuvalu.loadgen.connection.ClusterConnection;
-import dev.tuvalu.loadgen.load.Requests;
+import dev.tuvalu.loadgen.load.WorkloadRequests;
 import dev.tuvalu.workload.Population;
 import dev.tuvalu.workload.TrafficGenerator;
 import dev.tuvalu.workload.TrafficMix;
@@ -80,11 +80,11 @@ public final class Demo {
         RateLimiter rateLimiter = RateLimiter.create(BATCHES_PER_SECOND);
         var acknowledgements = new ArrayList<CompletableFuture<String>>();
         for (int index = 0; index < BATCH_COUNT; index++) {
-            EventBatch events = Requests.createEventBatch();
+            EventBatch events = WorkloadRequests.createEventBatch();
             generator.addEvents(events, BATCH_SIZE);
             rateLimiter.acquire();
             acknowledgements.add(BatchSender.sendUntilAcknowledged(
-                    connection, Requests.createEventsRequest("demo-" + index, events)));
+                    connection, WorkloadRequests.createEventsRequest("demo-" + index, events)));
         }
         acknowledgements.forEach(Calls::waitForResult);
         new Visibility(connection).waitForAcknowledgedEvents(BatchSender.TIMEOUT);

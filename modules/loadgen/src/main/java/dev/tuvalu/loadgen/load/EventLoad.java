@@ -57,7 +57,7 @@ final class EventLoad {
         double maxThreadRate = Math.min(MAX_THREAD_BATCH_RATE, MAX_THREAD_EVENT_RATE / settings.batchSize());
         pacer.startSchedule("events", batchRate, maxThreadRate, thread -> {
             TrafficGenerator generator = context.createGenerator("events-" + thread);
-            EventBatch events = Requests.createEventBatch();
+            EventBatch events = WorkloadRequests.createEventBatch();
             return (index, dueNanos) -> startBatch(generator, events, index, dueNanos);
         });
     }
@@ -92,7 +92,7 @@ final class EventLoad {
             warmupEventCount.add(events.getSize());
         }
         String batchId = settings.runId() + "-" + context.generatorIndex() + "-" + index;
-        sendBatch(Requests.createEventsRequest(batchId, events), dueNanos, tokenConsumer);
+        sendBatch(WorkloadRequests.createEventsRequest(batchId, events), dueNanos, tokenConsumer);
     }
 
     private void sendBatch(SendEventsRequest batch, long dueNanos, Consumer<String> tokenConsumer) {

@@ -29,7 +29,7 @@ final class NextSwipeProbe {
         ScoreLoad.fillColumns(generator, columns);
         columns[Population.USER][0] = userId;
         ScoreRequest.Builder request =
-                Requests.createScoreRequest(columns).toBuilder().setMaxWaitMs((int) MAX_WAIT.toMillis());
+                WorkloadRequests.createScoreRequest(columns).toBuilder().setMaxWaitMs((int) MAX_WAIT.toMillis());
         return token -> pendingCalls.trackCall(
                 context.connection()
                         .scoreCandidates(request.setMinToken(token).build(), latencies.getAttemptCounter(dueNanos)),

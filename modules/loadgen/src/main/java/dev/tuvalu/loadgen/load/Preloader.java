@@ -52,7 +52,7 @@ public final class Preloader {
                 .map(index -> population.getId(Population.CLIP, index))
                 .toArray();
         RowsResponse rows =
-                Calls.waitForResult(connection.getRows(Requests.createRowsRequest(Population.CLIP, clipIds)));
+                Calls.waitForResult(connection.getRows(WorkloadRequests.createRowsRequest(Population.CLIP, clipIds)));
         return !rows.getPresentList().contains(false);
     }
 
@@ -81,7 +81,7 @@ public final class Preloader {
 
     private void sendRange(
             String phase, long startIndex, long endIndex, EventSource source, Consumer<String> progress) {
-        EventBatch events = Requests.createEventBatch();
+        EventBatch events = WorkloadRequests.createEventBatch();
         Queue<CompletableFuture<String>> pendingBatches = new ArrayDeque<>();
         for (long index = startIndex; index < endIndex; index += BATCH_SIZE) {
             if ((index - startIndex) % PROGRESS_INTERVAL_EVENTS == 0) {
@@ -93,7 +93,8 @@ public final class Preloader {
                 Calls.waitForResult(pendingBatches.remove());
             }
             pendingBatches.add(BatchSender.sendUntilAcknowledged(
-                    connection, Requests.createEventsRequest(settings.runId() + "-" + phase + "-" + index, events)));
+                    connection,
+                    WorkloadRequests.createEventsRequest(settings.runId() + "-" + phase + "-" + index, events)));
         }
         pendingBatches.forEach(Calls::waitForResult);
     }

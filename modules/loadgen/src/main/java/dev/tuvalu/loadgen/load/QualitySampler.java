@@ -37,7 +37,7 @@ final class QualitySampler {
         double rate = Math.min(context.settings().aucRate(), context.settings().eventRate() / 10.0);
         pacer.startSchedule("quality", rate, MAX_THREAD_RATE, thread -> {
             TrafficGenerator generator = context.createGenerator("quality-" + thread);
-            EventBatch events = Requests.createEventBatch();
+            EventBatch events = WorkloadRequests.createEventBatch();
             return (_, dueNanos) -> {
                 generator.setElapsedSeconds(context.getElapsedSeconds(dueNanos));
                 events.clear();
@@ -67,7 +67,8 @@ final class QualitySampler {
         long[] ids = event.ids();
         long[][] columns = Arrays.stream(ids).mapToObj(id -> new long[] {id}).toArray(long[][]::new);
         pendingCalls.trackCall(
-                context.connection().scoreCandidates(Requests.createScoreRequest(columns)), (response, error) -> {
+                context.connection().scoreCandidates(WorkloadRequests.createScoreRequest(columns)),
+                (response, error) -> {
                     if (error == null
                             && scoredEvents.offer(event)
                             && context.interval().contains(dueNanos)) {

@@ -61,7 +61,7 @@ final class ScoreLoad {
                 }
                 generator.setElapsedSeconds(context.getElapsedSeconds(dueNanos));
                 fillColumns(generator, columns);
-                startRequest(Requests.createScoreRequest(columns), index, dueNanos);
+                startRequest(WorkloadRequests.createScoreRequest(columns), index, dueNanos);
             };
         });
     }
@@ -81,7 +81,7 @@ final class ScoreLoad {
         fillColumns(context.createGenerator("resident"), columns);
         List<RowsResponse> responses = IntStream.of(CLIP, AUTHOR, CATEGORY)
                 .mapToObj(feature -> Calls.waitForResult(
-                        context.connection().getRows(Requests.createRowsRequest(feature, columns[feature]))))
+                        context.connection().getRows(WorkloadRequests.createRowsRequest(feature, columns[feature]))))
                 .toList();
         return IntStream.range(0, Limits.MAX_CANDIDATES)
                         .filter(index -> responses.stream().allMatch(response -> response.getPresent(index)))

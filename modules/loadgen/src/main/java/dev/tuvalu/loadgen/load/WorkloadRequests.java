@@ -12,11 +12,11 @@ import java.util.Arrays;
 import java.util.List;
 
 /** Converts the workload's columns to requests. */
-public final class Requests {
+public final class WorkloadRequests {
     /** The actions that stand for the labels 0 and 1. */
     public static final List<String> ACTION_NAMES = List.of("skip", "finish");
 
-    private Requests() {}
+    private WorkloadRequests() {}
 
     public static EventBatch createEventBatch() {
         return new EventBatch(FEATURES.size());

@@ -28,14 +28,14 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class EventHistoryTest {
+class SortedEventsTest {
     private static final String PLAIN_CSV = "user,clip,action\n0,18446744073709551615,skip\n7,8,like\n";
     private static final List<String> EXPECTED_EVENTS = List.of("[0, -1] skip", "[7, 8] like");
     private static final EventSchema SCHEMA =
             new EventSchema(List.of("user", "clip"), ImmutableSortedMap.of("like", true, "skip", false));
-    private static final ReadOptions SKIP_INVALID = new ReadOptions(Map.of(), List.of(), true, true, null);
+    private static final InputOptions SKIP_INVALID = new InputOptions(Map.of(), List.of(), true, true, null);
 
-    private EventHistory.Summary summary;
+    private SortedEvents.Summary summary;
 
     @TempDir
     Path directory;
@@ -173,7 +173,7 @@ class EventHistoryTest {
         Path file = writeFile("events", "Timestamp Ms,user,clip,action\n" + timestamp + ",1,2,skip");
         List<Long> timestamps = new ArrayList<>();
 
-        try (EventHistory history = EventHistory.loadFiles(List.of(file), SCHEMA, ReadOptions.DEFAULTS)) {
+        try (SortedEvents history = SortedEvents.loadFiles(List.of(file), SCHEMA, InputOptions.DEFAULTS)) {
             history.forEachEvent("test", event -> timestamps.add(history.getTimestampMillis(event)));
         }
 
@@ -196,7 +196,7 @@ class EventHistoryTest {
                         + "{\"at\":1,\"action\":\"skip\",\"ITEM_ID\":-1,\"USER_ID\":0}"
             })
     void readsSelectedColumns(String text) throws IOException {
-        ReadOptions options = selectColumns(Map.of("user", "USER_ID", "clip", "item_id", "timestamp_ms", "at"));
+        InputOptions options = selectColumns(Map.of("user", "USER_ID", "clip", "item_id", "timestamp_ms", "at"));
 
         assertThat(readEvents(options, writeFile("events", text))).isEqualTo(EXPECTED_EVENTS);
     }
@@ -217,7 +217,7 @@ class EventHistoryTest {
     @ValueSource(strings = {",", "\t", "::"})
     void readsFileWithDeclaredHeader(String delimiter) throws IOException {
         Path file = writeFile("events", "-1 0 a;b skip\n8 7 c like\n".replace(" ", delimiter));
-        var options = new ReadOptions(Map.of(), List.of("clip", "user", "note", "action"), true, false, null);
+        var options = new InputOptions(Map.of(), List.of("clip", "user", "note", "action"), true, false, null);
 
         assertThat(readEvents(options, file)).isEqualTo(EXPECTED_EVENTS);
     }
@@ -266,7 +266,8 @@ class EventHistoryTest {
         writeFile("parts/day=1/.part-1.crc", "checksum");
         writeFile("parts/_temporary/part-0", PLAIN_CSV);
 
-        assertThat(readEvents(ReadOptions.DEFAULTS, directory.resolve("parts"))).isEqualTo(EXPECTED_EVENTS);
+        assertThat(readEvents(InputOptions.DEFAULTS, directory.resolve("parts")))
+                .isEqualTo(EXPECTED_EVENTS);
         assertThat(summary.notices())
                 .contains("files without rows: 1; the first is " + directory.resolve("parts/day=1/part-0"));
     }
@@ -276,7 +277,7 @@ class EventHistoryTest {
         Path later = writeFile("a", "timestamp_ms,user,clip,action\n2,7,8,like");
         Path earlier = writeFile("b", "timestamp_ms,user,clip,action\n1,0,-1,skip");
 
-        assertThat(readEvents(ReadOptions.DEFAULTS, later, earlier)).isEqualTo(EXPECTED_EVENTS);
+        assertThat(readEvents(InputOptions.DEFAULTS, later, earlier)).isEqualTo(EXPECTED_EVENTS);
     }
 
     @Test
@@ -285,15 +286,15 @@ class EventHistoryTest {
         Path marker = writeFile("failed/_SUCCESS", "");
 
         assertThatIOException()
-                .isThrownBy(() -> readEvents(ReadOptions.DEFAULTS, part.getParent(), part))
+                .isThrownBy(() -> readEvents(InputOptions.DEFAULTS, part.getParent(), part))
                 .withMessageContaining("occurs twice");
         assertThatIOException()
-                .isThrownBy(() -> readEvents(ReadOptions.DEFAULTS, part, marker.getParent()))
+                .isThrownBy(() -> readEvents(InputOptions.DEFAULTS, part, marker.getParent()))
                 .withMessageContaining("failed: the directory has no file");
     }
 
-    private static ReadOptions selectColumns(Map<String, String> columnNames) {
-        return new ReadOptions(columnNames, List.of(), true, false, null);
+    private static InputOptions selectColumns(Map<String, String> columnNames) {
+        return new InputOptions(columnNames, List.of(), true, false, null);
     }
 
     private Path writeFile(String name, String text) throws IOException {
@@ -303,12 +304,12 @@ class EventHistoryTest {
     }
 
     private List<String> readEvents(byte[] content) throws IOException {
-        return readEvents(ReadOptions.DEFAULTS, Files.write(directory.resolve("events"), content));
+        return readEvents(InputOptions.DEFAULTS, Files.write(directory.resolve("events"), content));
     }
 
-    private List<String> readEvents(ReadOptions options, Path... paths) throws IOException {
+    private List<String> readEvents(InputOptions options, Path... paths) throws IOException {
         var events = new ArrayList<String>();
-        try (EventHistory history = EventHistory.loadFiles(InputFiles.listFiles(List.of(paths)), SCHEMA, options)) {
+        try (SortedEvents history = SortedEvents.loadFiles(InputFiles.listFiles(List.of(paths)), SCHEMA, options)) {
             summary = history.getSummary();
             history.forEachEvent(
                     "test",

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * The validated events of a list of files, in time order. Events with equal timestamps, and events of an input without
  * timestamps, are in input order. The files are read once; the events are held in temporary files until it is closed.
  */
-public final class EventHistory implements Closeable {
+public final class SortedEvents implements Closeable {
     private final EventSchema schema;
     private final EventSorter sorter;
     private final Summary summary;
@@ -31,17 +31,18 @@ public final class EventHistory implements Closeable {
         void acceptEvent(Event event) throws IOException;
     }
 
-    private EventHistory(EventSchema schema, EventSorter sorter, Summary summary) {
+    private SortedEvents(EventSchema schema, EventSorter sorter, Summary summary) {
         this.schema = schema;
         this.sorter = sorter;
         this.summary = summary;
     }
 
     /** Reads and validates {@code files}, the result of {@link InputFiles#listFiles}. */
-    public static EventHistory loadFiles(List<Path> files, EventSchema schema, ReadOptions options) throws IOException {
+    public static SortedEvents loadFiles(List<Path> files, EventSchema schema, InputOptions options)
+            throws IOException {
         var sorter = new EventSorter();
         try {
-            return new EventHistory(schema, sorter, new EventLoader(schema, options, sorter).loadFiles(files));
+            return new SortedEvents(schema, sorter, new EventLoader(schema, options, sorter).loadFiles(files));
         } catch (IOException | RuntimeException error) {
             sorter.close();
             throw error;

@@ -14,11 +14,11 @@ import org.jspecify.annotations.Nullable;
  * @param skipInvalid whether an invalid row is counted instead of refused
  * @param timestampUnit the unit of numeric timestamps, or null to derive it from their magnitude
  */
-public record ReadOptions(
+public record InputOptions(
         Map<String, String> columnNames,
         List<String> header,
         boolean quoting,
         boolean skipInvalid,
         @Nullable TimestampUnit timestampUnit) {
-    public static final ReadOptions DEFAULTS = new ReadOptions(Map.of(), List.of(), true, false, null);
+    public static final InputOptions DEFAULTS = new InputOptions(Map.of(), List.of(), true, false, null);
 }
