@@ -76,7 +76,7 @@ final class ClusterRecorder {
                 && removeMessages(record).equals(removeMessages(old));
         return new Plan(
                 placement.toBuilder().setRecord(keepsMessages ? old : record).build(),
-                next.shares(),
+                next.assignments(),
                 next.nodeMemories());
     }
 

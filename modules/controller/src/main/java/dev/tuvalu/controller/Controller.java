@@ -7,7 +7,7 @@ import com.google.protobuf.ByteString;
 import dev.tuvalu.controller.PlacementPlanner.Observation;
 import dev.tuvalu.controller.proto.HeartbeatRequest;
 import dev.tuvalu.controller.proto.HeartbeatResponse;
-import dev.tuvalu.controller.proto.ServingShare;
+import dev.tuvalu.controller.proto.StoredAssignment;
 import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.core.cluster.ClusterView;
 import dev.tuvalu.core.proto.Member;
@@ -189,8 +189,8 @@ public final class Controller {
         List<LiveNode> nodes = liveness.listLiveNodes();
         Set<String> slowNames = slowNodes.findSlowNodes(nodes, nowNanos);
         nodes.forEach(node -> node.setSlow(slowNames.contains(node.getName())));
-        Set<String> reserved = plan.shares().stream()
-                .map(ServingShare::getReplica)
+        Set<String> reserved = plan.assignments().stream()
+                .map(StoredAssignment::getReplica)
                 .filter(liveness::isExpectedBack)
                 .collect(Collectors.toSet());
         Set<String> quarantined = quarantine.updateQuarantines(plan.placement(), nodes, nowNanos);

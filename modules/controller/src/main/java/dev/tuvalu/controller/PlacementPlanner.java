@@ -24,7 +24,7 @@ record PlacementPlanner(ControllerSettings settings, int shardCount, int partiti
      *
      * @param nodes the live nodes, in order of name
      * @param quarantined live nodes that must not have work
-     * @param reserved silent replicas that keep their shares
+     * @param reserved silent replicas that keep their assignments
      */
     record Observation(String controller, List<LiveNode> nodes, Set<String> quarantined, Set<String> reserved) {
         List<LiveNode> listNodes(Role role) {
@@ -78,7 +78,7 @@ record PlacementPlanner(ControllerSettings settings, int shardCount, int partiti
                     .addAllReplicas(Lists.transform(shardReplicas.holders(), LiveNode::getName))
                     .addAllLoaded(listLoaded(shard, shardTrainers.get(shard), shardReplicas.offered())));
         }
-        return new Plan(placement.build(), replicas.getShares());
+        return new Plan(placement.build(), replicas.getAssignments());
     }
 
     private NodePool createPool(Observation observation, Role role, List<String> assignedNames) {

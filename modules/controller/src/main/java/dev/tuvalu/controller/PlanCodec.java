@@ -34,7 +34,7 @@ final class PlanCodec {
         }
         StoredPlan.Builder stored = StoredPlan.newBuilder()
                 .setPlacement(plan.placement())
-                .addAllShares(plan.shares())
+                .addAllAssignments(plan.assignments())
                 .addAllNodeMemories(plan.nodeMemories());
         for (ShardAssignment.Builder shard : stored.getPlacementBuilder().getShardsBuilderList()) {
             stored.addReplicaBitmaps(encodeNames(shard.getReplicasList(), memberIndexes));
@@ -72,7 +72,7 @@ final class PlanCodec {
                     .addAllReplicas(decodeNames(stored.getReplicaBitmaps(shard), names))
                     .addAllLoaded(decodeNames(stored.getLoadedBitmaps(shard), names));
         }
-        return new Plan(placement.build(), stored.getSharesList(), stored.getNodeMemoriesList());
+        return new Plan(placement.build(), stored.getAssignmentsList(), stored.getNodeMemoriesList());
     }
 
     private static ByteString encodeNames(List<String> names, Map<String, Integer> memberIndexes) {

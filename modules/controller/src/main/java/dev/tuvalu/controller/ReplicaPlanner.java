@@ -3,7 +3,7 @@ package dev.tuvalu.controller;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
-import dev.tuvalu.controller.proto.ServingShare;
+import dev.tuvalu.controller.proto.StoredAssignment;
 import dev.tuvalu.core.cluster.ClusterView;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.Role;
@@ -23,15 +23,15 @@ import java.util.stream.Stream;
 /**
  * Decides which replicas hold each shard, and which of them their peers may read.
  *
- * <p>A replica that loses a shard from its share keeps its loaded copy until every share's replica has loaded that
+ * <p>A replica that loses a shard from its assignment keeps its loaded copy until every assignment's replica has loaded that
  * shard. A draining replica keeps the shards that every replica holds, so that it can answer its last requests, but is
  * no longer offered to its peers.
  *
- * <p>Those retained copies take memory too, so a replica starts loading a shard of its share only when it fits beside
- * them. Meanwhile it gives up each retained copy that some share's replica has loaded, so that two full replicas do not
+ * <p>Those retained copies take memory too, so a replica starts loading a shard of its assignment only when it fits beside
+ * them. Meanwhile it gives up each retained copy that some assignment's replica has loaded, so that two full replicas do not
  * wait for each other.
  *
- * <p>Scorers have no share. They follow every shard, and are spread over the serving groups whose holders they prefer.
+ * <p>Scorers have no assignment. They follow every shard, and are spread over the serving groups whose holders they prefer.
  */
 final class ReplicaPlanner {
     /** The replicas that hold a shard, in order of name, and those of them that are offered to peers once loaded. */
@@ -43,9 +43,9 @@ final class ReplicaPlanner {
     private final boolean partitioned;
     private final int denseShard;
     private final ReplicaMemory memory;
-    private final SharePlanner.Result result;
+    private final AssignmentPlanner.Result result;
     private final Map<String, BitSet> deferredShards = new HashMap<>();
-    private final ListMultimap<Integer, String> shareHolders = ArrayListMultimap.create();
+    private final ListMultimap<Integer, String> assignmentHolders = ArrayListMultimap.create();
     private final Map<String, Integer> servingGroups = new HashMap<>();
 
     ReplicaPlanner(
@@ -60,7 +60,7 @@ final class ReplicaPlanner {
         this.partitioned = settings.servingCopies() > 0;
         this.denseShard = memory.shardCount();
         this.memory = memory;
-        Set<String> assigned = new HashSet<>(Lists.transform(previous.shares(), ServingShare::getReplica));
+        Set<String> assigned = new HashSet<>(Lists.transform(previous.assignments(), StoredAssignment::getReplica));
         previous.placement().getShardsList().stream()
                 .limit(1)
                 .forEach(shard -> assigned.addAll(shard.getReplicasList()));
@@ -68,19 +68,19 @@ final class ReplicaPlanner {
         assigned.removeIf(previousView::isScorer);
         this.pool = NodePool.classifyNodes(replicas, Set.of(), assigned, settings);
         this.result = partitioned
-                ? new SharePlanner(pool, settings, memory).assignShares(previous.shares(), reserved)
-                : new SharePlanner.Result(List.of(), "");
-        for (ServingShare share : result.shares()) {
-            deferLoads(share, previousView);
-            servingGroups.put(share.getReplica(), share.getServingGroup());
-            share.getShardsList().forEach(shard -> shareHolders.put(shard, share.getReplica()));
+                ? new AssignmentPlanner(pool, settings, memory).planAssignments(previous.assignments(), reserved)
+                : new AssignmentPlanner.Result(List.of(), "");
+        for (StoredAssignment assignment : result.assignments()) {
+            deferLoads(assignment, previousView);
+            servingGroups.put(assignment.getReplica(), assignment.getServingGroup());
+            assignment.getShardsList().forEach(shard -> assignmentHolders.put(shard, assignment.getReplica()));
         }
         assignRemainingGroups(previous.placement().getMembersList());
         assignScorerGroups();
     }
 
-    List<ServingShare> getShares() {
-        return result.shares();
+    List<StoredAssignment> getAssignments() {
+        return result.assignments();
     }
 
     String getCapacityError() {
@@ -123,7 +123,7 @@ final class ReplicaPlanner {
             return new ShardReplicas(
                     replicas, isReplaced ? replicas.stream().filter(isStaying).toList() : replicas);
         }
-        List<String> names = shareHolders.get(shard);
+        List<String> names = assignmentHolders.get(shard);
         List<LiveNode> holders = new ArrayList<>(names.stream()
                 .filter(name -> !deferredShards.getOrDefault(name, new BitSet()).get(shard))
                 .map(pool::findUsable)
@@ -143,20 +143,20 @@ final class ReplicaPlanner {
         return new ShardReplicas(holders, holders);
     }
 
-    /** Defers the shards of the share that the replica has not started to load and that do not fit beside its copies. */
-    private void deferLoads(ServingShare share, ClusterView previous) {
-        LiveNode replica = pool.findUsable(share.getReplica());
+    /** Defers the shards of the assignment that the replica has not started to load and that do not fit beside its copies. */
+    private void deferLoads(StoredAssignment assignment, ClusterView previous) {
+        LiveNode replica = pool.findUsable(assignment.getReplica());
         if (replica == null) {
             return;
         }
-        long room = memory.computeCapacity(share.getMaxTableBytes())
+        long room = memory.computeCapacity(assignment.getMaxTableBytes())
                 - replica.getReport().getLoadedShardsList().stream()
                         .filter(shard -> shard != denseShard)
                         .count();
         var unstarted = new BitSet();
-        for (int shard : share.getShardsList()) {
+        for (int shard : assignment.getShardsList()) {
             if (!replica.hasLoaded(shard)) {
-                boolean isLoading = previous.getShard(shard).getReplicasList().contains(share.getReplica());
+                boolean isLoading = previous.getShard(shard).getReplicasList().contains(assignment.getReplica());
                 unstarted.set(shard, !isLoading);
                 room -= isLoading ? 1 : 0;
             }
@@ -164,7 +164,7 @@ final class ReplicaPlanner {
         unstarted.stream()
                 .skip(Math.max(0, room))
                 .forEach(shard -> deferredShards
-                        .computeIfAbsent(share.getReplica(), _ -> new BitSet())
+                        .computeIfAbsent(assignment.getReplica(), _ -> new BitSet())
                         .set(shard));
     }
 
@@ -179,7 +179,7 @@ final class ReplicaPlanner {
         }
     }
 
-    /** A replica without a share keeps its group. When it holds every shard, that group has no other member. */
+    /** A replica without an assignment keeps its group. When it holds every shard, that group has no other member. */
     private void assignRemainingGroups(List<Member> previousMembers) {
         var usedGroups = new BitSet();
         for (Member member : previousMembers) {

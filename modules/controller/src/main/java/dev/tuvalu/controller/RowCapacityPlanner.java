@@ -58,7 +58,7 @@ final class RowCapacityPlanner {
                 .ifPresent(capacity -> placement
                         .setShardRowCapacity(capacity.shardRowCount())
                         .setRowCapacityReason(capacity.reason()));
-        return new Plan(placement.build(), next.shares(), nodes);
+        return new Plan(placement.build(), next.assignments(), nodes);
     }
 
     /**

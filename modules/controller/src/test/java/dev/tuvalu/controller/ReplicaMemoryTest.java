@@ -63,7 +63,7 @@ final class ReplicaMemoryTest {
         fixture.converge(() -> assertEveryShardLoaded(fixture));
 
         assertCopies(fixture, 1);
-        assertThat(fixture.getPlan().shares()).allMatch(share -> share.getShardsCount() <= 2);
+        assertThat(fixture.getPlan().assignments()).allMatch(assignment -> assignment.getShardsCount() <= 2);
     }
 
     @Test
@@ -104,10 +104,11 @@ final class ReplicaMemoryTest {
                 assertEveryShardLoaded(cluster);
             });
 
-            assertThat(cluster.getPlan().shares())
+            assertThat(cluster.getPlan().assignments())
                     .as("seed " + seed)
-                    .allSatisfy(share -> assertThat(listAssignedShards(cluster.getPlacement(), share.getReplica()))
-                            .containsAll(share.getShardsList()));
+                    .allSatisfy(assignment -> assertThat(
+                                    listAssignedShards(cluster.getPlacement(), assignment.getReplica()))
+                            .containsAll(assignment.getShardsList()));
         }
     }
 

@@ -4,7 +4,7 @@ import static dev.tuvalu.controller.PlacementQueries.listAssignedShards;
 import static dev.tuvalu.controller.PlacementQueries.listSparseShards;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tuvalu.controller.proto.ServingShare;
+import dev.tuvalu.controller.proto.StoredAssignment;
 import dev.tuvalu.core.cluster.ClusterView;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.Placement;
@@ -74,7 +74,8 @@ final class ReplicaPlacementTest {
         PlannerFixture fixture = createCluster(3, 12);
 
         assertOneCopyPerGroup(fixture, 3);
-        assertThat(fixture.getPlan().shares()).allMatch(share -> share.getShardsCount() == SHARD_COUNT / 4);
+        assertThat(fixture.getPlan().assignments())
+                .allMatch(assignment -> assignment.getShardsCount() == SHARD_COUNT / 4);
         assertThat(fixture.getPlacement().getShards(SHARD_COUNT).getReplicasCount())
                 .isEqualTo(12);
     }
@@ -84,11 +85,13 @@ final class ReplicaPlacementTest {
         PlannerFixture fixture = createCluster(2, 60);
 
         assertOneCopyPerGroup(fixture, 2);
-        assertThat(fixture.getPlan().shares()).hasSize(60).allMatch(share -> share.getShardsCount() <= 1);
+        assertThat(fixture.getPlan().assignments())
+                .hasSize(60)
+                .allMatch(assignment -> assignment.getShardsCount() <= 1);
     }
 
     @Test
-    void movesOnlyTheNewReplicasShareAndKeepsEveryCopyLoaded() {
+    void movesOnlyTheNewReplicasAssignmentAndKeepsEveryCopyLoaded() {
         PlannerFixture fixture = createCluster(2, 6);
         fixture.addNode("replica-6");
 
@@ -97,7 +100,7 @@ final class ReplicaPlacementTest {
     }
 
     @Test
-    void movesOnlyTheDrainingReplicasShareAndKeepsEveryCopyLoaded() {
+    void movesOnlyTheDrainingReplicasAssignmentAndKeepsEveryCopyLoaded() {
         PlannerFixture fixture = createCluster(2, 8);
         fixture.addNode("replica-2").member.setDraining(true);
 
@@ -129,7 +132,7 @@ final class ReplicaPlacementTest {
     }
 
     @Test
-    void reassignsShareAfterTheGrace() {
+    void reassignsAssignmentAfterTheGrace() {
         PlannerFixture fixture = createCluster(2, 6);
         fixture.nodes.remove("replica-2");
 
@@ -160,9 +163,10 @@ final class ReplicaPlacementTest {
             fixture.converge();
 
             assertOneCopyPerGroup(fixture, copies);
-            fixture.getPlan().shares().stream()
+            fixture.getPlan().assignments().stream()
                     .collect(Collectors.groupingBy(
-                            ServingShare::getServingGroup, Collectors.summarizingInt(ServingShare::getShardsCount)))
+                            StoredAssignment::getServingGroup,
+                            Collectors.summarizingInt(StoredAssignment::getShardsCount)))
                     .values()
                     .forEach(counts ->
                             assertThat(counts.getMax() - counts.getMin()).isLessThanOrEqualTo(1));

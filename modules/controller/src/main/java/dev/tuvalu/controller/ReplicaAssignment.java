@@ -1,11 +1,11 @@
 package dev.tuvalu.controller;
 
-import dev.tuvalu.controller.proto.ServingShare;
+import dev.tuvalu.controller.proto.StoredAssignment;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** The sparse shards of one replica while they are being planned. */
-final class Share {
+final class ReplicaAssignment {
     final String replica;
     final String machine;
     final long maxTableBytes;
@@ -15,18 +15,19 @@ final class Share {
 
     final BitSet shards = new BitSet();
 
-    /** Null while the replica is silent and its share is reserved. */
+    /** Null while the replica is silent and its assignment is reserved. */
     final @Nullable LiveNode node;
 
-    Share(LiveNode node, ReplicaMemory memory) {
+    ReplicaAssignment(LiveNode node, ReplicaMemory memory) {
         this(node.getName(), node.getMember().getMachine(), node.getReport().getMaxTableBytes(), node, memory);
     }
 
-    Share(ServingShare reserved, ReplicaMemory memory) {
+    ReplicaAssignment(StoredAssignment reserved, ReplicaMemory memory) {
         this(reserved.getReplica(), reserved.getMachine(), reserved.getMaxTableBytes(), null, memory);
     }
 
-    private Share(String replica, String machine, long maxTableBytes, @Nullable LiveNode node, ReplicaMemory memory) {
+    private ReplicaAssignment(
+            String replica, String machine, long maxTableBytes, @Nullable LiveNode node, ReplicaMemory memory) {
         this.replica = replica;
         this.machine = machine;
         this.maxTableBytes = maxTableBytes;
@@ -64,8 +65,8 @@ final class Share {
         shards.set(added);
     }
 
-    ServingShare describeShare(int servingGroup) {
-        return ServingShare.newBuilder()
+    StoredAssignment describeAssignment(int servingGroup) {
+        return StoredAssignment.newBuilder()
                 .setReplica(replica)
                 .setMachine(machine)
                 .setMaxTableBytes(maxTableBytes)
