@@ -32,7 +32,7 @@ class StatusPageIT {
     private Browser browser;
 
     private HttpServer server;
-    /** Empty makes the server answer 503. */
+    /** Empty makes the server return 503. */
     private volatile String overview = "";
 
     @BeforeEach

@@ -235,7 +235,7 @@ final class AssignmentPlanner {
 
     private static Optional<ReplicaAssignment> findTarget(List<ReplicaAssignment> members) {
         return members.stream()
-                .filter(ReplicaAssignment::hasRoom)
+                .filter(ReplicaAssignment::hasFreeCapacity)
                 .min(Comparator.comparingInt(ReplicaAssignment::countShards));
     }
 

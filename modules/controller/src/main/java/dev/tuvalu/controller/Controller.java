@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
  * The controller in one coordinator. It also sends the coordinator's own heartbeats and updates its {@link Cluster}.
  *
  * <p>Every controller tracks liveness. The one that the stored placement names is <em>acting</em> while its view is
- * reliable and the metadata store answers. Another takes over when most nodes report that no acting controller answers
+ * reliable and the metadata store responds. Another takes over when most nodes report that no acting controller responds to
  * them; a broken link between two controllers therefore changes nothing.
  *
  * <p>A placement is published only after its compare-and-set, and its version is the stored version plus one, so each
@@ -70,7 +70,7 @@ public final class Controller {
     private final WriterQuarantine quarantine;
     private final SlowNodeDetector slowNodes;
 
-    /** Null until the store has answered, because the startup grace must not elapse while the store starts. */
+    /** Null until the store has responded, because the startup grace must not elapse while the store starts. */
     private @Nullable LivenessTracker tracker;
 
     private boolean storeBusy;
@@ -135,7 +135,7 @@ public final class Controller {
         if (tracker != null) {
             tracker.recordHeartbeat(request, loop.getNanos());
         }
-        responder.answerHeartbeat(request, receivedNanos, response);
+        responder.respondToHeartbeat(request, receivedNanos, response);
     }
 
     private void readPlan() {
@@ -179,7 +179,7 @@ public final class Controller {
         }
         boolean isDue = isNamed()
                 ? liveness.consumeChange() || nowNanos - plannedAtNanos >= REPLAN_INTERVAL.toNanos()
-                : plan.getVersion() == 0 || liveness.isControllerSilent(plan.getVersion());
+                : plan.getVersion() == 0 || liveness.hasControllerTimedOut(plan.getVersion());
         if (isDue) {
             updatePlan(plan, liveness, nowNanos);
         }
@@ -255,7 +255,7 @@ public final class Controller {
         }
         List<String> removedNames = Lists.transform(listRemoved(previous, next), Member::getName);
         if (!removedNames.isEmpty()) {
-            LOGGER.warn("Placement version {} omits the silent nodes {}", next.getVersion(), removedNames);
+            LOGGER.warn("Placement version {} omits the timed-out nodes {}", next.getVersion(), removedNames);
         }
     }
 

@@ -11,7 +11,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
- * Answers heartbeats. The acting controller holds each response until the node's next heartbeat or the next placement,
+ * Responds to heartbeats. The acting controller holds each response until the node's next heartbeat or the next placement,
  * so a placement reaches every node without waiting for a heartbeat interval.
  */
 final class HeartbeatResponder {
@@ -31,7 +31,7 @@ final class HeartbeatResponder {
         this.isActing = isActing;
     }
 
-    void answerHeartbeat(HeartbeatRequest request, long receivedNanos, CompletableFuture<HeartbeatResponse> future) {
+    void respondToHeartbeat(HeartbeatRequest request, long receivedNanos, CompletableFuture<HeartbeatResponse> future) {
         HeldResponse previous = heldResponses.remove(request.getMember().getName());
         if (previous != null) {
             sendResponse(previous);

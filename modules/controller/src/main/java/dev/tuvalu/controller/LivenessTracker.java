@@ -12,9 +12,9 @@ import java.util.TreeMap;
 /**
  * One controller's view of which nodes are alive.
  *
- * <p>Silence counts only while the controller can observe: not while it is paused, and not while heartbeats arrive
+ * <p>The time without a heartbeat counts only while the controller can observe: not while it is paused, and not while heartbeats arrive
  * from at most half of the voters, which are the nodes other than replicas. If that lasts for the startup grace
- * although heartbeats arrive from most controllers and from some other node, the silent nodes have really failed.
+ * although heartbeats arrive from most controllers and from some other node, the timed-out nodes have really failed.
  *
  * <p>Nodes return one by one after an outage. So after its start, and after heartbeats from only a minority for a
  * failure timeout, the view is unreliable until every member is back or a majority has been back for the startup grace.
@@ -22,7 +22,7 @@ import java.util.TreeMap;
 final class LivenessTracker {
     private static final class NodeState {
         HeartbeatRequest heartbeat;
-        long heardAtNanos;
+        long lastHeartbeatNanos;
         long aliveSinceNanos;
         boolean alive;
 
@@ -70,7 +70,7 @@ final class LivenessTracker {
                 || !heartbeat.getMember().equals(node.heartbeat.getMember())
                 || !heartbeat.getReport().equals(node.heartbeat.getReport());
         node.heartbeat = heartbeat;
-        node.heardAtNanos = nowNanos;
+        node.lastHeartbeatNanos = nowNanos;
         node.alive = true;
     }
 
@@ -85,13 +85,13 @@ final class LivenessTracker {
             observingSinceNanos = nowNanos;
         }
         for (NodeState node : nodes.values()) {
-            if (node.alive && hasBeenSilent(node.heardAtNanos, settings.getTimeout(node.getRole()))) {
+            if (node.alive && hasTimedOut(node.lastHeartbeatNanos, settings.getTimeout(node.getRole()))) {
                 node.alive = false;
                 changed = true;
             }
         }
         Duration retention = settings.replicaGrace().plus(settings.startupGrace());
-        nodes.values().removeIf(node -> !node.alive && hasBeenSilent(node.heardAtNanos, retention));
+        nodes.values().removeIf(node -> !node.alive && hasTimedOut(node.lastHeartbeatNanos, retention));
         reliable = canObserve && !awaitingMembers;
     }
 
@@ -117,34 +117,34 @@ final class LivenessTracker {
                 .toList();
     }
 
-    /** Returns whether the replica is not alive, but has been silent for less than the replica grace. */
+    /** Returns whether the replica is not alive, but its last heartbeat is within the replica grace. */
     boolean isExpectedBack(String replica) {
         NodeState node = nodes.get(replica);
         return node == null
                 ? updatedAtNanos - outageAtNanos <= settings.replicaGrace().toNanos()
-                : !node.alive && !hasBeenSilent(node.heardAtNanos, settings.replicaGrace());
+                : !node.alive && !hasTimedOut(node.lastHeartbeatNanos, settings.replicaGrace());
     }
 
-    /** Returns whether most voters know {@code placementVersion} and get no answer from an acting controller. */
-    boolean isControllerSilent(long placementVersion) {
+    /** Returns whether most voters know {@code placementVersion} and get no response from an acting controller. */
+    boolean hasControllerTimedOut(long placementVersion) {
         List<NodeState> voters = listRecentVoters();
         long voteCount = voters.stream()
-                .filter(node -> node.heartbeat.getControllerSilent()
+                .filter(node -> node.heartbeat.getControllerTimedOut()
                         && node.heartbeat.getPlacementVersion() >= placementVersion)
                 .count();
         return 2 * voteCount > voters.size();
     }
 
-    /** Returns whether the silence of a node means that the node, and not this controller, has failed. */
+    /** Returns whether the timeout of a node means that the node, and not this controller, has failed. */
     private boolean updateConnectivity(Placement placement) {
         List<NodeState> voters = listRecentVoters();
-        long silentCount = placement.getMembersList().stream()
+        long overdueCount = placement.getMembersList().stream()
                 .filter(member -> member.getRole() != Role.REPLICA && !isRecent(member))
                 .count();
         long coordinatorCount = voters.stream()
                 .filter(node -> node.getRole() == Role.COORDINATOR)
                 .count();
-        boolean hasMajority = voters.size() > silentCount;
+        boolean hasMajority = voters.size() > overdueCount;
         if (hasMajority
                 || 2 * coordinatorCount <= controllerCount
                 || nodes.values().stream().noneMatch(node -> node.getRole() != Role.COORDINATOR && isRecent(node))) {
@@ -178,12 +178,12 @@ final class LivenessTracker {
 
     /** Uses half the timeout, so that a controller notices its own isolation before any node expires. */
     private boolean isRecent(NodeState node) {
-        return updatedAtNanos - node.heardAtNanos
+        return updatedAtNanos - node.lastHeartbeatNanos
                 <= settings.getTimeout(node.getRole()).toNanos() / 2;
     }
 
-    private boolean hasBeenSilent(long heardAtNanos, Duration duration) {
-        return hasElapsed(heardAtNanos, duration) && hasElapsed(observingSinceNanos, duration);
+    private boolean hasTimedOut(long lastHeartbeatNanos, Duration duration) {
+        return hasElapsed(lastHeartbeatNanos, duration) && hasElapsed(observingSinceNanos, duration);
     }
 
     private boolean hasElapsed(long sinceNanos, Duration duration) {

@@ -217,7 +217,7 @@ public final class MembershipClient {
                 .setDelayNanos(delayMeter.measureDelayNanos())
                 .setSequence(heartbeat.getSequence() + 1)
                 .setPlacementVersion(getKnownVersion())
-                .setControllerSilent(responseAgeNanos
+                .setControllerTimedOut(responseAgeNanos
                         > VOTE_THRESHOLD * settings.failureTimeout().toNanos())
                 .build();
         long sentNanos = loop.getNanos();

@@ -24,7 +24,7 @@ record PlacementPlanner(ControllerSettings settings, int shardCount, int partiti
      *
      * @param nodes the live nodes, in order of name
      * @param quarantined live nodes that must not have work
-     * @param reserved silent replicas that keep their assignments
+     * @param reserved timed-out replicas that keep their assignments
      */
     record Observation(String controller, List<LiveNode> nodes, Set<String> quarantined, Set<String> reserved) {
         List<LiveNode> listNodes(Role role) {

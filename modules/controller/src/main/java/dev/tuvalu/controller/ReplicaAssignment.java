@@ -15,7 +15,7 @@ final class ReplicaAssignment {
 
     final BitSet shards = new BitSet();
 
-    /** Null while the replica is silent and its assignment is reserved. */
+    /** Null while the replica has timed out and its assignment is reserved. */
     final @Nullable LiveNode node;
 
     ReplicaAssignment(LiveNode node, ReplicaMemory memory) {
@@ -39,7 +39,7 @@ final class ReplicaAssignment {
         return shards.cardinality();
     }
 
-    boolean hasRoom() {
+    boolean hasFreeCapacity() {
         return countShards() < capacity;
     }
 

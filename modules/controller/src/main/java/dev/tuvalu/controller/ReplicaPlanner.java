@@ -24,7 +24,7 @@ import java.util.stream.Stream;
  * Decides which replicas hold each shard, and which of them their peers may read.
  *
  * <p>A replica that loses a shard from its assignment keeps its loaded copy until every assignment's replica has loaded that
- * shard. A draining replica keeps the shards that every replica holds, so that it can answer its last requests, but is
+ * shard. A draining replica keeps the shards that every replica holds, so that it can serve its last requests, but is
  * no longer offered to its peers.
  *
  * <p>Those retained copies take memory too, so a replica starts loading a shard of its assignment only when it fits beside
@@ -149,7 +149,7 @@ final class ReplicaPlanner {
         if (replica == null) {
             return;
         }
-        long room = memory.computeCapacity(assignment.getMaxTableBytes())
+        long freeCapacity = memory.computeCapacity(assignment.getMaxTableBytes())
                 - replica.getReport().getLoadedShardsList().stream()
                         .filter(shard -> shard != denseShard)
                         .count();
@@ -158,11 +158,11 @@ final class ReplicaPlanner {
             if (!replica.hasLoaded(shard)) {
                 boolean isLoading = previous.getShard(shard).getReplicasList().contains(assignment.getReplica());
                 unstarted.set(shard, !isLoading);
-                room -= isLoading ? 1 : 0;
+                freeCapacity -= isLoading ? 1 : 0;
             }
         }
         unstarted.stream()
-                .skip(Math.max(0, room))
+                .skip(Math.max(0, freeCapacity))
                 .forEach(shard -> deferredShards
                         .computeIfAbsent(assignment.getReplica(), _ -> new BitSet())
                         .set(shard));

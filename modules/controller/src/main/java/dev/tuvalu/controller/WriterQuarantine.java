@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Finds log writers that send heartbeats but cannot work: most ingest nodes or most trainers cannot reach them, or they
- * have waited for the storage for the failure timeout while at least half of the writers get much faster answers.
+ * have waited for the storage for the failure timeout while at least half of the writers get much faster responses.
  *
  * <p>{@link PeerHealth} releases such a node after a probation. Only one node is quarantined at a time, because the two
  * sides of a partition report each other.

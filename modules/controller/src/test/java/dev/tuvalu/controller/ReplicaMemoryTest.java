@@ -47,7 +47,7 @@ final class ReplicaMemoryTest {
     }
 
     @Test
-    void keepsTheLastCopyOnADrainingReplicaWhenNoOtherHasRoom() {
+    void keepsTheLastCopyOnADrainingReplicaWhenNoOtherHasFreeCapacity() {
         addReplicas(fixture, 6);
         fixture.addNode("replica-0").member.setDraining(true);
         convergeWithinMemory(fixture);

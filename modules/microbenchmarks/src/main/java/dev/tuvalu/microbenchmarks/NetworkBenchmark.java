@@ -47,7 +47,7 @@ public final class NetworkBenchmark {
         var _ = threads.submit(() -> {
             while (true) {
                 Socket socket = listener.accept();
-                var _ = threads.submit(() -> answerRequests(socket));
+                var _ = threads.submit(() -> serveRequests(socket));
             }
         });
         Thread.sleep(START_DELAY);
@@ -62,11 +62,11 @@ public final class NetworkBenchmark {
         for (int index = 0; index < TRAFFIC.size(); index++) {
             printPercentiles(TRAFFIC.get(index), results.get(index));
         }
-        // Peers that started later still need answers.
+        // Peers that started later still need responses.
         Thread.sleep(START_DELAY);
     }
 
-    private static void answerRequests(Socket socket) {
+    private static void serveRequests(Socket socket) {
         try (socket) {
             socket.setTcpNoDelay(true);
             var input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));

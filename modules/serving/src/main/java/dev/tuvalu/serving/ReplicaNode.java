@@ -27,7 +27,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
 /**
- * A replica: keeps the copies that the placement assigns to it, relays their steps and answers requests. Placement
+ * A replica: keeps the copies that the placement assigns to it, relays their steps and serves requests. Placement
  * changes run on the control loop; the public methods are thread-safe.
  */
 public final class ReplicaNode {

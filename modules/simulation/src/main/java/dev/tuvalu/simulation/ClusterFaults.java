@@ -49,7 +49,7 @@ final class ClusterFaults {
         scheduleFault();
     }
 
-    /** Ends every fault. A node that was asked to drain restarts, which withdraws the request. */
+    /** Ends every fault. A node with a drain request restarts, which cancels that request. */
     void stopFaults() {
         stopped = true;
         nodeFaults.stopFaults();

@@ -12,7 +12,7 @@ public final class SeededRun {
 
     /** The totals of a run that has passed. Equal seeds give equal results. */
     public record Result(
-            long simulatorEventCount, long trainedEventCount, long answeredReadCount, ByteString network) {}
+            long simulatorEventCount, long trainedEventCount, long completedReadCount, ByteString network) {}
 
     private SeededRun() {}
 
@@ -50,7 +50,7 @@ public final class SeededRun {
         return new Result(
                 simulator.getEventCount(),
                 traffic.getSentEventCount(),
-                traffic.getAnsweredReadCount(),
+                traffic.getCompletedReadCount(),
                 cluster.getHistory().getEncodedNetwork(Long.MAX_VALUE));
     }
 }

@@ -117,7 +117,7 @@ public final class SimulatedNode {
         return getName();
     }
 
-    /** Runs a public call inside the process, so that a pause delays it and a crash leaves it unanswered. */
+    /** Runs a public call inside the process, so that a pause delays it and a crash leaves it pending. */
     <T> CompletableFuture<T> callService(Function<NodeServices, CompletableFuture<T>> call) {
         if (!process.isAlive()) {
             return failedFuture(new TuvaluException(ErrorCode.UNAVAILABLE, "Connection refused: node=" + getName()));

@@ -25,7 +25,7 @@ public final class Traffic {
     private long nextNewId = 1L << 32;
     private long sentEventCount;
     private long acknowledgedEventCount;
-    private long answeredReadCount;
+    private long completedReadCount;
     private boolean stopped;
 
     public Traffic(SimulatedCluster cluster) {
@@ -104,8 +104,8 @@ public final class Traffic {
         return acknowledgedEventCount;
     }
 
-    public long getAnsweredReadCount() {
-        return answeredReadCount;
+    public long getCompletedReadCount() {
+        return completedReadCount;
     }
 
     private void sendUntilAcknowledged(SendEventsRequest request, CompletableFuture<Token> acknowledged, int attempt) {
@@ -139,6 +139,6 @@ public final class Traffic {
                                 .setMaxWaitMs(maxWaitMillis)
                                 .setAllowStale(allowStale)
                                 .build());
-        var _ = response.thenRun(() -> answeredReadCount++);
+        var _ = response.thenRun(() -> completedReadCount++);
     }
 }

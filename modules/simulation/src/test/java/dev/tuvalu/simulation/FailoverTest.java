@@ -79,7 +79,7 @@ class FailoverTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"ingest-0", "trainer-0"})
-    void writerWhoseAppendsGetNoAnswerLosesItsWorkWithin3SecondsAndDoesNotGetItBack(String nodeName) {
+    void writerWhoseAppendsGetNoResponseLosesItsWorkWithin3SecondsAndDoesNotGetItBack(String nodeName) {
         var scenario = Scenario.startWithTraffic(ClusterSpec.DEFAULT);
         List<SimulatedNode> replicas = scenario.cluster.listNodes(Role.REPLICA);
 

@@ -27,6 +27,6 @@ class SeededRunTest {
         SeededRun.Result result = SeededRun.runSeed(seed);
 
         assertThat(SeededRun.runSeed(seed)).isEqualTo(result);
-        assertThat(result.answeredReadCount()).isPositive();
+        assertThat(result.completedReadCount()).isPositive();
     }
 }

@@ -114,17 +114,17 @@ final class SimulatorTest {
     @Test
     void crashResetsAndRefusesCallsUntilRestart() {
         server.pause();
-        var unanswered = callServer(client, 1);
+        var timedOutCall = callServer(client, 1);
         simulator.runFor(Duration.ofSeconds(1));
         server.crash();
         var refused = callServer(client, 1);
         simulator.runFor(Duration.ofMillis(2));
-        assertThat(List.of(unanswered, refused)).allMatch(CompletableFuture::isCompletedExceptionally);
+        assertThat(List.of(timedOutCall, refused)).allMatch(CompletableFuture::isCompletedExceptionally);
 
         server.restart();
-        var answered = callServer(client, 1);
+        var completedCall = callServer(client, 1);
         simulator.runFor(Duration.ofMillis(2));
-        assertThat(answered).isCompleted();
+        assertThat(completedCall).isCompleted();
     }
 
     @Test

@@ -122,7 +122,7 @@ final class Handshake extends ByteToMessageDecoder {
         int version = greeting.readInt();
         int classIndex = greeting.readUnsignedByte();
         if (!client) {
-            // The answer precedes the version check, so that the client can report both versions too.
+            // The response precedes the version check, so that the client can report both versions too.
             trafficClass = TRAFFIC_CLASSES.get(classIndex % TRAFFIC_CLASSES.size());
             sendGreeting(context);
         }

@@ -49,7 +49,7 @@ final class Sockets implements AutoCloseable {
 
     /**
      * Closes a connection whose data stays unacknowledged. Otherwise the retransmission interval grows to 120 s during
-     * a partition, and the connection stays silent for that long after the partition has healed.
+     * a partition, and the connection transmits nothing for that long after the partition has healed.
      */
     private static final int UNACKNOWLEDGED_TIMEOUT_MILLIS = 2000;
 

@@ -17,7 +17,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 
 /** One node's latest view of the placement, and calls to other nodes by name. Thread-safe. */
 public final class Cluster {
-    /** Answered by every node at once, so a failure means that the node is unreachable. */
+    /** Served by every node at once, so a failure means that the node is unreachable. */
     public static final RpcMethod<Empty, Empty> PING =
             new RpcMethod<>("Ping", Empty.parser(), Empty.parser(), RpcMethod.TrafficClass.STREAM);
 

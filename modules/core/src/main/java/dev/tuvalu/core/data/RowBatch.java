@@ -21,7 +21,7 @@ public final class RowBatch {
         this.rowLength = tableDimension + 1;
     }
 
-    /** Makes room for {@code rowCount} rows; the contents are undefined afterwards. */
+    /** Reserves capacity for {@code rowCount} rows; the contents are undefined afterwards. */
     public void reserveRows(int rowCount) {
         if (rowCount > presence.length) {
             int capacity = Math.max(rowCount, presence.length * 2);

@@ -19,9 +19,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /**
- * Measures the time from a batch's acknowledgement until the last healthy replica answers that it reflects the batch.
+ * Measures the time from a batch's acknowledgement until the last healthy replica reports that it reflects the batch.
  *
- * <p>The answer is checked against the row of a user whose only event is in that batch: it must exist and be nonzero.
+ * <p>The response is checked against the row of a user whose only event is in that batch: it must exist and be nonzero.
  */
 final class FreshnessProbe {
     private static final Duration MAX_WAIT = Duration.ofSeconds(30);
@@ -52,16 +52,16 @@ final class FreshnessProbe {
         List<Topology.Node> replicas = context.healthyReplicas();
         long[] latencyNanos = new long[replicas.size()];
         Arrays.fill(latencyNanos, FanOutRecorder.FAILED_NANOS);
-        CompletableFuture<?>[] answers = IntStream.range(0, replicas.size())
+        CompletableFuture<?>[] responses = IntStream.range(0, replicas.size())
                 .mapToObj(index -> context.connection()
                         .getRows(replicas.get(index), request)
                         .thenAccept(response -> {
-                            long answeredNanos = System.nanoTime();
+                            long responseNanos = System.nanoTime();
                             checkResponse(replicas.get(index), probeUserId, response);
-                            latencyNanos[index] = answeredNanos - acknowledgedNanos;
+                            latencyNanos[index] = responseNanos - acknowledgedNanos;
                         }))
                 .toArray(CompletableFuture<?>[]::new);
-        pendingCalls.trackCall(CompletableFuture.allOf(answers), (_, error) -> {
+        pendingCalls.trackCall(CompletableFuture.allOf(responses), (_, error) -> {
             if (error == null) {
                 latencies.recordSuccess(acknowledgedNanos, acknowledgedNanos + Longs.max(latencyNanos));
             } else {

@@ -26,13 +26,13 @@ import java.util.stream.IntStream;
 /** Sends the scoring requests, each with newly drawn candidates, through the routing client or to each replica in turn. */
 final class ScoreLoad {
     /**
-     * Starting a call can take 80 us on a busy machine, and a thread needs headroom to recover from being descheduled.
+     * Starting a call can take 80 us on a busy machine, and a thread needs idle time to recover from being descheduled.
      */
     private static final double MAX_THREAD_REQUEST_RATE = 7_000;
 
     private static final double MAX_THREAD_CANDIDATE_RATE = 1_400_000;
 
-    /** Bounds the memory of unanswered requests during overload. Further requests fail without being sent. */
+    /** Bounds the memory of pending requests during overload. Further requests fail without being sent. */
     private static final int MAX_PENDING_REQUESTS = 15_000;
 
     private static final int MAX_PENDING_CANDIDATES = 3_000_000;

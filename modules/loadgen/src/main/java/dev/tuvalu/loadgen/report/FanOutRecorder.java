@@ -10,35 +10,35 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.HdrHistogram.Histogram;
 
-/** Records when each replica answered a freshness sample, which shows whether one replica or all delayed it. */
+/** Records when each replica responded to a freshness sample, which shows whether one replica or all delayed it. */
 public final class FanOutRecorder {
-    /** The latency of a replica that failed to answer. */
+    /** The latency of a replica that failed to respond. */
     public static final long FAILED_NANOS = TimeUnit.MICROSECONDS.toNanos(LatencySeries.INFINITE_MICROS);
 
     /**
      * One generator's histograms, encoded as in {@link LatencySeries}.
      *
-     * @param firstAnswer the lowest latency of each sample
-     * @param medianAnswer the median latency of each sample
-     * @param answers each replica's latencies
-     * @param lastAnswers each replica's latencies in the samples that it answered last
+     * @param firstResponse the lowest latency of each sample
+     * @param medianResponse the median latency of each sample
+     * @param responses each replica's latencies
+     * @param lastResponses each replica's latencies in the samples to which it responded last
      */
     public record Series(
-            String firstAnswer,
-            String medianAnswer,
-            SortedMap<String, String> answers,
-            SortedMap<String, String> lastAnswers) {}
+            String firstResponse,
+            String medianResponse,
+            SortedMap<String, String> responses,
+            SortedMap<String, String> lastResponses) {}
 
     private final List<String> replicaNames;
-    private final Histogram firstAnswer = LatencySeries.createHistogram();
-    private final Histogram medianAnswer = LatencySeries.createHistogram();
-    private final SortedMap<String, Histogram> answers;
-    private final SortedMap<String, Histogram> lastAnswers;
+    private final Histogram firstResponse = LatencySeries.createHistogram();
+    private final Histogram medianResponse = LatencySeries.createHistogram();
+    private final SortedMap<String, Histogram> responses;
+    private final SortedMap<String, Histogram> lastResponses;
 
     public FanOutRecorder(List<String> replicaNames) {
         this.replicaNames = replicaNames;
-        answers = new TreeMap<>(Maps.toMap(replicaNames, _ -> LatencySeries.createHistogram()));
-        lastAnswers = new TreeMap<>(Maps.toMap(replicaNames, _ -> LatencySeries.createHistogram()));
+        responses = new TreeMap<>(Maps.toMap(replicaNames, _ -> LatencySeries.createHistogram()));
+        lastResponses = new TreeMap<>(Maps.toMap(replicaNames, _ -> LatencySeries.createHistogram()));
     }
 
     /** Records one sample's latencies, which are in the order of the replica names. */
@@ -46,22 +46,22 @@ public final class FanOutRecorder {
         long[] micros =
                 Arrays.stream(latencyNanos).map(TimeUnit.NANOSECONDS::toMicros).toArray();
         long[] sortedMicros = Arrays.stream(micros).sorted().toArray();
-        firstAnswer.recordValue(sortedMicros[0]);
-        medianAnswer.recordValue(sortedMicros[micros.length / 2]);
+        firstResponse.recordValue(sortedMicros[0]);
+        medianResponse.recordValue(sortedMicros[micros.length / 2]);
         for (int replica = 0; replica < micros.length; replica++) {
             String name = replicaNames.get(replica);
-            requireNonNull(answers.get(name)).recordValue(micros[replica]);
+            requireNonNull(responses.get(name)).recordValue(micros[replica]);
             if (micros[replica] == sortedMicros[micros.length - 1]) {
-                requireNonNull(lastAnswers.get(name)).recordValue(micros[replica]);
+                requireNonNull(lastResponses.get(name)).recordValue(micros[replica]);
             }
         }
     }
 
     public synchronized Series createSeries() {
         return new Series(
-                LatencySeries.encodeHistogram(firstAnswer),
-                LatencySeries.encodeHistogram(medianAnswer),
-                new TreeMap<>(Maps.transformValues(answers, LatencySeries::encodeHistogram)),
-                new TreeMap<>(Maps.transformValues(lastAnswers, LatencySeries::encodeHistogram)));
+                LatencySeries.encodeHistogram(firstResponse),
+                LatencySeries.encodeHistogram(medianResponse),
+                new TreeMap<>(Maps.transformValues(responses, LatencySeries::encodeHistogram)),
+                new TreeMap<>(Maps.transformValues(lastResponses, LatencySeries::encodeHistogram)));
     }
 }

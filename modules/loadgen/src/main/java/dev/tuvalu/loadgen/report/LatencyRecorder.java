@@ -11,7 +11,7 @@ import org.HdrHistogram.Histogram;
 
 /** Records each operation under the second in which it was due, and ignores those outside the timed interval. */
 public final class LatencyRecorder {
-    /** The error code of an operation that the generator omitted, because too many were unanswered. */
+    /** The error code of an operation that the generator omitted, because too many were pending. */
     public static final String NOT_SENT = "NOT_SENT";
 
     private final TimedInterval interval;

@@ -5,7 +5,7 @@ import java.util.Map;
 /**
  * What one generator measured.
  *
- * @param scoreCountsByReplica the successful scoring requests, by the replica that answered
+ * @param scoreCountsByReplica the successful scoring requests, by the replica that responded
  * @param lateness the delay from each operation's due time to its start
  * @param warmupEventCount the events that were due before the timed interval
  * @param predictions in the encoding of {@link PredictionLog}

@@ -9,7 +9,7 @@ import java.util.TreeMap;
 /**
  * Counts the unusual outcomes of the operations that were due in the timed interval.
  *
- * @param hedges the attempts that started while an earlier one was unanswered
+ * @param hedges the attempts that started while an earlier one was pending
  * @param errorsByCode the failed operations, by the API's error code or {@link LatencyRecorder#NOT_SENT}
  * @param failedAttemptsByCode the failed attempts, those that were retried included
  */

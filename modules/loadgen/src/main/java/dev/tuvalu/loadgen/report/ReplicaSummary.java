@@ -1,5 +1,6 @@
 package dev.tuvalu.loadgen.report;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.tuvalu.loadgen.report.LatencySummary.Percentiles;
 import java.util.List;
 import java.util.Map;
@@ -12,49 +13,53 @@ import org.jspecify.annotations.Nullable;
 /**
  * Freshness and scoring load by healthy replica, over all generators.
  *
- * @param firstAnswerMs the time until the first replica reflected a sampled batch
- * @param medianAnswerMs the time until half of the replicas reflected it
+ * @param firstResponseMs the time until the first replica reflected a sampled batch
+ * @param medianResponseMs the time until half of the replicas reflected it
  */
-public record ReplicaSummary(Percentiles firstAnswerMs, Percentiles medianAnswerMs, List<Replica> nodes) {
+public record ReplicaSummary(
+        @JsonProperty("first_answer_ms") Percentiles firstResponseMs,
+        @JsonProperty("median_answer_ms") Percentiles medianResponseMs,
+        List<Replica> nodes) {
     /**
      * One replica.
      *
-     * @param slowestSampleShare of the samples at or above the run's freshness p99, the share that it answered last
-     * @param scoreShare the share of the successful scoring requests that it answered
+     * @param slowestSampleShare of the samples at or above the run's freshness p99, the share to which it responded last
+     * @param scoreShare the share of the successful scoring requests that it served
      */
     public record Replica(String name, Percentiles freshnessMs, double slowestSampleShare, double scoreShare) {}
 
     static ReplicaSummary summarizeReplicas(List<Measurements> generators) {
         List<FanOutRecorder.Series> series =
                 generators.stream().map(Measurements::fanOut).toList();
-        Histogram lastAnswers =
-                mergeHistograms(series.stream().flatMap(generator -> generator.lastAnswers().values().stream()));
-        long p99Micros = lastAnswers.getValueAtPercentile(99);
+        Histogram lastResponses =
+                mergeHistograms(series.stream().flatMap(generator -> generator.lastResponses().values().stream()));
+        long p99Micros = lastResponses.getValueAtPercentile(99);
         Map<String, Long> scoreCounts = Outcomes.addCounts(
                 generators.stream().map(Measurements::scoreCountsByReplica).toList());
         long scoreCount =
                 scoreCounts.values().stream().mapToLong(Long::longValue).sum();
-        long slowestSampleCount = countValuesFrom(lastAnswers, p99Micros);
+        long slowestSampleCount = countValuesFrom(lastResponses, p99Micros);
         List<Replica> replicas = series.stream()
-                .flatMap(generator -> generator.answers().keySet().stream())
+                .flatMap(generator -> generator.responses().keySet().stream())
                 .distinct()
                 .map(name -> new Replica(
                         name,
                         Percentiles.fromHistogram(mergeGenerators(
-                                series, generator -> generator.answers().get(name))),
+                                series, generator -> generator.responses().get(name))),
                         computeShare(
                                 countValuesFrom(
                                         mergeGenerators(
                                                 series,
-                                                generator ->
-                                                        generator.lastAnswers().get(name)),
+                                                generator -> generator
+                                                        .lastResponses()
+                                                        .get(name)),
                                         p99Micros),
                                 slowestSampleCount),
                         computeShare(scoreCounts.getOrDefault(name, 0L), scoreCount)))
                 .toList();
         return new ReplicaSummary(
-                Percentiles.fromHistogram(mergeGenerators(series, FanOutRecorder.Series::firstAnswer)),
-                Percentiles.fromHistogram(mergeGenerators(series, FanOutRecorder.Series::medianAnswer)),
+                Percentiles.fromHistogram(mergeGenerators(series, FanOutRecorder.Series::firstResponse)),
+                Percentiles.fromHistogram(mergeGenerators(series, FanOutRecorder.Series::medianResponse)),
                 replicas);
     }
 

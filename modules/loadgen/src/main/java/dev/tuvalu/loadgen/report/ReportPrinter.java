@@ -99,7 +99,7 @@ public final class ReportPrinter {
         }
         List<Replica> replicas = sortReplicas(figures.replicas(), Replica::scoreShare);
         output.printf(
-                "Scoring: %.1f hedges per 100 requests. A replica answered from %.2f%% (%s) to %.2f%% (%s); even is %.2f%%.%n",
+                "Scoring: %.1f hedges per 100 requests. A replica served from %.2f%% (%s) to %.2f%% (%s); even is %.2f%%.%n",
                 100.0 * figures.scoreMs().outcomes().hedges() / requestCount,
                 100 * replicas.getFirst().scoreShare(),
                 replicas.getFirst().name(),
@@ -109,12 +109,12 @@ public final class ReportPrinter {
     }
 
     private static void printFanOut(ReplicaSummary summary, PrintWriter output) {
-        if (summary.firstAnswerMs().count() == 0) {
+        if (summary.firstResponseMs().count() == 0) {
             return;
         }
         output.printf(
                 "Freshness p50/p99 until the first replica %s, and until half of the replicas %s.%n",
-                formatPercentiles(summary.firstAnswerMs()), formatPercentiles(summary.medianAnswerMs()));
+                formatPercentiles(summary.firstResponseMs()), formatPercentiles(summary.medianResponseMs()));
         List<Replica> replicas = sortReplicas(
                 summary, replica -> requireNonNullElse(replica.freshnessMs().p99(), 0.0));
         output.printf(
@@ -123,7 +123,7 @@ public final class ReportPrinter {
                 formatPercentiles(replicas.get(replicas.size() / 2).freshnessMs()),
                 listHighest(replicas, replica -> formatPercentiles(replica.freshnessMs())));
         output.printf(
-                "Last to answer in the slowest 1%% of the samples: %s.%n",
+                "Last to respond in the slowest 1%% of the samples: %s.%n",
                 listHighest(
                         sortReplicas(summary, Replica::slowestSampleShare),
                         replica -> formatNumber(100 * replica.slowestSampleShare(), 0) + "%"));

@@ -13,7 +13,7 @@ class ReplicaSummaryTest {
     private static final List<String> NAMES = List.of("a", "b", "c");
 
     @Test
-    void attributesSlowestSamplesToReplicaThatAnsweredThemLast() {
+    void attributesSlowestSamplesToReplicaThatRespondedLast() {
         var first = new FanOutRecorder(NAMES);
         var second = new FanOutRecorder(NAMES);
         for (int sample = 0; sample < 98; sample++) {
@@ -25,8 +25,8 @@ class ReplicaSummaryTest {
         ReplicaSummary summary = ReplicaSummary.summarizeReplicas(List.of(
                 createMeasurements(first, Map.of("a", 2L, "c", 1L)), createMeasurements(second, Map.of("a", 1L))));
 
-        assertThat(summary.firstAnswerMs().p99()).isBetween(10.0, 10.1);
-        assertThat(summary.medianAnswerMs().p50()).isBetween(20.0, 20.2);
+        assertThat(summary.firstResponseMs().p99()).isBetween(10.0, 10.1);
+        assertThat(summary.medianResponseMs().p50()).isBetween(20.0, 20.2);
         assertThat(summary.nodes()).extracting(Replica::slowestSampleShare).containsExactly(0.0, 1.0, 0.0);
         assertThat(summary.nodes()).extracting(Replica::scoreShare).containsExactly(0.75, 0.0, 0.25);
         assertThat(summary.nodes().get(1).freshnessMs().errors()).isEqualTo(1);

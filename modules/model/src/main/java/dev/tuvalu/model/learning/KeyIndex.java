@@ -38,7 +38,7 @@ final class KeyIndex {
         }
     }
 
-    /** Makes room for {@code keyCount} more keys. */
+    /** Reserves capacity for {@code keyCount} more keys. */
     void reserveKeys(int keyCount) {
         int required = Math.multiplyExact(keys.getSize() + keyCount, SLOTS_PER_KEY);
         requiredCapacity = Math.max(requiredCapacity, Integer.highestOneBit(Math.max(1, required - 1)) * 2);
@@ -57,7 +57,7 @@ final class KeyIndex {
         }
     }
 
-    /** Returns the key's index, after adding the key to the reserved room if it is new. */
+    /** Returns the key's index, after adding the key to the reserved capacity if it is new. */
     int addKey(int feature, long id) {
         return addKey(feature, id, KeyBatch.hashKey(feature, id));
     }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads the pending shards of a {@link RowRead} from this node's copies, where they qualify. Thread-safe. */
 public final class LocalRowReader {
     /**
-     * A fresh copy that is just below a minimum version is about to reach it; waiting is cheaper than asking a peer.
+     * A fresh copy that is just below a minimum version is about to reach it; waiting is cheaper than calling a peer.
      */
     private static final Duration MAX_VERSION_WAIT = Duration.ofMillis(15);
 

@@ -30,7 +30,7 @@ public final class PeerRowReader {
     /** A paused peer looks like one that waits for a token, but a token is normally reflected within this time. */
     private static final Duration MAX_UNHEDGED_WAIT = Duration.ofMillis(500);
 
-    /** Whom a read may ask, and for what. */
+    /** The peers that a read may call, and the copies that it accepts. */
     public enum Mode {
         /** Fresh copies, on any peer. */
         FRESH,
@@ -71,7 +71,7 @@ public final class PeerRowReader {
     }
 
     /**
-     * Calls {@code onFinished} once, when no shard is pending or no peer is left to ask. Its argument tells whether a
+     * Calls {@code onFinished} once, when no shard is pending or no peer is left to call. Its argument tells whether a
      * peer refused because its copy lags. The read is not touched afterwards.
      */
     public void readShards(RowRead read, Mode mode, Consumer<Boolean> onFinished) {
@@ -101,18 +101,18 @@ public final class PeerRowReader {
             this.onFinished = onFinished;
         }
 
-        void requestShards(BitSet shards, List<String> askedPeers) {
-            if (finished || askedPeers.size() == MAX_ATTEMPTS_PER_SHARD) {
+        void requestShards(BitSet shards, List<String> calledPeers) {
+            if (finished || calledPeers.size() == MAX_ATTEMPTS_PER_SHARD) {
                 return;
             }
             var shardsByPeer = new LinkedHashMap<String, BitSet>();
             for (int shard = shards.nextSetBit(0); shard >= 0; shard = shards.nextSetBit(shard + 1)) {
-                String peer = read.getPendingShards().get(shard) ? selectPeer(shard, askedPeers) : null;
+                String peer = read.getPendingShards().get(shard) ? selectPeer(shard, calledPeers) : null;
                 if (peer != null) {
                     shardsByPeer.computeIfAbsent(peer, name -> new BitSet()).set(shard);
                 }
             }
-            shardsByPeer.forEach((peer, peerShards) -> new Call(peer, peerShards, askedPeers).sendRequest());
+            shardsByPeer.forEach((peer, peerShards) -> new Call(peer, peerShards, calledPeers).sendRequest());
         }
 
         void finishIfDone() {
@@ -122,12 +122,12 @@ public final class PeerRowReader {
             }
         }
 
-        private @Nullable String selectPeer(int shard, List<String> askedPeers) {
+        private @Nullable String selectPeer(int shard, List<String> calledPeers) {
             List<String> peers = peersByShard.apply(shard);
-            if (!askedPeers.isEmpty() || mode == Mode.FRESH_IF_HEALTHY) {
+            if (!calledPeers.isEmpty() || mode == Mode.FRESH_IF_HEALTHY) {
                 peers = peers.stream()
                         .filter(peer ->
-                                !askedPeers.contains(peer) && (mode != Mode.FRESH_IF_HEALTHY || isHealthy(peer)))
+                                !calledPeers.contains(peer) && (mode != Mode.FRESH_IF_HEALTHY || isHealthy(peer)))
                         .toList();
             }
             return penalties.selectPeer(peers);
@@ -142,14 +142,14 @@ public final class PeerRowReader {
         private final class Call {
             private final String peer;
             private final BitSet shards;
-            private final List<String> askedPeers;
+            private final List<String> calledPeers;
             private EventLoop.Timer hedgeTimer = () -> {};
             private boolean hasNextAttempt;
 
-            Call(String peer, BitSet shards, List<String> askedPeers) {
+            Call(String peer, BitSet shards, List<String> calledPeers) {
                 this.peer = peer;
                 this.shards = shards;
-                this.askedPeers = askedPeers;
+                this.calledPeers = calledPeers;
             }
 
             void sendRequest() {
@@ -176,7 +176,7 @@ public final class PeerRowReader {
                         // Later reads avoid the peer until it responds, so a paused peer needs few hedges.
                         penalties.penalizePeer(peer);
                     }
-                    askNextPeers();
+                    callNextPeers();
                 }
             }
 
@@ -195,18 +195,18 @@ public final class PeerRowReader {
                     penalties.clearPenalty(peer);
                 } else {
                     penalties.penalizePeer(peer);
-                    askNextPeers();
+                    callNextPeers();
                 }
                 finishIfDone();
             }
 
-            private void askNextPeers() {
+            private void callNextPeers() {
                 if (!hasNextAttempt) {
                     hasNextAttempt = true;
                     requestShards(
                             shards,
                             ImmutableList.<String>builder()
-                                    .addAll(askedPeers)
+                                    .addAll(calledPeers)
                                     .add(peer)
                                     .build());
                 }

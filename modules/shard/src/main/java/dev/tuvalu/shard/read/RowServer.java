@@ -11,7 +11,7 @@ import dev.tuvalu.shard.proto.ReadRowsResponse;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Answers other nodes' reads from this node's copies, for each shard that has a suitable one. */
+/** Serves other nodes' reads from this node's copies, for each shard that has a suitable one. */
 public final class RowServer {
     private final NodeContext context;
     private final LocalRowReader reader;

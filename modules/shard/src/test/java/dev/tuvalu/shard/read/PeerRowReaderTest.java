@@ -62,7 +62,7 @@ class PeerRowReaderTest {
     }
 
     @Test
-    void asksAPeerLastAfterItHasFailed() {
+    void callsAPeerLastAfterItHasFailed() {
         addPeer("failing", _ -> failedFuture(new TuvaluException(ErrorCode.UNAVAILABLE, "No copy")));
         addPeer("healthy", Duration.ZERO, 8);
 

@@ -80,7 +80,7 @@ public final class DeltaLogServer {
         }
         var heads = new ConcurrentSkipListMap<Integer, Long>();
         var reads = new ArrayList<CompletableFuture<?>>();
-        // One task per loop, because a starting replica asks a sealing coordinator for the head of every shard.
+        // One task per loop, because a starting replica calls a sealing coordinator for the head of every shard.
         logsByLoop.forEach((loop, loopLogs) ->
                 reads.add(completedFuture(loopLogs).thenComposeAsync(selected -> readHeads(selected, heads), loop)));
         return awaitAll(reads)

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * GradientPusher}.
  *
  * <p>A worker keeps nothing that must survive. It starts at the lowest watermark of any shard, and when the watermarks
- * stop matching its ranges it asks to be replaced. Two workers of one partition are therefore harmless. Confined to its
+ * stop matching its ranges it requests its replacement. Two workers of one partition are therefore harmless. Confined to its
  * loop.
  */
 public final class Worker {
