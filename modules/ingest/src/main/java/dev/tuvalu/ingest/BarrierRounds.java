@@ -5,6 +5,7 @@ import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.core.proto.GetBarrierResponse;
 import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.core.runtime.LoopFutures;
 import dev.tuvalu.core.runtime.Timing;
 import dev.tuvalu.ingest.proto.GetHeadsRequest;
 import dev.tuvalu.ingest.proto.GetHeadsResponse;
@@ -61,7 +62,7 @@ final class BarrierRounds {
                         partition -> router.callLeader(partition, leader -> readHead(callsByLeader, leader, partition)))
                 .toList();
         loop.onComplete(
-                Futures.collectValues(heads),
+                LoopFutures.collectValues(heads),
                 offsets -> round.complete(
                         GetBarrierResponse.newBuilder().addAllOffsets(offsets).build()),
                 round::completeExceptionally);

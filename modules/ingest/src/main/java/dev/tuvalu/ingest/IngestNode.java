@@ -1,6 +1,6 @@
 package dev.tuvalu.ingest;
 
-import static dev.tuvalu.ingest.Futures.callOnLoop;
+import static dev.tuvalu.core.runtime.LoopFutures.callOnLoop;
 
 import com.google.common.primitives.Longs;
 import dev.tuvalu.api.RoutingHash;
@@ -17,6 +17,7 @@ import dev.tuvalu.core.proto.NodeReport;
 import dev.tuvalu.core.proto.PartitionAssignment;
 import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.core.runtime.LoopFutures;
 import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.core.runtime.Transport;
 import dev.tuvalu.core.service.IngestService;
@@ -269,7 +270,7 @@ public final class IngestNode implements IngestService {
                 .map(partition -> callOnLoop(
                         partition.getLoop(), () -> partition.readHead(request.getUrgent()), Function.identity()))
                 .toList();
-        return callOnLoop(context.controlLoop(), () -> Futures.collectValues(heads), offsets -> {
+        return callOnLoop(context.controlLoop(), () -> LoopFutures.collectValues(heads), offsets -> {
             var response = GetHeadsResponse.newBuilder();
             for (int index = 0; index < offsets.size(); index++) {
                 response.putOffsets(assigned.get(index).getPartition(), offsets.get(index));

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.api.v1.TokenResponse;
+import dev.tuvalu.core.runtime.LoopFutures;
 import dev.tuvalu.ingest.IngestCluster.Node;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -87,7 +88,7 @@ final class BarrierTest {
             cluster.simulator.runFor(Duration.ofNanos(500_000));
         }
 
-        assertThat(cluster.awaitValue(Futures.collectValues(responses)))
+        assertThat(cluster.awaitValue(LoopFutures.collectValues(responses)))
                 .allMatch(barrier -> !barrier.getToken().isEmpty());
         int maxRoundCount = 22;
         int maxProbeMessageCount = 10;

@@ -8,6 +8,7 @@ import dev.tuvalu.api.RoutingHash;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.SendEventsRequest;
+import dev.tuvalu.core.runtime.LoopFutures;
 import dev.tuvalu.ingest.IngestCluster.Node;
 import dev.tuvalu.log.Log;
 import dev.tuvalu.log.LogSettings;
@@ -229,7 +230,7 @@ final class DeduplicationTest {
             var responses = IntStream.range(0, batchCount)
                     .mapToObj(number -> node.ingest.sendEvents(createBatch(number)))
                     .toList();
-            cluster.awaitValue(Futures.collectValues(responses));
+            cluster.awaitValue(LoopFutures.collectValues(responses));
             if (node.equals(first)) {
                 cluster.runForMillis(5000);
                 cluster.failOver(second);

@@ -15,6 +15,7 @@ import dev.tuvalu.core.data.EventBatch;
 import dev.tuvalu.core.data.RequestLimits;
 import dev.tuvalu.core.proto.EventEntry;
 import dev.tuvalu.core.proto.StoredBatch;
+import dev.tuvalu.core.runtime.LoopFutures;
 import dev.tuvalu.core.storage.EventEntryCodec;
 import dev.tuvalu.ingest.IngestCluster.Node;
 import java.time.Duration;
@@ -80,7 +81,7 @@ final class IngestNodeTest {
                 .toList();
         cluster.runForMillis(10);
         leader.gate.openPaths("/logs/");
-        cluster.awaitValue(Futures.collectValues(responses));
+        cluster.awaitValue(LoopFutures.collectValues(responses));
 
         assertThat(readDataEntries())
                 .extracting(batches -> batches.stream()

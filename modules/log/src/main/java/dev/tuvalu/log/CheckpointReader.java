@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.core.runtime.LoopFutures;
 import dev.tuvalu.core.storage.LedgerStore;
 import dev.tuvalu.log.proto.CheckpointLedger;
 import dev.tuvalu.log.proto.CheckpointMetadata;

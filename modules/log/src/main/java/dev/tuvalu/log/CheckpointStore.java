@@ -1,6 +1,7 @@
 package dev.tuvalu.log;
 
 import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.core.runtime.LoopFutures;
 import dev.tuvalu.core.storage.LedgerStore;
 import dev.tuvalu.core.storage.MetadataStore;
 import dev.tuvalu.core.storage.Storage;

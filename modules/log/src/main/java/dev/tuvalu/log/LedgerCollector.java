@@ -1,6 +1,7 @@
 package dev.tuvalu.log;
 
 import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.core.runtime.LoopFutures;
 import dev.tuvalu.core.storage.LedgerStore.LabeledLedger;
 import dev.tuvalu.core.storage.Storage;
 import dev.tuvalu.log.MetadataCell.Versioned;

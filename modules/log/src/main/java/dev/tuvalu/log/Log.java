@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.core.runtime.LoopFutures;
 import dev.tuvalu.core.storage.LedgerStore;
 import dev.tuvalu.core.storage.MetadataStore;
 import dev.tuvalu.core.storage.Storage;

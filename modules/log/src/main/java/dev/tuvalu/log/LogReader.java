@@ -6,6 +6,7 @@ import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.core.runtime.LoopFutures;
 import dev.tuvalu.core.storage.LedgerStore;
 import dev.tuvalu.log.proto.LogLedger;
 import dev.tuvalu.log.proto.LogMetadata;

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.api.Backoff;
 import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.core.runtime.LoopFutures;
 import dev.tuvalu.core.storage.LedgerStore;
 import dev.tuvalu.log.MetadataCell.ConflictException;
 import dev.tuvalu.log.MetadataCell.Versioned;

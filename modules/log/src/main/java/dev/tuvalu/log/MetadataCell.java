@@ -6,6 +6,7 @@ import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.core.runtime.LoopFutures;
 import dev.tuvalu.core.storage.LedgerStore.LedgerLabel;
 import dev.tuvalu.core.storage.MetadataStore;
 import dev.tuvalu.core.storage.MetadataStore.VersionedValue;

@@ -1,6 +1,7 @@
 package dev.tuvalu.log;
 
 import com.google.protobuf.ByteString;
+import dev.tuvalu.core.runtime.LoopFutures;
 import dev.tuvalu.core.storage.LedgerStore;
 import dev.tuvalu.core.storage.LedgerStore.LedgerLabel;
 import dev.tuvalu.core.storage.LedgerStore.LedgerWriter;

@@ -1,7 +1,7 @@
 package dev.tuvalu.shard.read;
 
-import com.google.common.collect.Lists;
 import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.core.runtime.LoopFutures;
 import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.shard.ShardMethods;
 import dev.tuvalu.shard.proto.ReadBatchRequest;
@@ -35,10 +35,9 @@ public final class RowServer {
     private CompletableFuture<ReadBatchResponse> readBatch(ReadBatchRequest request) {
         List<CompletableFuture<ReadRowsResponse>> reads =
                 request.getReadsList().stream().map(this::readRows).toList();
-        return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
-                .thenApply(_ -> ReadBatchResponse.newBuilder()
-                        .addAllReads(Lists.transform(reads, CompletableFuture::resultNow))
-                        .build());
+        return LoopFutures.collectValues(reads)
+                .thenApply(responses ->
+                        ReadBatchResponse.newBuilder().addAllReads(responses).build());
     }
 
     private CompletableFuture<ReadRowsResponse> readRows(ReadRowsRequest request) {
