@@ -23,6 +23,11 @@
     </dependency>
     <dependency>
       <groupId>dev.tuvalu</groupId>
+      <artifactId>tuvalu-frontend</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.tuvalu</groupId>
       <artifactId>tuvalu-table</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -1,4 +1,4 @@
-package dev.tuvalu.frontend;
+package dev.tuvalu.microbenchmarks.frontend;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -44,8 +44,9 @@ final class HttpBenchmark {
     }
 
     private static void timeRequests(Socket socket, String path, int count, String body) throws IOException {
-        byte[] request =
-                (ServerFixture.formatPostHead(path, body.length(), "") + body.replace('\'', '"')).getBytes(UTF_8);
+        String head = "POST %s HTTP/1.1\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n"
+                .formatted(path, BenchmarkServer.API_TOKEN, body.length());
+        byte[] request = (head + body.replace('\'', '"')).getBytes(UTF_8);
         repeatRequest(socket, request);
         Histogram latencies = repeatRequest(socket, request);
         System.out.printf(

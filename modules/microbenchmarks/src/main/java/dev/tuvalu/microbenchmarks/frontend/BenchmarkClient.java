@@ -1,4 +1,4 @@
-package dev.tuvalu.frontend;
+package dev.tuvalu.microbenchmarks.frontend;
 
 import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.client.ClientSettings;
@@ -23,7 +23,7 @@ final class BenchmarkClient {
 
     public static void main(String[] arguments) {
         int requestsPerSecond = Integer.parseInt(arguments[1]);
-        ClientSettings settings = ClientSettings.newBuilder(ServerFixture.API_TOKEN)
+        ClientSettings settings = ClientSettings.newBuilder(BenchmarkServer.API_TOKEN)
                 .setConnectionsPerNode(Integer.parseInt(arguments[3]))
                 .build();
         try (var client = NodeClient.connect(arguments[0], settings)) {

@@ -1,7 +1,8 @@
-package dev.tuvalu.frontend;
+package dev.tuvalu.microbenchmarks.frontend;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.reflect.Reflection;
 import com.sun.management.ThreadMXBean;
 import com.typesafe.config.Config;
 import com.typesafe.config.ConfigFactory;
@@ -14,8 +15,12 @@ import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.api.v1.VersionVector;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.security.SecretFiles;
+import dev.tuvalu.core.service.AdminService;
 import dev.tuvalu.core.service.IngestService;
 import dev.tuvalu.core.service.ScoringService;
+import dev.tuvalu.frontend.FrontendSettings;
+import dev.tuvalu.frontend.NodeServices;
+import dev.tuvalu.frontend.PublicServer;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.lang.management.ManagementFactory;
@@ -30,6 +35,8 @@ import java.util.concurrent.atomic.LongAdder;
  * Scoring spins for 150 ns per candidate in place of the lookups and the model. Argument: PORT.
  */
 final class BenchmarkServer implements ScoringService, IngestService {
+    static final String API_TOKEN = "benchmark-token-0123456789";
+
     private static final Set<String> ACTION_NAMES =
             Schema.fromConfig(ConfigFactory.load()).actionLabels().keySet();
 
@@ -41,7 +48,7 @@ final class BenchmarkServer implements ScoringService, IngestService {
 
     public static void main(String[] arguments) throws Exception {
         Path tokenFile = Files.createTempFile("api-token", "");
-        SecretFiles.writePrivateFile(tokenFile, ServerFixture.API_TOKEN);
+        SecretFiles.writePrivateFile(tokenFile, API_TOKEN);
         System.setProperty("security.api_token_file", tokenFile.toString());
         Config config = ConfigFactory.load();
         var service = new BenchmarkServer();
@@ -49,7 +56,7 @@ final class BenchmarkServer implements ScoringService, IngestService {
                 FrontendSettings.fromConfig(config, "127.0.0.1", Integer.parseInt(arguments[0])),
                 Schema.fromConfig(config),
                 new PrometheusMeterRegistry(PrometheusConfig.DEFAULT),
-                new NodeServices(new FakeNode(), service, service, null))) {
+                new NodeServices(createReadyAdmin(), service, service, null))) {
             Files.delete(tokenFile);
             service.reportCosts();
         }
@@ -91,6 +98,15 @@ final class BenchmarkServer implements ScoringService, IngestService {
     @Override
     public CompletableFuture<TokenResponse> createBarrier() {
         return completedFuture(TokenResponse.getDefaultInstance());
+    }
+
+    private static AdminService createReadyAdmin() {
+        return Reflection.newProxy(AdminService.class, (_, method, _) -> {
+            if (!method.getName().equals("isReady")) {
+                throw new UnsupportedOperationException(method.getName());
+            }
+            return true;
+        });
     }
 
     static long getProcessCpuNanos() {

@@ -1,9 +1,13 @@
-package dev.tuvalu.transport;
+package dev.tuvalu.microbenchmarks;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import com.sun.management.OperatingSystemMXBean;
+import dev.tuvalu.core.runtime.RpcMethod;
+import dev.tuvalu.core.runtime.RpcMethod.TrafficClass;
 import dev.tuvalu.core.security.SecretFiles;
 import dev.tuvalu.core.security.SecuritySettings;
+import dev.tuvalu.transport.NettyTransport;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -21,6 +25,8 @@ import java.util.concurrent.locks.LockSupport;
  * <p>Arguments: the bytes per message, the calls per second, and the number of recent messages to keep on the heap.
  */
 final class TransportBenchmark {
+    private static final RpcMethod<BytesValue, BytesValue> FETCH =
+            new RpcMethod<>("Fetch", BytesValue.parser(), BytesValue.parser(), TrafficClass.STREAM);
     private static final int WARMUP_SECONDS = 15;
     private static final int MEASURED_SECONDS = 15;
 
@@ -35,8 +41,8 @@ final class TransportBenchmark {
         var security = new SecuritySettings(Optional.of(secretFile), Optional.empty(), Optional.empty());
         try (var server = NettyTransport.start("127.0.0.1", 0, security, 1);
                 var client = NettyTransport.start("127.0.0.1", 0, security, 1)) {
-            BytesValue message = TransportFixture.createMessage(messageBytes);
-            server.register(TransportFixture.ECHO, _ -> CompletableFuture.completedFuture(message));
+            BytesValue message = BytesValue.of(ByteString.copyFrom(new byte[messageBytes]));
+            server.register(FETCH, _ -> CompletableFuture.completedFuture(message));
             runCalls(client, server.getAddress(), callsPerSecond, WARMUP_SECONDS, window);
             long startCpuNanos = getCpuNanosOfOtherThreads();
             long[] latencyNanos = runCalls(client, server.getAddress(), callsPerSecond, MEASURED_SECONDS, window);
@@ -67,8 +73,7 @@ final class TransportBenchmark {
             while (System.nanoTime() < scheduledNanos) {
                 LockSupport.parkNanos(scheduledNanos - System.nanoTime());
             }
-            calls[index] = client.call(
-                            address, TransportFixture.ECHO, BytesValue.getDefaultInstance(), Duration.ofSeconds(10))
+            calls[index] = client.call(address, FETCH, BytesValue.getDefaultInstance(), Duration.ofSeconds(10))
                     .thenAccept(response -> {
                         latencyNanos[callIndex] = System.nanoTime() - scheduledNanos;
                         window[callIndex % window.length] = response;
