@@ -46,7 +46,7 @@ final class ReplicaPlacementTest {
         fixture.converge();
 
         Placement placement = fixture.getPlacement();
-        assertThat(fixture.getPlan().shares()).isEqualTo(before.shares());
+        assertThat(fixture.getPlan().assignments()).isEqualTo(before.assignments());
         assertThat(fixture.getPlan().nodeMemories()).isEqualTo(before.nodeMemories());
         assertThat(placement.getActiveRowLimit()).isEqualTo(200);
         assertThat(placement.getShards(0).getReplicasList()).hasSize(4).endsWith("replica-90", "replica-91");
