@@ -7,7 +7,7 @@ set -euo pipefail
 # shellcheck source=SCRIPTDIR/local-cluster.sh
 source "$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")/local-cluster.sh"
 
-options=(--rows 20000000 --event-rate 100000 --popularity active-set --auc-rate 0 --freshness-rate 2 --seconds 10 "${@:3}")
+options=(--rows 20000000 --event-rate 20000 --popularity active-set --auc-rate 0 --freshness-rate 2 --seconds 10 "${@:3}")
 
 # Usage: measure_load UNIFORM_SHARE SCORE_RATE [BENCH_OPTION]...
 measure_load() {
@@ -22,7 +22,7 @@ measure_load() {
 start_cluster --replicas 12 --set serving.copies=2 --set "serving.active_rows=$2" \
   --set "serving.scorers=\"replica-($(seq --separator '|' "$1"))\""
 # The first load also compiles the request path.
-measure_load 0.005 6000 --warmup-seconds 40
+measure_load 0.005 6000 --warmup-seconds 50
 measure_load 0.005 0 --warmup-seconds 2 --skip-preload
 measure_load 0.05 6000 --warmup-seconds 5 --skip-preload
-measure_load 1 6000 --warmup-seconds 10 --skip-preload
+measure_load 1 6000 --warmup-seconds 12 --skip-preload

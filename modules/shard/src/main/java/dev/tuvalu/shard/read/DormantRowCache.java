@@ -22,6 +22,9 @@ final class DormantRowCache {
     @SuppressWarnings("ArrayRecordComponent") // Entries are never compared.
     private record Entry(int feature, long id, long version, boolean isPresent, short[] weights) {}
 
+    /** A hash byte per slot, so that most misses do not load an entry. Unsynchronized: a stale tag only causes a miss. */
+    private final byte[] tags = new byte[SLOT_COUNT];
+
     /** Allocated on first use, because only scorers need it. */
     private final Supplier<AtomicReferenceArray<@Nullable Entry>> slots =
             Suppliers.memoize(() -> new AtomicReferenceArray<>(SLOT_COUNT));
@@ -29,6 +32,9 @@ final class DormantRowCache {
     /** Fills the row of one key if its value at a version in {@code [minVersion, maxVersion]} is cached. */
     boolean tryReadRow(RowRead read, int index, long minVersion, long maxVersion) {
         KeyBatch keys = read.getKeys();
+        if (tags[selectSlot(keys, index)] != computeTag(keys, index)) {
+            return false;
+        }
         Entry entry = slots.get().getAcquire(selectSlot(keys, index));
         if (entry == null || entry.id() != keys.getId(index) || entry.feature() != keys.getFeature(index)) {
             return false;
@@ -56,8 +62,13 @@ final class DormantRowCache {
                     rows.getPresence()[index],
                     Arrays.copyOfRange(rows.getWeights(), offset, offset + rows.getRowLength()));
             slots.get().setRelease(selectSlot(keys, index), entry);
+            tags[selectSlot(keys, index)] = computeTag(keys, index);
             index = read.getDormantKeys().nextSetBit(index + 1);
         }
+    }
+
+    private static byte computeTag(KeyBatch keys, int index) {
+        return (byte) (keys.getHash(index) >>> Integer.numberOfTrailingZeros(SLOT_COUNT));
     }
 
     private static int selectSlot(KeyBatch keys, int index) {
