@@ -70,6 +70,14 @@ class LifecycleIT {
     }
 
     @Test
+    @Order(1)
+    void opensTheJdksChecksumToBookKeeper() throws IOException {
+        for (LocalNode node : listNodes()) {
+            assertThat(readCommandLine(node)).contains("--add-opens=java.base/java.util.zip=ALL-UNNAMED");
+        }
+    }
+
+    @Test
     @Order(2)
     void upLeavesRunningNodesAloneAndRefusesChangesByName() throws IOException {
         List<LocalNode> nodes = listNodes();
