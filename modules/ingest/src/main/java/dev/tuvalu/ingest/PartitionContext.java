@@ -7,6 +7,7 @@ import dev.tuvalu.core.storage.Storage;
 import dev.tuvalu.log.CheckpointStore;
 import dev.tuvalu.log.Log;
 import dev.tuvalu.log.LogSettings;
+import dev.tuvalu.log.StoredNames;
 import java.time.Duration;
 import java.util.function.Supplier;
 
@@ -33,8 +34,8 @@ record PartitionContext(
                 partition,
                 loop,
                 clock,
-                new Log("events-" + partition, storage, loop, LogSettings.fromConfig(node.config())),
-                new CheckpointStore("fingerprints-" + partition, storage, loop),
+                new Log(StoredNames.getEventLogName(partition), storage, loop, LogSettings.fromConfig(node.config())),
+                new CheckpointStore(StoredNames.getFingerprintCheckpointName(partition), storage, loop),
                 settings,
                 node.liveConfig().followConfig(IngestSettings::readRetryHorizon),
                 metrics);

@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.storage.EventEntryCodec;
+import dev.tuvalu.core.storage.LedgerStore;
+import dev.tuvalu.ingest.proto.EventPosition;
 import dev.tuvalu.ingest.proto.PartitionHeader;
 import dev.tuvalu.log.CheckpointReader;
 import dev.tuvalu.log.EntryWindow;
@@ -33,7 +35,7 @@ final class PartitionRecovery {
         this.context = context;
         this.window = window;
         this.onProgress = onProgress;
-        this.takeover = context.eventLog().takeOver(epoch);
+        this.takeover = context.eventLog().takeOver(epoch, EventEntryCodec.encodeEntry(List.of()));
     }
 
     /**
@@ -56,6 +58,13 @@ final class PartitionRecovery {
     }
 
     private void loadHeader(CheckpointReader reader) {
+        if (!reader.hasNextChunk()) {
+            // The checkpoint was lost, and only its offset was replaced.
+            var header = PartitionHeader.newBuilder()
+                    .addPositions(EventPosition.newBuilder().setOffset(reader.getOldestVersion()));
+            awaitTakeover(CommittedState.restoreHeader(context, header.build(), window));
+            return;
+        }
         continueAfter(
                 reader.readNextChunk(),
                 chunk -> loadSegments(
@@ -84,8 +93,12 @@ final class PartitionRecovery {
             if (checkpointOffset < writer.getStartOffset() || checkpointOffset > writer.getNextOffset()) {
                 throw new TuvaluException(
                         ErrorCode.UNAVAILABLE,
-                        "The event log does not contain checkpointOffset=%d: startOffset=%d, endOffset=%d"
-                                .formatted(checkpointOffset, writer.getStartOffset(), writer.getNextOffset()));
+                        "The event log does not contain checkpointOffset=%d: startOffset=%d, endOffset=%d. %s"
+                                .formatted(
+                                        checkpointOffset,
+                                        writer.getStartOffset(),
+                                        writer.getNextOffset(),
+                                        LedgerStore.RECOVERY_ADVICE));
             }
             replayEvents(new Result(writer, state, checkpointOffset), List.of());
         });

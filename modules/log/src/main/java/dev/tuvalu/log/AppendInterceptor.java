@@ -29,6 +29,11 @@ public abstract class AppendInterceptor implements LedgerStore {
     }
 
     @Override
+    public CompletableFuture<Boolean> isEndUnproven(long ledgerId) {
+        return ledgers.isEndUnproven(ledgerId);
+    }
+
+    @Override
     public CompletableFuture<Boolean> isOpen(long ledgerId) {
         return ledgers.isOpen(ledgerId);
     }

@@ -42,6 +42,21 @@ public final class CheckpointStore {
                 cell.readPossiblyStale(), stored -> stored.value().getByteCount());
     }
 
+    /** Returns, linearizably, the committed checkpoint's metadata, or the default instance. */
+    public CompletableFuture<CheckpointMetadata> readMetadata() {
+        return futures.mapValue(cell.readLinearizable(), MetadataCell.Versioned::value);
+    }
+
+    /** Replaces a checkpoint that is lost by one without chunks, whose {@code version} may be lower. */
+    public CompletableFuture<?> resetCheckpoint(long version) {
+        CheckpointMetadata empty = CheckpointMetadata.newBuilder()
+                .setFormatVersion(MetadataCell.FORMAT_VERSION)
+                .setOldestVersion(version)
+                .setNewestVersion(version)
+                .build();
+        return futures.chainStage(cell.readLinearizable(), stored -> cell.compareAndSet(stored.version(), empty));
+    }
+
     /** Returns, linearizably, the committed checkpoint. No chunk is read until the reader is used. */
     public CompletableFuture<Optional<CheckpointReader>> readLatest() {
         return futures.mapValue(

@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Splits a checkpoint's chunks into ledger entries. The layout is specified in {@code log.proto}. */
-final class ChunkFragments {
+public final class ChunkFragments {
     /** Small enough that one fragment does not delay the log appends behind it on a storage node. */
     static final int MAX_PAYLOAD_BYTES = 2 << 20;
 
@@ -24,11 +24,11 @@ final class ChunkFragments {
         return fragments;
     }
 
-    static boolean isLast(ByteString fragment) {
+    public static boolean isLast(ByteString fragment) {
         return fragment.startsWith(LAST);
     }
 
-    static ByteString getPayload(ByteString fragment) {
+    public static ByteString getPayload(ByteString fragment) {
         return fragment.substring(1);
     }
 }

@@ -12,8 +12,10 @@ import dev.tuvalu.log.MetadataCell.ConflictException;
 import dev.tuvalu.log.MetadataCell.Versioned;
 import dev.tuvalu.log.proto.LogLedger;
 import dev.tuvalu.log.proto.LogMetadata;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 
 /**
  * A durable sequence of entries with consecutive offsets from 0 and at most one writer.
@@ -23,6 +25,9 @@ import java.util.concurrent.CompletableFuture;
  * every entry that was acknowledged, and may contain entries whose append failed.
  */
 public final class Log {
+    /** More entries than a log's writer commits in the second that an unproven end may lack. */
+    public static final int PADDING_ENTRY_COUNT = 20_000;
+
     static final String PATH_PREFIX = "/logs/";
 
     private static final int MAX_CLAIM_RETRIES = 3;
@@ -47,11 +52,41 @@ public final class Log {
 
     /** Fences the previous writer and returns a new one. Fails when the stored epoch exceeds {@code epoch}. */
     public CompletableFuture<LogWriter> takeOver(long epoch) {
+        return takeOver(epoch, (_, ledger) -> CompletableFuture.completedFuture(ledger));
+    }
+
+    /**
+     * Takes over a log whose offsets are stored elsewhere too. After an {@linkplain LedgerStore#isEndUnproven unproven
+     * end}, those may exceed the recovered end, so copies of {@code padding} take the offsets that might be reused.
+     */
+    public CompletableFuture<LogWriter> takeOver(long epoch, ByteString padding) {
+        return takeOver(epoch, (claimed, ledger) -> {
+            CompletableFuture<Boolean> needsPadding = CompletableFuture.completedFuture(false);
+            for (LogLedger recovered : claimed.getLedgersList()) {
+                if (LedgerLists.isOpen(recovered)) {
+                    CompletableFuture<Boolean> isUnproven = ledgers.isEndUnproven(recovered.getLedgerId());
+                    needsPadding = futures.chainStage(
+                            needsPadding, earlier -> futures.mapValue(isUnproven, unproven -> earlier || unproven));
+                }
+            }
+            return futures.chainStage(
+                    needsPadding,
+                    needed -> needed
+                            ? ledger.appendEntries(Collections.nCopies(PADDING_ENTRY_COUNT, padding), futures)
+                            : CompletableFuture.completedFuture(ledger));
+        });
+    }
+
+    /** {@code prepareLedger} gets the list as it was claimed, once its ledgers are recovered, and the unlisted ledger. */
+    private CompletableFuture<LogWriter> takeOver(
+            long epoch, BiFunction<LogMetadata, OpenLedger, CompletableFuture<OpenLedger>> prepareLedger) {
         return futures.chainStage(claimEpoch(epoch, cell.readPossiblyStale(), MAX_CLAIM_RETRIES), claimed -> {
             var created = OpenLedger.create(ledgers, cell.createLabel(claimed.version()), futures);
             return futures.chainStage(
                     recoverLedgers(claimed.value()),
-                    recovered -> futures.chainStage(created, ledger -> listLedger(claimed, recovered, ledger)));
+                    recovered -> futures.chainStage(
+                            futures.chainStage(created, ledger -> prepareLedger.apply(claimed.value(), ledger)),
+                            ledger -> listLedger(claimed, recovered, ledger)));
         });
     }
 
@@ -96,6 +131,12 @@ public final class Log {
     private CompletableFuture<Versioned<LogMetadata>> claimEpoch(
             long epoch, CompletableFuture<Versioned<LogMetadata>> read, int retryCount) {
         var claimed = futures.chainStage(read, stored -> {
+            if (stored.value().getLocked()) {
+                throw new TuvaluException(
+                        ErrorCode.UNAVAILABLE,
+                        "%s is locked by \"tuvalu recover\"; if that command has ended, run it again"
+                                .formatted(cell.path()));
+            }
             if (stored.value().getEpoch() > epoch) {
                 throw new TuvaluException(
                         ErrorCode.UNAVAILABLE,
@@ -127,8 +168,13 @@ public final class Log {
             if (entryCount < ledger.getEntryCount()) {
                 throw new TuvaluException(
                         ErrorCode.INTERNAL,
-                        "A ledger of %s lost committed entries: ledgerId=%d, entryCount=%d, expected at least %d"
-                                .formatted(cell.path(), ledger.getLedgerId(), entryCount, ledger.getEntryCount()));
+                        "A ledger of %s lost committed entries: ledgerId=%d, entryCount=%d, expected at least %d. %s"
+                                .formatted(
+                                        cell.path(),
+                                        ledger.getLedgerId(),
+                                        entryCount,
+                                        ledger.getEntryCount(),
+                                        LedgerStore.RECOVERY_ADVICE));
             }
             return recoverLedgers(LedgerLists.recordRecovery(metadata, index, entryCount));
         });
@@ -136,7 +182,9 @@ public final class Log {
 
     private CompletableFuture<LogWriter> listLedger(
             Versioned<LogMetadata> claimed, LogMetadata recovered, OpenLedger ledger) {
-        LogMetadata metadata = LedgerLists.addOpenLedger(recovered, ledger.getLedgerId());
+        LogMetadata metadata = recovered.toBuilder()
+                .addLedgers(ledger.describeAs(LogLedger.State.OPEN))
+                .build();
         return futures.mapValue(cell.compareAndSet(claimed.version(), metadata), stored -> {
             reader.cacheList(metadata, LedgerLists.getRecordedEnd(metadata));
             return new LogWriter(cell, ledgers, settings, stored, ledger);

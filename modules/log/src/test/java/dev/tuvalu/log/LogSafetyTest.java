@@ -38,6 +38,33 @@ final class LogSafetyTest {
     }
 
     @Test
+    void padsTheLogOnlyAfterAnUnprovenEnd() {
+        fixture.appendEntries(writer, 3);
+        assertThat(fixture.awaitValue(second.log().takeOver(2, createEntry(99))).getNextOffset())
+                .isEqualTo(3);
+
+        second.storage().replaceResponse("isEndUnproven", true);
+        LogWriter padded = fixture.awaitValue(second.log().takeOver(3, createEntry(99)));
+
+        long paddedEnd = 3 + Log.PADDING_ENTRY_COUNT;
+        assertThat(fixture.awaitValue(padded.append(createEntry(7)))).isEqualTo(paddedEnd);
+        assertThat(fixture.readNumbers(first.log(), 2, 4)).containsExactly(2L, 99L);
+        assertThat(fixture.readNumbers(first.log(), paddedEnd - 1, paddedEnd + 1))
+                .containsExactly(99L, 7L);
+    }
+
+    @Test
+    void refusesEveryTakeoverWhileLocked() {
+        var editor = new LogEditor(LogFixture.NAME, second.storage().getStorage(), second.loop());
+        fixture.awaitValue(editor.setLocked(true));
+        assertThat(fixture.awaitFailure(second.log().takeOver(2))).hasMessageContaining("tuvalu recover");
+        assertThat(fixture.awaitFailure(second.log().seal(2))).hasMessageContaining("tuvalu recover");
+
+        fixture.awaitValue(editor.setLocked(false));
+        assertThat(fixture.awaitValue(second.log().seal(2))).isZero();
+    }
+
+    @Test
     void listsNoThirdLedgerUntilThePreviousOneIsClosed() {
         first.storage().holdResponse("close");
         fixture.appendEntries(writer, 40);

@@ -78,18 +78,42 @@ final class BookKeeperLedgerStore implements LedgerStore {
                 throw createPlacementFailure(bookKeeper.placement(), e);
             }
             bookKeeper.reloadBookieAddresses();
-            return new BookKeeperLedgerWriter(handle, bookKeeper.health());
+            return new BookKeeperLedgerWriter(handle, bookKeeper);
         });
     }
 
     @Override
     public CompletableFuture<Long> recover(long ledgerId) {
         return startOperation("recover ledger " + ledgerId, bookKeeper -> {
-            ReadHandle handle = openLedger(bookKeeper, ledgerId, /* fence= */ true);
+            ReadHandle handle;
+            try {
+                handle = openLedger(bookKeeper, ledgerId, /* fence= */ true);
+            } catch (BKException.BKLedgerRecoveryException
+                    | BKException.BKUnauthorizedAccessException
+                    | BKException.BKTimeoutException _) {
+                bookKeeper.reloadBookieAddresses();
+                ExhaustiveRecovery.closeLedger(bookKeeper, ledgerId);
+                handle = openLedger(bookKeeper, ledgerId, /* fence= */ true);
+            } catch (BKException.BKNoSuchLedgerExistsOnMetadataServerException e) {
+                throw new TuvaluException(
+                        ErrorCode.UNAVAILABLE,
+                        "Cannot recover ledger %d: %s. %s".formatted(ledgerId, e.getMessage(), RECOVERY_ADVICE),
+                        e);
+            }
             releaseHandle(handle);
             // When recoveries race, only the metadata tells which result was committed.
             return handle.getLedgerMetadata().getLastEntryId() + 1;
         });
+    }
+
+    @Override
+    public CompletableFuture<Boolean> isEndUnproven(long ledgerId) {
+        return startOperation(
+                "read the state of ledger " + ledgerId,
+                bookKeeper -> bookKeeper
+                        .readMetadata(ledgerId)
+                        .filter(metadata -> LedgerLabels.isEndUnproven(metadata.getCustomMetadata()))
+                        .isPresent());
     }
 
     @Override
@@ -105,19 +129,26 @@ final class BookKeeperLedgerStore implements LedgerStore {
 
     @Override
     public CompletableFuture<List<ByteString>> read(long ledgerId, long firstEntry, int maxCount, int maxBytes) {
-        return startOperation("read entry %d of ledger %d".formatted(firstEntry, ledgerId), bookKeeper -> {
-            ReadHandle handle = readHandles.getIfPresent(ledgerId);
-            if (handle == null) {
-                handle = openLedger(bookKeeper, ledgerId, /* fence= */ false);
-                readHandles.put(ledgerId, handle);
-            }
-            try {
-                LedgerReader reader = new LedgerReader((LedgerHandle) handle, firstEntry, maxCount, maxBytes);
-                return bookKeeper.supportsBatchReads() ? reader.readBatch() : reader.readSingly();
-            } catch (BKException e) {
-                readHandles.invalidate(ledgerId);
-                throw e;
-            }
+        CompletableFuture<List<ByteString>> entries =
+                startOperation("read entry %d of ledger %d".formatted(firstEntry, ledgerId), bookKeeper -> {
+                    ReadHandle handle = readHandles.getIfPresent(ledgerId);
+                    if (handle == null) {
+                        handle = openLedger(bookKeeper, ledgerId, /* fence= */ false);
+                        readHandles.put(ledgerId, handle);
+                    }
+                    try {
+                        LedgerReader reader = new LedgerReader((LedgerHandle) handle, firstEntry, maxCount, maxBytes);
+                        return bookKeeper.supportsBatchReads() ? reader.readBatch() : reader.readSingly();
+                    } catch (BKException e) {
+                        readHandles.invalidate(ledgerId);
+                        // GuardedLedgerStorage explains why that code means a missing entry.
+                        throw e instanceof BKException.BKUnauthorizedAccessException
+                                ? new BKException.BKNoSuchEntryException()
+                                : e;
+                    }
+                });
+        return entries.exceptionally(error -> {
+            throw new TuvaluException(ErrorCode.UNAVAILABLE, error.getMessage() + ". " + RECOVERY_ADVICE, error);
         });
     }
 

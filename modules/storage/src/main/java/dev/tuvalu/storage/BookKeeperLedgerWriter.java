@@ -7,11 +7,12 @@ import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.storage.LedgerStore;
 import java.util.ArrayDeque;
-import java.util.NavigableMap;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.LedgerHandle;
+import org.apache.bookkeeper.net.BookieId;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class BookKeeperLedgerWriter implements LedgerStore.LedgerWriter {
     private final LedgerHandle handle;
     private final BookieHealthMonitor health;
+    private final MachineAwarePlacement placement;
     private final long createdAtNanos = System.nanoTime();
     /** Orders submissions. BookKeeper calls back under its own locks, so callbacks must not need this one. */
     private final Object submissionLock = new Object();
@@ -29,9 +31,10 @@ final class BookKeeperLedgerWriter implements LedgerStore.LedgerWriter {
     private @Nullable TuvaluException failure;
     private volatile boolean degraded;
 
-    BookKeeperLedgerWriter(LedgerHandle handle, BookieHealthMonitor health) {
+    BookKeeperLedgerWriter(LedgerHandle handle, BookKeeperConnection bookKeeper) {
         this.handle = handle;
-        this.health = health;
+        this.health = bookKeeper.health();
+        this.placement = bookKeeper.placement();
     }
 
     @Override
@@ -52,6 +55,13 @@ final class BookKeeperLedgerWriter implements LedgerStore.LedgerWriter {
                         "An entry has %d bytes; the limit is %d".formatted(entry.size(), LedgerStore.MAX_ENTRY_BYTES)));
                 return result;
             }
+            if (!placement.areOnDifferentMachines(getEnsemble())) {
+                failAppends(new TuvaluException(
+                        ErrorCode.UNAVAILABLE,
+                        "Cannot append to ledger %d: two of its storage nodes %s now have the same node.machine"
+                                .formatted(getLedgerId(), getEnsemble())));
+                return result;
+            }
             // The third copy may be sent after the acknowledgement, when the caller is free to reuse a wrapped buffer.
             handle.asyncAddEntry(entry.toByteArray(), (code, _, entryId, _) -> completeAppend(code, entryId), null);
         }
@@ -61,8 +71,7 @@ final class BookKeeperLedgerWriter implements LedgerStore.LedgerWriter {
     @Override
     public boolean isDegraded() {
         if (!degraded) {
-            NavigableMap<Long, ?> ensembles = handle.getLedgerMetadata().getAllEnsembles();
-            degraded = health.isDegraded(handle.getLedgerMetadata().getEnsembleAt(ensembles.lastKey()), createdAtNanos);
+            degraded = health.isDegraded(getEnsemble(), createdAtNanos);
         }
         return degraded;
     }
@@ -71,6 +80,10 @@ final class BookKeeperLedgerWriter implements LedgerStore.LedgerWriter {
     public CompletableFuture<Void> close() {
         CompletableFuture<Void> closed = handle.closeAsync();
         return BlockingCalls.startCall("close ledger " + getLedgerId(), () -> await(closed));
+    }
+
+    private List<BookieId> getEnsemble() {
+        return handle.getLedgerMetadata().getAllEnsembles().lastEntry().getValue();
     }
 
     private synchronized boolean enqueueAppend(CompletableFuture<Long> result) {

@@ -1,15 +1,15 @@
 package dev.tuvalu.storage;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.collect.Comparators;
 import dev.tuvalu.core.storage.MetadataStore;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
+import java.util.regex.Pattern;
 import org.apache.bookkeeper.bookie.Cookie;
 import org.apache.bookkeeper.conf.ServerConfiguration;
 import org.apache.bookkeeper.util.BookKeeperConstants;
@@ -17,20 +17,20 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides under which ID a storage node may serve its disk. Recovery trusts a bookie that reports an entry as absent,
- * so an ID is kept only by a disk that provably holds everything acknowledged under it. Any other disk starts empty
- * with a new ID, and auto-recovery rebuilds the old ID's copies.
+ * Prepares a storage node's disk. A disk keeps its bookie ID and serves what it has, however old it is, because it may
+ * hold the last copy of an entry. What it may have lost goes into its {@link DiskHistory}, which keeps it from shortening
+ * a ledger.
  *
  * <pre>
  * bookie/disk-record       see {@link DiskRecord}
  * bookie/journal, ledgers  BookKeeper's files
- * retired-ID/              the files of a former ID, kept until no ledger refers to it
- * unidentified-TIME/       files that had no disk record, kept until the operator deletes them
+ * unused-TIME/             files that had no ID, or the ID of a running node; kept until the operator deletes them
  * </pre>
  */
 final class BookieDisk {
     private static final Logger LOGGER = LoggerFactory.getLogger(BookieDisk.class);
-    private static final String RETIRED_PREFIX = "retired-";
+    private static final Duration LIVENESS_TIMEOUT = DiskCounter.INTERVAL.multipliedBy(4);
+    private static final Pattern COOKIE_PATTERN = Pattern.compile("(?s)bookieHost: \"(.+?)\".*instanceId: \"(.+?)\"");
 
     private final ServerSettings settings;
     private final BookieRegistry registry;
@@ -54,8 +54,9 @@ final class BookieDisk {
 
     /** Makes the disk safe to serve, stores its bookie ID in {@code configuration}, and returns its counter. */
     DiskCounter prepareDisk(ServerConfiguration configuration) throws Exception {
-        Optional<DiskRecord> stored = DiskRecord.read(directory);
-        DiskRecord record = stored.isPresent() && keepsIdentity(stored.get()) ? stored.get() : replaceIdentity(stored);
+        Optional<DiskRecord> stored = readRecord();
+        Optional<DiskRecord> adopted = stored.isPresent() ? adoptDisk(stored.get()) : stored;
+        DiskRecord record = adopted.isPresent() ? adopted.get() : createEmptyDisk();
         configuration.setBookieId(record.node());
         configuration.setProperty(BookieAuthentication.INSTANCE_ID_PROPERTY, record.cluster());
         writeCookies(configuration, record.cluster());
@@ -66,89 +67,91 @@ final class BookieDisk {
         return counter;
     }
 
-    /** Deletes the files of the former IDs that are not among {@code referencedBookieIds}. */
-    void deleteRetiredFiles(Set<String> referencedBookieIds) throws IOException {
-        for (Path path : listRetiredDirectories()) {
-            if (!referencedBookieIds.contains(path.getFileName().toString().substring(RETIRED_PREFIX.length()))) {
-                LOGGER.info("Deleting {}, because all of its ledgers are rebuilt or deleted", path);
-                MoreFiles.deleteRecursively(path, RecursiveDeleteOption.ALLOW_INSECURE);
+    /** Without its record, a disk is identified by a cookie and counts as outdated. */
+    private Optional<DiskRecord> readRecord() throws IOException {
+        Optional<DiskRecord> stored = DiskRecord.read(directory);
+        for (Path file : getCookieFiles()) {
+            if (stored.isEmpty() && Files.exists(file)) {
+                stored = COOKIE_PATTERN
+                        .matcher(Files.readString(file, StandardCharsets.ISO_8859_1))
+                        .results()
+                        .findFirst()
+                        .map(cookie -> DiskRecord.createInitial(cookie.group(1), cookie.group(2)));
             }
         }
+        return stored;
     }
 
-    boolean hasRetiredFiles() throws IOException {
-        return !listRetiredDirectories().isEmpty();
+    /** Judges and repairs the disk. Returns its new record, or empty when another node runs under its ID. */
+    private Optional<DiskRecord> adoptDisk(DiskRecord record) throws Exception {
+        long recordedCounter = checkMetadata(record);
+        var journal = new JournalRepair(
+                getJournalDirectory(settings).resolve(BookKeeperConstants.CURRENT_DIR),
+                getLedgerDirectory(settings).resolve(BookKeeperConstants.CURRENT_DIR));
+        boolean lacksFiles = recordedCounter != MetadataStore.ABSENT_VERSION
+                && !getCookieFiles().stream().allMatch(Files::exists);
+        DiskState state = lacksFiles
+                ? DiskState.OUTDATED
+                : Comparators.max(DiskState.classifyDisk(record, recordedCounter), journal.getDiskState());
+        DiskRecord adopted = record;
+        if (state != DiskState.CURRENT) {
+            if (isRunningElsewhere(record.node(), recordedCounter)) {
+                LOGGER.warn("{} is a copy of the disk of {}, which is running", directory, record.node());
+                return Optional.empty();
+            }
+            LOGGER.warn(
+                    "{} {}: counter={}, recordedCounter={}. It serves what it has, and fetches the rest",
+                    directory,
+                    state == DiskState.OUTDATED ? "is old" : "is a copy or has a torn journal",
+                    record.counter(),
+                    recordedCounter);
+            adopted = record.withHistory(record.history().recordStart(state, registry.generateLedgerId()));
+            adopted.write(directory);
+        }
+        journal.removeDamage();
+        return Optional.of(adopted);
     }
 
-    private List<Path> listRetiredDirectories() throws IOException {
-        return MoreFiles.listFiles(settings.dataDirectory()).stream()
-                .filter(path -> path.getFileName().toString().startsWith(RETIRED_PREFIX))
-                .toList();
-    }
-
-    private boolean keepsIdentity(DiskRecord record) throws Exception {
-        // A bookie deletes every ledger that ZooKeeper does not list, so it must not start under the wrong metadata.
+    /**
+     * Returns the coordinators' counter for this disk. A bookie deletes every ledger that ZooKeeper does not list, so it
+     * must not start under foreign or old metadata.
+     */
+    private long checkMetadata(DiskRecord record) throws Exception {
         if (!registry.readClusterId().equals(Optional.of(record.cluster()))) {
             throw new IOException(("%s belongs to cluster %s, which the coordinators do not know. Either"
                             + " cluster.coordinators is wrong, or all coordinators have lost their data")
                     .formatted(directory, record.cluster()));
         }
         long recordedCounter = DiskCounter.readRecordedCounter(metadata, record.node());
-        if (recordedCounter != MetadataStore.ABSENT_VERSION
-                && !getCookieFiles().stream().allMatch(Files::exists)) {
-            LOGGER.warn("{} has lost its journal or its ledgers", directory);
+        var rollbacks = new MetadataRollbacks(metadata);
+        if (record.counter() > recordedCounter + 1 && !rollbacks.isAccepted(record.node())) {
+            rollbacks.reportRollback(
+                    record.node(), DiskCounter.INTERVAL.multipliedBy(record.counter() - recordedCounter));
+            throw new IOException(("The coordinators' data is older than %s: their counter is %d, expected at least %d."
+                            + " Restore their newest data; if it is gone, run \"tuvalu recover\"")
+                    .formatted(directory, recordedCounter, record.counter() - 1));
+        }
+        return recordedCounter;
+    }
+
+    /** The registration of a node that has crashed remains for a while, but its counter stops. */
+    private boolean isRunningElsewhere(String bookieId, long recordedCounter) throws Exception {
+        if (!registry.isRegistered(bookieId)) {
             return false;
         }
-        if (settings.trustDisk()) {
-            LOGGER.warn("storage.trust_disk=true: {} is served without a check of its age", directory);
-            return true;
-        }
-        return switch (DiskState.classifyDisk(record, recordedCounter)) {
-            case CURRENT -> true;
-            case OUTDATED -> {
-                LOGGER.warn("{} is old: its counter is {}, expected {}", directory, record.counter(), recordedCounter);
-                yield false;
-            }
-            case UNPROVEN_COPY -> {
-                waitForOtherStorageNodes(record);
-                yield false;
-            }
-            case AHEAD_OF_COORDINATORS ->
-                throw new IOException(("The coordinators' data is older than %s: their counter is %d, expected at"
-                                + " least %d. Restore their newest data, or accept the loss with storage.trust_disk")
-                        .formatted(directory, recordedCounter, record.counter() - 1));
-        };
+        Thread.sleep(LIVENESS_TIMEOUT);
+        // The last increment of a crashed node may still have been in flight.
+        return DiskCounter.readRecordedCounter(metadata, bookieId) > recordedCounter + 1;
     }
 
-    /** When a whole cluster was copied, these are the only copies of its data, and no node may abandon its own. */
-    private void waitForOtherStorageNodes(DiskRecord record) throws Exception {
-        LOGGER.warn(
-                "{} is a copy of a node that had not stopped, and may lack its last writes. It is replaced once {} other"
-                        + " storage nodes run. If all storage nodes are copies, start them with storage.trust_disk=true",
-                directory,
-                BookKeeperLedgerStore.COPY_COUNT - 1);
-        while (registry.countOtherBookies(record.node()) < BookKeeperLedgerStore.COPY_COUNT - 1) {
-            Thread.sleep(Duration.ofMillis(200));
-        }
-    }
-
-    private DiskRecord replaceIdentity(Optional<DiskRecord> stored) throws Exception {
-        if (stored.isPresent() || Files.exists(getLedgerDirectory(settings))) {
-            Path target = settings.dataDirectory()
-                    .resolve(stored.map(old -> RETIRED_PREFIX + old.node())
-                            .orElse("unidentified-" + System.currentTimeMillis()));
-            if (Files.exists(target)) {
-                MoreFiles.deleteRecursively(target, RecursiveDeleteOption.ALLOW_INSECURE);
-            }
+    private DiskRecord createEmptyDisk() throws Exception {
+        if (Files.exists(getLedgerDirectory(settings))) {
+            Path target = settings.dataDirectory().resolve("unused-" + System.currentTimeMillis());
             LOGGER.warn("Moving {} to {}, and starting empty with a new bookie ID", directory, target);
             DurableFiles.renamePath(directory, target);
         }
-        DiskRecord record = new DiskRecord(
-                MachineAwarePlacement.generateBookieId(settings.machine()),
-                registry.createClusterIfAbsent(),
-                MetadataStore.ABSENT_VERSION,
-                false,
-                false);
+        DiskRecord record = DiskRecord.createInitial(
+                MachineAwarePlacement.generateBookieId(settings.machine()), registry.createClusterIfAbsent());
         DurableFiles.createDirectories(directory);
         record.write(directory);
         return record;

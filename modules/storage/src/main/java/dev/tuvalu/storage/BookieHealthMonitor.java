@@ -59,12 +59,13 @@ final class BookieHealthMonitor implements AutoCloseable {
 
     private long countHealthyMachines() {
         return Sets.difference(placement.getWritableBookies(), placement.getSuspectedBookies()).stream()
-                .map(MachineAwarePlacement::getMachine)
+                .map(placement::getMachine)
                 .distinct()
                 .count();
     }
 
     private void updateHealth() {
+        placement.reloadMachines();
         long nowNanos = System.nanoTime();
         client.getFaultyBookies().forEach(bookie -> lastFailureNanos.put(bookie, nowNanos));
         Set<BookieId> registered = Sets.union(placement.getWritableBookies(), placement.getReadOnlyBookies());

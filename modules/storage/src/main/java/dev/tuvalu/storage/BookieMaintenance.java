@@ -1,11 +1,9 @@
 package dev.tuvalu.storage;
 
 import java.time.Duration;
-import java.util.stream.Collectors;
 import org.apache.bookkeeper.bookie.Bookie;
 import org.apache.bookkeeper.conf.ClientConfiguration;
 import org.apache.bookkeeper.conf.ServerConfiguration;
-import org.apache.bookkeeper.net.BookieId;
 import org.apache.bookkeeper.replication.AutoRecoveryMain;
 import org.apache.zookeeper.ZooKeeper;
 import org.jspecify.annotations.Nullable;
@@ -17,16 +15,13 @@ final class BookieMaintenance {
     private final ServerConfiguration configuration;
     private final ZooKeeper zooKeeper;
     private final Bookie bookie;
-    private final BookieDisk disk;
     private @Nullable AutoRecoveryMain autoRecovery;
-    private @Nullable BookKeeperConnection connection;
     private @Nullable CopyRepair repair;
 
-    BookieMaintenance(ServerConfiguration configuration, ZooKeeper zooKeeper, Bookie bookie, BookieDisk disk) {
+    BookieMaintenance(ServerConfiguration configuration, ZooKeeper zooKeeper, Bookie bookie) {
         this.configuration = configuration;
         this.zooKeeper = zooKeeper;
         this.bookie = bookie;
-        this.disk = disk;
     }
 
     void runMaintenance() throws Exception {
@@ -35,17 +30,14 @@ final class BookieMaintenance {
             autoRecovery = new AutoRecoveryMain(configuration);
             autoRecovery.start();
         }
-        if (connection == null || repair == null) {
-            connection = BookKeeperConnection.open(new ClientConfiguration(configuration), zooKeeper);
-            repair = new CopyRepair(connection, bookie.getLedgerStorage(), configuration);
+        if (repair == null) {
+            repair = new CopyRepair(
+                    BookKeeperConnection.open(new ClientConfiguration(configuration), zooKeeper),
+                    (GuardedLedgerStorage) bookie.getLedgerStorage(),
+                    configuration);
         }
         if (!bookie.isReadOnly()) {
             repair.repairClosedLedgers();
-        }
-        if (disk.hasRetiredFiles()) {
-            disk.deleteRetiredFiles(connection.readHeldLedgers().keySet().stream()
-                    .map(BookieId::getId)
-                    .collect(Collectors.toSet()));
         }
     }
 }

@@ -13,12 +13,15 @@ import org.apache.bookkeeper.bookie.BookieException;
 import org.apache.bookkeeper.bookie.Cookie;
 import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.conf.ServerConfiguration;
+import org.apache.bookkeeper.discover.BookieServiceInfo;
 import org.apache.bookkeeper.discover.RegistrationManager;
 import org.apache.bookkeeper.discover.ZKRegistrationClient;
 import org.apache.bookkeeper.discover.ZKRegistrationManager;
+import org.apache.bookkeeper.meta.LedgerIdGenerator;
 import org.apache.bookkeeper.meta.exceptions.MetadataException;
 import org.apache.bookkeeper.meta.zk.ZKMetadataBookieDriver;
 import org.apache.bookkeeper.net.BookieId;
+import org.apache.bookkeeper.proto.BookkeeperInternalCallbacks.GenericCallbackFuture;
 import org.apache.bookkeeper.stats.NullStatsLogger;
 import org.apache.bookkeeper.versioning.Version;
 import org.apache.zookeeper.KeeperException;
@@ -33,14 +36,16 @@ final class BookieRegistry extends ZKMetadataBookieDriver {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
     private final ServerConfiguration configuration;
+    private final String machine;
 
-    private BookieRegistry(ServerConfiguration configuration) {
+    private BookieRegistry(ServerConfiguration configuration, String machine) {
         this.configuration = configuration;
+        this.machine = machine;
     }
 
-    static BookieRegistry connect(ServerConfiguration configuration) throws InterruptedException {
+    static BookieRegistry connect(ServerConfiguration configuration, String machine) throws InterruptedException {
         while (true) {
-            BookieRegistry registry = new BookieRegistry(configuration);
+            BookieRegistry registry = new BookieRegistry(configuration, machine);
             try {
                 registry.initialize(configuration, NullStatsLogger.INSTANCE);
                 return registry;
@@ -88,8 +93,26 @@ final class BookieRegistry extends ZKMetadataBookieDriver {
         cookie.writeToRegistrationManager(manager, bookie, version);
     }
 
-    int countOtherBookies(String bookieId) throws Exception {
-        return readOtherAddresses(bookieId).size();
+    boolean isRegistered(String bookieId) throws BookieException {
+        return createRegistrationManager().isBookieRegistered(BookieId.parse(bookieId));
+    }
+
+    /** Returns an ID that no ledger will get. It is above that of every existing ledger, and below all later ones. */
+    long generateLedgerId() throws Exception {
+        var ledgerId = new GenericCallbackFuture<Long>();
+        try (LedgerIdGenerator generator = getLedgerManagerFactory().newLedgerIdGenerator()) {
+            generator.generateLedgerId(ledgerId);
+            return await(ledgerId);
+        }
+    }
+
+    /** Metadata that was rolled back would give a new ledger the ID, and with it the entries, of one that it forgot. */
+    long skipLedgerIds(long highestStoredId) throws Exception {
+        long ledgerId = -1;
+        while (ledgerId < highestStoredId) {
+            ledgerId = generateLedgerId();
+        }
+        return ledgerId;
     }
 
     /** Clients would otherwise send a former ID's requests to this bookie, and conclude that its entries are absent. */
@@ -104,11 +127,18 @@ final class BookieRegistry extends ZKMetadataBookieDriver {
 
     /**
      * The returned manager removes this bookie's registration of an earlier session at once. BookKeeper's waits one
-     * session timeout, and stops the bookie when an outage of ZooKeeper has prolonged that session.
+     * session timeout, and stops the bookie when an outage of ZooKeeper has prolonged that session. The
+     * registration also publishes {@code node.machine}, which can change while the bookie's ID cannot.
      */
     @Override
     public synchronized RegistrationManager createRegistrationManager() {
         return new ZKRegistrationManager(configuration, zk) {
+            @Override
+            public void registerBookie(BookieId bookie, boolean readOnly, BookieServiceInfo info)
+                    throws BookieException {
+                super.registerBookie(bookie, readOnly, MachineAwarePlacement.addMachine(info, machine));
+            }
+
             @Override
             protected boolean checkRegNodeAndWaitExpired(String path) throws IOException {
                 try {

@@ -38,6 +38,18 @@ public final class CoordinatorServer implements AutoCloseable {
         return member.map(QuorumMember::getReadiness).orElseGet(() -> CompletableFuture.completedFuture(null));
     }
 
+    /**
+     * Returns the condition of this server's disk while it waits for its first quorum, and otherwise the empty string.
+     * With {@code acceptsLoss}, the running coordinators then form a quorum from the newest data among them.
+     */
+    public String inspectDisk(boolean acceptsLoss) {
+        String description = member.map(QuorumMember::describeDisk).orElse("");
+        if (acceptsLoss) {
+            member.ifPresent(QuorumMember::acceptLoss);
+        }
+        return description;
+    }
+
     @Override
     public void close() {
         member.ifPresent(QuorumMember::close);

@@ -35,19 +35,23 @@ final class DiskCounter {
         return await(metadata.readLinearizable(getMetadataPath(node))).version();
     }
 
-    /** Continues from ZooKeeper's value, so the caller must know that the disk is current. */
+    /** Continues from ZooKeeper's value, so the caller must have judged the disk. */
     synchronized void increment() throws Exception {
         incrementFrom(readRecordedCounter(metadata, record.node()));
     }
 
-    /** Increments only when the disk and ZooKeeper still agree, and returns the state of the disk. */
-    synchronized DiskState verifyAndIncrement() throws Exception {
+    /** Increments only when the disk and ZooKeeper still agree, and returns whether they do. */
+    synchronized boolean verifyAndIncrement() throws Exception {
         long recorded = readRecordedCounter(metadata, record.node());
-        DiskState diskState = DiskState.classifyDisk(record, recorded);
-        if (diskState == DiskState.CURRENT) {
+        boolean agrees = record.counter() == recorded || record.counter() == recorded + 1;
+        if (agrees) {
             incrementFrom(recorded);
         }
-        return diskState;
+        return agrees;
+    }
+
+    synchronized DiskHistory getHistory() {
+        return record.history();
     }
 
     /** Records that the server has stopped, so that even a copy of this disk is known to be complete. */

@@ -1,5 +1,6 @@
 package dev.tuvalu.storage;
 
+import dev.tuvalu.core.storage.MetadataStore;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -12,19 +13,27 @@ import java.util.Optional;
  * Identifies a data directory and dates its contents. It is stored as one {@code key=value} line per field:
  *
  * <pre>
- * format=1
+ * format=   2; format 1 lacks the two bounds
  * node=     the bookie ID, or coordinator-N
  * cluster=  BookKeeper's instance ID; empty for a coordinator
  * counter=  see {@link DiskCounter}
  * stopped=  true when the server shut down after writing this counter
  * file=     the inode number and creation time of this very file, which a copy of the file does not share
+ * unproven_below=, outdated_below=   see {@link DiskHistory}; 0 for a coordinator
  * </pre>
  *
- * @param copied whether the file that was read is a copy of the one that the server wrote
+ * @param copied whether the file that was read is a copy of the one that the server wrote; writing a record with
+ *     this set makes it read as a copy
  */
-record DiskRecord(String node, String cluster, long counter, boolean stopped, boolean copied) {
+record DiskRecord(String node, String cluster, long counter, boolean stopped, boolean copied, DiskHistory history) {
     private static final String FILE_NAME = "disk-record";
-    private static final String FORMAT = "1";
+    private static final int FORMAT = 2;
+    private static final String NUMBER_PATTERN = "-?\\d{1,18}";
+
+    /** Returns the record of a disk that is older than any that has served. */
+    static DiskRecord createInitial(String node, String cluster) {
+        return new DiskRecord(node, cluster, MetadataStore.ABSENT_VERSION, false, false, DiskHistory.CURRENT);
+    }
 
     /** Returns empty when {@code directory} has no record. */
     static Optional<DiskRecord> read(Path directory) throws IOException {
@@ -33,17 +42,21 @@ record DiskRecord(String node, String cluster, long counter, boolean stopped, bo
             return Optional.empty();
         }
         List<String> lines = Files.readAllLines(file, StandardCharsets.ISO_8859_1);
-        String format = getField(file, lines, "format", "\\d+");
-        if (!format.equals(FORMAT)) {
+        long format = getNumber(file, lines, "format");
+        if (format < 1 || format > FORMAT) {
             throw new IOException(
-                    "%s has format %s, but this release reads only format %s".formatted(file, format, FORMAT));
+                    "%s has format %s, but this release reads only formats 1 to %s".formatted(file, format, FORMAT));
         }
         return Optional.of(new DiskRecord(
                 getField(file, lines, "node", ".+"),
                 getField(file, lines, "cluster", ".*"),
-                Long.parseLong(getField(file, lines, "counter", "-?\\d{1,18}")),
+                getNumber(file, lines, "counter"),
                 Boolean.parseBoolean(getField(file, lines, "stopped", "true|false")),
-                !getField(file, lines, "file", ".+").equals(identifyFile(file))));
+                !getField(file, lines, "file", ".+").equals(identifyFile(file)),
+                format == 1
+                        ? DiskHistory.CURRENT
+                        : new DiskHistory(
+                                getNumber(file, lines, "unproven_below"), getNumber(file, lines, "outdated_below"))));
     }
 
     /** Durably and atomically replaces the record in {@code directory}. */
@@ -52,20 +65,41 @@ record DiskRecord(String node, String cluster, long counter, boolean stopped, bo
             FileTime modifiedAt = Files.getLastModifiedTime(file);
             Files.writeString(
                     file,
-                    "format=%s\nnode=%s\ncluster=%s\ncounter=%s\nstopped=%s\nfile=%s\n"
-                            .formatted(FORMAT, node, cluster, counter, stopped, identifyFile(file)));
+                    "format=%s\nnode=%s\ncluster=%s\ncounter=%s\nstopped=%s\nfile=%s\nunproven_below=%s\noutdated_below=%s\n"
+                            .formatted(
+                                    FORMAT,
+                                    node,
+                                    cluster,
+                                    counter,
+                                    stopped,
+                                    copied ? "copy" : identifyFile(file),
+                                    history.unprovenBelow(),
+                                    history.outdatedBelow()));
             // A file system without creation times reports the modification time instead, so that must not change.
             Files.setLastModifiedTime(file, modifiedAt);
         });
     }
 
     DiskRecord withProgress(long newCounter, boolean nowStopped) {
-        return new DiskRecord(node, cluster, newCounter, nowStopped, false);
+        return new DiskRecord(node, cluster, newCounter, nowStopped, false, history);
+    }
+
+    DiskRecord withHistory(DiskHistory newHistory) {
+        return new DiskRecord(node, cluster, counter, stopped, copied, newHistory);
+    }
+
+    /** Returns a record whose state is at best {@link DiskState#UNPROVEN}. */
+    DiskRecord markUnproven() {
+        return new DiskRecord(node, cluster, counter, false, true, history);
     }
 
     /** File systems reuse inode numbers, so the creation time is needed too. */
     private static String identifyFile(Path file) throws IOException {
         return Files.getAttribute(file, "unix:ino") + "/" + Files.getAttribute(file, "creationTime");
+    }
+
+    private static long getNumber(Path file, List<String> lines, String key) throws IOException {
+        return Long.parseLong(getField(file, lines, key, NUMBER_PATTERN));
     }
 
     private static String getField(Path file, List<String> lines, String key, String pattern) throws IOException {
@@ -74,6 +108,8 @@ record DiskRecord(String node, String cluster, long counter, boolean stopped, bo
                 .map(line -> line.substring(key.length() + 1))
                 .filter(value -> value.matches(pattern))
                 .findFirst()
-                .orElseThrow(() -> new IOException("%s is corrupt: it has no valid field %s".formatted(file, key)));
+                .orElseThrow(() -> new IOException(
+                        "%s is corrupt: it has no valid field %s. Delete this file only, and restart the node"
+                                .formatted(file, key)));
     }
 }

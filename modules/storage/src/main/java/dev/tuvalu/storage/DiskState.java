@@ -1,23 +1,22 @@
 package dev.tuvalu.storage;
 
-/** What a storage node's {@link DiskRecord} proves about its data, given the counter in ZooKeeper. */
+/** What is known about the writes that a server has acknowledged, from best to worst. */
 enum DiskState {
-    /** The disk holds everything that its bookie acknowledged. */
+    /** The disk holds all of them. */
     CURRENT,
-    /** The bookie ran on after this state of the disk. */
-    OUTDATED,
-    /** A copy of a running or crashed bookie's files, which may lack the writes since the last increment. */
-    UNPROVEN_COPY,
-    /** ZooKeeper lacks increments that it had acknowledged, and so perhaps ledgers that this disk holds. */
-    AHEAD_OF_COORDINATORS;
+    /**
+     * Nothing shows that one is missing, but the last ones might be: the files were copied from a server that had not
+     * shut down, or their log has a hole.
+     */
+    UNPROVEN,
+    /** The server ran on after this state of the disk, or files are missing. */
+    OUTDATED;
 
+    /** Judges a disk by its record and by the {@link DiskCounter} that the coordinators have for it. */
     static DiskState classifyDisk(DiskRecord record, long recordedCounter) {
         if (record.counter() < recordedCounter) {
             return OUTDATED;
         }
-        if (record.counter() > recordedCounter + 1) {
-            return AHEAD_OF_COORDINATORS;
-        }
-        return record.copied() && !record.stopped() ? UNPROVEN_COPY : CURRENT;
+        return record.copied() && !record.stopped() ? UNPROVEN : CURRENT;
     }
 }

@@ -2,7 +2,7 @@ package dev.tuvalu.storage;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tuvalu.core.storage.MetadataStore;
-import dev.tuvalu.storage.VotingGuard.PeerReport;
+import dev.tuvalu.storage.VotingGuard.Report;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
  * <p>Coordinators must compare disks before they have a quorum, so reports travel as a trailer of the election
  * messages, which are authenticated and whose parser ignores trailing bytes. The trailer is big-endian:
  *
- * <pre>int32 senderId, int8 hasData, int8 isCopy, int64 recipientCounter, int32 magic number and version</pre>
+ * <pre>int32 senderId, int8 state, int64 epoch, int64 lastZxid, int64 recipientCounter, int32 magic number and version</pre>
  */
 final class GuardedQuorumPeer extends QuorumPeer {
     private static final Logger LOGGER = LoggerFactory.getLogger(GuardedQuorumPeer.class);
@@ -42,8 +42,8 @@ final class GuardedQuorumPeer extends QuorumPeer {
     private static final Duration ABSENCE_AFTER_RESIGNATION = Duration.ofMillis(1_500);
 
     private static final long ABSTAINING_ZXID = -1;
-    private static final int TRAILER_BYTES = 18;
-    private static final int TRAILER_MAGIC_V1 = 0x54564701;
+    private static final int TRAILER_BYTES = 33;
+    private static final int TRAILER_MAGIC = 0x54564702;
     private static final int HANDSHAKE_TIMEOUT_MILLIS = 5_000;
 
     private final VotingGuard guard;
@@ -54,6 +54,9 @@ final class GuardedQuorumPeer extends QuorumPeer {
     private volatile ZKDatabase database;
 
     private volatile boolean resigning;
+
+    /** ZooKeeper's getter loads the database if it is cleared, which would corrupt a snapshot that is being received. */
+    private volatile long zxidAtStart = ABSTAINING_ZXID;
 
     /** {@code onSynchronized} runs on the peer's thread each time that it has caught up with a leader, or leads. */
     GuardedQuorumPeer(VotingGuard guard, String metadataRoot, Runnable onSynchronized) throws SaslException {
@@ -83,7 +86,16 @@ final class GuardedQuorumPeer extends QuorumPeer {
 
     @Override
     public long getLastLoggedZxid() {
-        return guard.mayVote() ? super.getLastLoggedZxid() : ABSTAINING_ZXID;
+        return guard.getState().mayVote() ? super.getLastLoggedZxid() : ABSTAINING_ZXID;
+    }
+
+    /** ZooKeeper first calls this after loading the database, and before it starts any thread that could change it. */
+    @Override
+    public synchronized void startLeaderElection() {
+        if (zxidAtStart == ABSTAINING_ZXID) {
+            zxidAtStart = super.getLastLoggedZxid();
+        }
+        super.startLeaderElection();
     }
 
     @Override
@@ -140,18 +152,16 @@ final class GuardedQuorumPeer extends QuorumPeer {
         return znode == null ? MetadataStore.ABSENT_VERSION : znode.stat.getVersion();
     }
 
-    private PeerReport createReport(long recipientId) {
+    /** Requires that the peer has started. */
+    Report createReport() {
         try {
-            return new PeerReport(
-                    (int) getMyId(),
-                    getCurrentEpoch() > 0,
-                    guard.getState() == VotingGuard.State.COPY,
-                    getRecordedCounter(recipientId));
+            return new Report((int) getMyId(), guard.getState(), getCurrentEpoch(), zxidAtStart);
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot read the current epoch", e);
         }
     }
 
+    @SuppressWarnings("EnumOrdinal") // The trailer's magic number changes with the enum.
     private final class ReportingConnectionManager extends QuorumCnxManager {
         ReportingConnectionManager() throws SaslException {
             super(
@@ -171,16 +181,17 @@ final class GuardedQuorumPeer extends QuorumPeer {
 
         @Override
         public void toSend(Long recipientId, ByteBuffer message) {
-            PeerReport report = createReport(recipientId);
+            Report report = createReport();
             super.toSend(
                     recipientId,
                     ByteBuffer.allocate(message.capacity() + TRAILER_BYTES)
                             .put(message.duplicate().clear())
-                            .putInt(report.senderId())
-                            .put((byte) (report.hasData() ? 1 : 0))
-                            .put((byte) (report.isCopy() ? 1 : 0))
-                            .putLong(report.recipientCounter())
-                            .putInt(TRAILER_MAGIC_V1));
+                            .putInt(report.serverId())
+                            .put((byte) report.state().ordinal())
+                            .putLong(report.epoch())
+                            .putLong(report.lastZxid())
+                            .putLong(getRecordedCounter(recipientId))
+                            .putInt(TRAILER_MAGIC));
         }
 
         /** The guard sees each report before the election sees its vote. */
@@ -195,14 +206,14 @@ final class GuardedQuorumPeer extends QuorumPeer {
 
         private void recordTrailer(ByteBuffer content) {
             int length = content.capacity();
-            if (length < TRAILER_BYTES || content.getInt(length - Integer.BYTES) != TRAILER_MAGIC_V1) {
+            if (length < TRAILER_BYTES || content.getInt(length - Integer.BYTES) != TRAILER_MAGIC) {
                 return;
             }
             ByteBuffer trailer = content.slice(length - TRAILER_BYTES, TRAILER_BYTES);
-            PeerReport report =
-                    new PeerReport(trailer.getInt(), trailer.get() != 0, trailer.get() != 0, trailer.getLong());
-            if (report.senderId() != getMyId()) {
-                guard.recordReport(report);
+            var report = new Report(
+                    trailer.getInt(), VotingGuard.State.values()[trailer.get()], trailer.getLong(), trailer.getLong());
+            if (report.serverId() != getMyId()) {
+                guard.recordReport(report, trailer.getLong());
             }
         }
     }

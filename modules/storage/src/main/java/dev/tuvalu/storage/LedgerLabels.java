@@ -3,6 +3,7 @@ package dev.tuvalu.storage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tuvalu.core.storage.LedgerStore.LedgerLabel;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 
@@ -14,6 +15,7 @@ import java.util.Optional;
  * tuvalu.format        1
  * tuvalu.path          the label's path
  * tuvalu.path_version  the label's version, in decimal
+ * tuvalu.end           "unproven" if {@link ExhaustiveRecovery} could not prove the ledger's end; otherwise absent
  * </pre>
  */
 final class LedgerLabels {
@@ -21,6 +23,8 @@ final class LedgerLabels {
     private static final String FORMAT_KEY = "tuvalu.format";
     private static final String PATH_KEY = "tuvalu.path";
     private static final String PATH_VERSION_KEY = "tuvalu.path_version";
+    private static final String END_KEY = "tuvalu.end";
+    private static final String UNPROVEN_END = "unproven";
     private static final String FORMAT = "1";
 
     private LedgerLabels() {}
@@ -45,6 +49,16 @@ final class LedgerLabels {
         }
         return Optional.of(
                 new LedgerLabel(getText(metadata, PATH_KEY), Long.parseLong(getText(metadata, PATH_VERSION_KEY))));
+    }
+
+    static Map<String, byte[]> markEndUnproven(Map<String, byte[]> metadata) {
+        var marked = new HashMap<>(metadata);
+        marked.put(END_KEY, UNPROVEN_END.getBytes(UTF_8));
+        return marked;
+    }
+
+    static boolean isEndUnproven(Map<String, byte[]> metadata) {
+        return getText(metadata, END_KEY).equals(UNPROVEN_END);
     }
 
     private static String getText(Map<String, byte[]> metadata, String key) {

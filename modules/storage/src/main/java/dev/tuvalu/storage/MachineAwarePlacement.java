@@ -7,30 +7,45 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.apache.bookkeeper.client.BKException.BKNotEnoughBookiesException;
 import org.apache.bookkeeper.client.BookiesHealthInfo;
+import org.apache.bookkeeper.client.DefaultBookieAddressResolver;
 import org.apache.bookkeeper.client.DistributionSchedule.WriteSet;
 import org.apache.bookkeeper.client.EnsemblePlacementPolicy;
 import org.apache.bookkeeper.conf.ClientConfiguration;
+import org.apache.bookkeeper.discover.BookieServiceInfo;
 import org.apache.bookkeeper.feature.FeatureProvider;
 import org.apache.bookkeeper.net.BookieId;
 import org.apache.bookkeeper.net.DNSToSwitchMapping;
 import org.apache.bookkeeper.proto.BookieAddressResolver;
 import org.apache.bookkeeper.stats.StatsLogger;
+import org.apache.bookkeeper.versioning.Versioned;
 
 /**
  * Puts a ledger's copies on random bookies of different machines, and uses suspected bookies last, for both placement
- * and reads. A bookie's machine is the part of its ID before the last colon, which also fits BookKeeper's default IDs
- * of the form {@code host:port}. Public only because BookKeeper instantiates it by reflection.
+ * and reads. A bookie's machine is a property of its registration. Without one, it is the part of its ID before the last
+ * colon, which fits BookKeeper's default IDs of the form {@code host:port}. Public only because BookKeeper instantiates it by reflection.
  */
 public final class MachineAwarePlacement implements EnsemblePlacementPolicy {
+    private static final String MACHINE_PROPERTY = "tuvalu.machine";
+
+    /** Keeps the last known machine of a bookie whose registration cannot be read. */
+    private final Map<BookieId, String> machines = new ConcurrentHashMap<>();
+
+    private volatile Function<BookieId, CompletableFuture<Versioned<BookieServiceInfo>>> readRegistration =
+            _ -> new CompletableFuture<>();
     private volatile Set<BookieId> writableBookies = Set.of();
     private volatile Set<BookieId> readOnlyBookies = Set.of();
     private volatile Set<BookieId> suspectedBookies = Set.of();
@@ -39,8 +54,39 @@ public final class MachineAwarePlacement implements EnsemblePlacementPolicy {
     static String generateBookieId(String machine) {
         return "%s:%016x"
                 .formatted(
-                        machine.replaceAll("[^a-zA-Z0-9.-]", "_"),
-                        ThreadLocalRandom.current().nextLong());
+                        normalizeMachine(machine), ThreadLocalRandom.current().nextLong());
+    }
+
+    static BookieServiceInfo addMachine(BookieServiceInfo registration, String machine) {
+        var properties = new HashMap<>(registration.getProperties());
+        properties.put(MACHINE_PROPERTY, normalizeMachine(machine));
+        return new BookieServiceInfo(properties, registration.getEndpoints());
+    }
+
+    /** Does not block: the client caches the registrations. */
+    String getMachine(BookieId bookie) {
+        CompletableFuture<Versioned<BookieServiceInfo>> registration = readRegistration.apply(bookie);
+        if (registration.state() == Future.State.SUCCESS) {
+            String machine = registration.resultNow().getValue().getProperties().get(MACHINE_PROPERTY);
+            if (machine != null) {
+                machines.put(bookie, machine);
+            }
+        }
+        return machines.computeIfAbsent(bookie, _ -> bookie.getId().replaceFirst(":[^:]*$", ""));
+    }
+
+    /** Returns whether the last known machines of {@code bookies} all differ. Cheap enough for every append. */
+    boolean areOnDifferentMachines(List<BookieId> bookies) {
+        return bookies.stream()
+                        .map(bookie -> machines.getOrDefault(bookie, bookie.getId()))
+                        .distinct()
+                        .count()
+                == bookies.size();
+    }
+
+    /** Reads the machines of the registered bookies again. A restart can be too quick for {@link #onClusterChanged}. */
+    void reloadMachines() {
+        Sets.union(writableBookies, readOnlyBookies).forEach(this::getMachine);
     }
 
     Set<BookieId> getWritableBookies() {
@@ -67,6 +113,7 @@ public final class MachineAwarePlacement implements EnsemblePlacementPolicy {
                 Sets.difference(writableBookies, Sets.union(writable, readOnly)).immutableCopy();
         writableBookies = Set.copyOf(writable);
         readOnlyBookies = Set.copyOf(readOnly);
+        reloadMachines();
         return departed;
     }
 
@@ -124,6 +171,9 @@ public final class MachineAwarePlacement implements EnsemblePlacementPolicy {
             FeatureProvider features,
             StatsLogger stats,
             BookieAddressResolver addressResolver) {
+        if (addressResolver instanceof DefaultBookieAddressResolver resolver) {
+            readRegistration = resolver.getRegistrationClient()::getBookieServiceInfo;
+        }
         return this;
     }
 
@@ -156,8 +206,7 @@ public final class MachineAwarePlacement implements EnsemblePlacementPolicy {
         return chosen;
     }
 
-    static String getMachine(BookieId bookie) {
-        int colonIndex = bookie.getId().lastIndexOf(':');
-        return colonIndex < 0 ? bookie.getId() : bookie.getId().substring(0, colonIndex);
+    private static String normalizeMachine(String machine) {
+        return machine.replaceAll("[^a-zA-Z0-9.-]", "_");
     }
 }

@@ -1,7 +1,6 @@
 package dev.tuvalu.storage;
 
 import com.typesafe.config.ConfigException;
-import dev.tuvalu.core.storage.MetadataStore;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -26,9 +25,11 @@ import org.slf4j.LoggerFactory;
 final class QuorumMember {
     private static final Logger LOGGER = LoggerFactory.getLogger(QuorumMember.class);
     private static final Duration GUARD_INTERVAL = Duration.ofMillis(20);
-    /** Long enough for every peer to receive a report that this server is a copy. */
-    private static final Duration COPY_REPORT_DURATION = Duration.ofSeconds(2);
+    private static final int ROUNDS_PER_WARNING = 750;
+    /** Long enough for every peer to learn whether its disk is old, and to report that. */
+    private static final Duration REPORT_EXCHANGE_DURATION = Duration.ofSeconds(2);
 
+    private static final String DATA_SUBDIRECTORY = "version-2";
     private static final int RETAINED_SNAPSHOT_COUNT = 3;
     private static final int PURGE_INTERVAL_HOURS = 1;
 
@@ -58,15 +59,14 @@ final class QuorumMember {
         directory = settings.dataDirectory().resolve("zookeeper");
         DurableFiles.createDirectories(directory);
         String node = GuardedQuorumPeer.getNodeName(serverId);
-        Optional<DiskRecord> stored = DiskRecord.read(directory);
-        record = stored.orElse(new DiskRecord(node, "", MetadataStore.ABSENT_VERSION, false, false));
+        Optional<DiskRecord> stored = repairTransactionLog();
+        record = stored.orElse(DiskRecord.createInitial(node, ""));
         if (!record.node().equals(node)) {
             throw new IOException("%s belongs to %s, but this node is %s in cluster.coordinators"
                     .formatted(directory, record.node(), node));
         }
-        int peerCount = storage.coordinators().size() - 1;
-        guard = new VotingGuard(peerCount, stored, hasData(), settings.createCluster(), settings.trustDisk());
-        if (peerCount == 0 && !guard.mayVote() && !guard.startVotingIfReady()) {
+        guard = new VotingGuard(storage.coordinators().size(), stored, hasData(), settings.createCluster());
+        if (storage.coordinators().size() == 1 && !hasData() && !settings.createCluster()) {
             throw new IOException(directory + " is empty; set node.create_cluster=true to create a new cluster");
         }
         configuration = ZooKeeperConfigurations.createServerConfiguration(storage, settings, serverId, directory);
@@ -84,6 +84,22 @@ final class QuorumMember {
 
     CompletableFuture<Void> getReadiness() {
         return ready.copy();
+    }
+
+    /** Returns the condition of this server's disk, or the empty string once it has been part of a quorum. */
+    String describeDisk() {
+        return switch (guard.getState()) {
+            case EMPTY -> "has an empty disk";
+            case UNPROVEN -> "has a copied or torn disk";
+            case OUTDATED -> "has an old disk";
+            case CURRENT -> "has its own disk";
+            case PROMOTED -> "votes with an empty, copied or old disk";
+            case SYNCHRONIZED -> "";
+        };
+    }
+
+    void acceptLoss() {
+        guard.acceptLoss();
     }
 
     void close() {
@@ -110,9 +126,21 @@ final class QuorumMember {
         });
     }
 
+    /** Returns the disk's record, which tells afterwards whether the discarded records might have been acknowledged. */
+    private Optional<DiskRecord> repairTransactionLog() throws IOException {
+        Optional<DiskRecord> stored = DiskRecord.read(directory);
+        var repair = new TransactionLogRepair(directory.resolve(DATA_SUBDIRECTORY));
+        if (stored.isPresent() && repair.hasDataAfterDamage()) {
+            stored = stored.map(DiskRecord::markUnproven);
+            stored.orElseThrow().write(directory);
+        }
+        repair.removeDamage();
+        return stored;
+    }
+
     /** A server's epoch is 0 until it has been part of a quorum. */
     private boolean hasData() throws IOException {
-        Path epochFile = directory.resolve("version-2").resolve(QuorumPeer.CURRENT_EPOCH_FILENAME);
+        Path epochFile = directory.resolve(DATA_SUBDIRECTORY).resolve(QuorumPeer.CURRENT_EPOCH_FILENAME);
         return Files.exists(epochFile) && !Files.readString(epochFile).strip().equals("0");
     }
 
@@ -132,13 +160,20 @@ final class QuorumMember {
 
     private void superviseGuard() throws Exception {
         logAbstention();
-        while (!ready.isDone() && !closed) {
+        for (int round = 1; !ready.isDone() && !closed; round++) {
             Thread.sleep(GUARD_INTERVAL);
-            if (peer.isAlive() && guard.isReadyToVote()) {
-                if (guard.getState() == VotingGuard.State.COPY) {
-                    Thread.sleep(COPY_REPORT_DURATION);
+            if (round % ROUNDS_PER_WARNING == 0 && !guard.getState().mayVote()) {
+                LOGGER.warn(
+                        "No quorum yet, and this coordinator {}. Start every coordinator with its newest disk; if"
+                                + " those disks are gone, run \"tuvalu recover\"",
+                        describeDisk());
+            }
+            if (peer.isAlive() && guard.isPromotable(peer.createReport())) {
+                if (guard.getState() != VotingGuard.State.EMPTY
+                        && storage.coordinators().size() > 1) {
+                    Thread.sleep(REPORT_EXCHANGE_DURATION);
                 }
-                if (guard.startVotingIfReady()) {
+                if (guard.promoteIfPossible(peer.createReport())) {
                     peer.restartElection();
                 }
             }
@@ -160,12 +195,12 @@ final class QuorumMember {
                         "{} is empty. This coordinator votes once it has caught up with a quorum of the others, or"
                                 + " when node.create_cluster=true and all coordinators are running and empty",
                         directory);
-            case COPY ->
+            case UNPROVEN ->
                 LOGGER.warn(
-                        "{} is a copy, which may be old. This coordinator votes once it has caught up with a quorum of"
-                                + " the others, or when all coordinators are running and are copies",
+                        "{} is a copy or has a torn log, and may be old. This coordinator votes once it has caught up"
+                                + " with a quorum of the others, or when all coordinators are running",
                         directory);
-            case VOTING, OUTDATED, SYNCHRONIZED -> {}
+            default -> {}
         }
     }
 

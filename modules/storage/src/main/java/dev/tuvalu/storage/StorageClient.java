@@ -86,12 +86,16 @@ public final class StorageClient implements AutoCloseable {
      * elsewhere. The cluster then no longer expects the node.
      */
     public void drainStorageNode(HostAndPort address, Duration timeout) throws Exception {
-        BookKeeperConnection bookKeeper =
-                await(BlockingCalls.startCall("connect to the coordinators", () -> await(connection)));
+        BookKeeperConnection bookKeeper = awaitConnection();
         var membership = new StorageMembership(storage.metadata());
         new StorageDrain(bookKeeper, configuration, new DrainRequests(storage.metadata()), membership, address)
                 .drainNode(timeout);
         membership.removeMember(address);
+    }
+
+    /** Blocks until this client has connected. */
+    public LedgerSalvage createSalvage() throws Exception {
+        return new LedgerSalvage(awaitConnection(), storage.ledgers());
     }
 
     @Override
@@ -107,6 +111,10 @@ public final class StorageClient implements AutoCloseable {
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
+    }
+
+    private BookKeeperConnection awaitConnection() throws Exception {
+        return await(BlockingCalls.startCall("connect to the coordinators", () -> await(connection)));
     }
 
     /** Returns an empty ID for external bookies whose metadata has none. */

@@ -118,7 +118,7 @@ final class StorageDrain {
 
     private void checkRemainingMachines(Set<BookieId> writable) {
         List<String> machines = Sets.difference(writable, Set.of(bookie)).stream()
-                .map(MachineAwarePlacement::getMachine)
+                .map(bookKeeper.placement()::getMachine)
                 .distinct()
                 .sorted()
                 .toList();

@@ -152,7 +152,7 @@ final class StorageMonitor implements AutoCloseable {
         for (BookieId bookie : Sets.union(registered, expected.keySet())) {
             var node = StorageStatus.Node.newBuilder()
                     .setName(bookie.getId())
-                    .setMachine(MachineAwarePlacement.getMachine(bookie))
+                    .setMachine(bookKeeper.placement().getMachine(bookie))
                     .setState("missing");
             if (registered.contains(bookie)) {
                 node.setState(writable.contains(bookie) ? "writable" : "read_only")

@@ -12,9 +12,11 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.apache.bookkeeper.bookie.Bookie;
 import org.apache.bookkeeper.bookie.BookieException;
+import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.common.component.LifecycleComponentStack;
 import org.apache.bookkeeper.conf.ServerConfiguration;
 import org.apache.bookkeeper.server.EmbeddedServer;
@@ -109,14 +111,19 @@ public final class StorageServer implements AutoCloseable {
 
     private void launchBookie() throws Exception {
         loadRocksDbLibrary();
-        BookieRegistry registry = BookieRegistry.connect(configuration);
+        BookieRegistry registry = BookieRegistry.connect(configuration, settings.machine());
         // On an existing ensemble, the registry's session lacks the identity that the metadata's ACL requires.
         ZooKeeper zooKeeper = storageSettings.usesBundledZooKeeper()
                 ? registry.getZooKeeper()
                 : FailoverZooKeeper.open(storageSettings);
         var metadata = new ZooKeeperMetadataStore(zooKeeper, storageSettings.metadataRoot());
         BookieDisk disk = new BookieDisk(settings, registry, metadata);
-        DiskCounter counter = prepareDiskWithRetries(disk, registry, new StorageMembership(metadata));
+        DiskCounter counter = callWithRetries(() -> {
+            DiskCounter prepared = disk.prepareDisk(configuration);
+            registry.waitUntilAddressIsFree(configuration.getBookieId(), settings.address());
+            new StorageMembership(metadata).addMember(configuration.getBookieId(), settings);
+            return prepared;
+        });
         Thread.sleep(Timing.MIN_RESTART_DURATION.minusNanos(System.nanoTime() - lockedAtNanos));
         EmbeddedServer server = EmbeddedServer.builder(new BookieConfiguration(configuration))
                 .metadataDriver(registry)
@@ -125,13 +132,15 @@ public final class StorageServer implements AutoCloseable {
                 .build();
         LifecycleComponentStack components = server.getLifecycleComponentStack();
         components.setExceptionHandler((_, error) -> handleFailure(error));
-        components.start();
         Bookie bookie = server.getBookieService().getServer().getBookie();
+        var ledgerStorage = (GuardedLedgerStorage) bookie.getLedgerStorage();
+        ledgerStorage.prepareStart(
+                counter.getHistory(), highestId -> callWithRetries(() -> registry.skipLedgerIds(highestId)));
+        components.start();
         if (!bookie.isRunning()) {
             throw new IOException("The bookie stopped during its start with exitCode=" + bookie.getExitCode());
         }
-        ((GuardedLedgerStorage) bookie.getLedgerStorage())
-                .setShutdownListener(() -> handleFailure(new IOException("The bookie has stopped itself")));
+        ledgerStorage.setShutdownListener(() -> handleFailure(new IOException("The bookie has stopped itself")));
         running = new RunningBookie(
                 registry,
                 components,
@@ -147,7 +156,7 @@ public final class StorageServer implements AutoCloseable {
 
         // The delay leaves the processors to the other nodes of a cluster that is starting.
         Thread.sleep(BookieMaintenance.INTERVAL);
-        BookieMaintenance maintenance = new BookieMaintenance(configuration, registry.getZooKeeper(), bookie, disk);
+        BookieMaintenance maintenance = new BookieMaintenance(configuration, registry.getZooKeeper(), bookie);
         PeriodicTask.start("bookie-maintenance", BookieMaintenance.INTERVAL, () -> {
             if (!closed) {
                 maintenance.runMaintenance();
@@ -156,15 +165,11 @@ public final class StorageServer implements AutoCloseable {
     }
 
     /** Every step is idempotent, so an outage of ZooKeeper only delays the start. */
-    private DiskCounter prepareDiskWithRetries(BookieDisk disk, BookieRegistry registry, StorageMembership membership)
-            throws Exception {
+    private static <T> T callWithRetries(Callable<T> step) throws Exception {
         while (true) {
             try {
-                DiskCounter counter = disk.prepareDisk(configuration);
-                registry.waitUntilAddressIsFree(configuration.getBookieId(), settings.address());
-                membership.addMember(configuration.getBookieId(), settings);
-                return counter;
-            } catch (TuvaluException | KeeperException | BookieException e) {
+                return step.call();
+            } catch (TuvaluException | KeeperException | BookieException | BKException e) {
                 LOGGER.info("Waiting for ZooKeeper: {}", e.getMessage());
                 Thread.sleep(Duration.ofMillis(500));
             }
@@ -173,10 +178,10 @@ public final class StorageServer implements AutoCloseable {
 
     /** Under metadata that was replaced or rolled back, the bookie would delete ledgers that are still needed. */
     private void advanceCounter(DiskCounter counter) throws Exception {
-        DiskState diskState = counter.verifyAndIncrement();
-        if (diskState != DiskState.CURRENT && !closed) {
-            FatalErrors.haltProcess(
-                    new IOException("The coordinators' record of this running node has changed: " + diskState));
+        if (!counter.verifyAndIncrement() && !closed) {
+            FatalErrors.haltProcess(new IOException(
+                    "The coordinators' record of this running node has changed: their data was replaced,"
+                            + " or another node runs from a copy of its disk"));
         }
     }
 

@@ -6,8 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.tuvalu.core.storage.MetadataStore;
+import java.io.File;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import org.apache.zookeeper.server.persistence.FileTxnLog;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -21,6 +27,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Coordinators that return with an empty, old or copied disk. Every start has {@code node.create_cluster=true}. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -125,6 +132,56 @@ class CoordinatorDiskGuardIT {
         }
         cluster.startAll();
         assertThat(readValue()).isEqualTo("old");
+    }
+
+    /** The last write is only on the two coordinators whose disks are replaced by copies. */
+    @Test
+    void twoCopiesAndALaggingOriginalElectTheNewestData() throws Exception {
+        lagging.kill();
+        writeValue("acknowledged");
+        cluster.killAll();
+        for (NodeProcess coordinator : List.of(intact, damaged)) {
+            coordinator.backUpDisk();
+            coordinator.restoreBackup();
+        }
+        cluster.startAll();
+        assertThat(readValue()).isEqualTo("acknowledged");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void tornTransactionLogsAreCut(boolean hasLaterData) throws Exception {
+        cluster.killAll();
+        appendTornTransaction(lagging, hasLaterData);
+        appendTornTransaction(damaged, hasLaterData);
+        lagging.start();
+        damaged.start();
+        if (hasLaterData) {
+            damaged.waitForLog("has a torn log");
+            assertNoQuorum(lagging, damaged);
+            intact.start();
+        }
+        assertThat(readValue()).isEqualTo("old");
+    }
+
+    /** The record has its size and its end byte, but zeros between them. */
+    private static void appendTornTransaction(NodeProcess coordinator, boolean hasLaterData) throws IOException {
+        File[] logs = FileTxnLog.getLogFiles(
+                coordinator
+                        .getDataDirectory()
+                        .resolve("zookeeper/version-2")
+                        .toFile()
+                        .listFiles(),
+                0);
+        Path file = logs[logs.length - 1].toPath();
+        byte[] content = Files.readAllBytes(file);
+        int end = content.length;
+        while (content[end - 1] == 0) {
+            end--;
+        }
+        ByteBuffer torn = ByteBuffer.allocate(end + 20_000).put(content, 0, end);
+        torn.putLong(123).putInt(10_000).put(new byte[10_000]).put((byte) 'B').putLong(hasLaterData ? 456 : 0);
+        Files.write(file, torn.array());
     }
 
     private void writeValue(String value) {

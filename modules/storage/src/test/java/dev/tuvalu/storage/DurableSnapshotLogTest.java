@@ -30,7 +30,7 @@ class DurableSnapshotLogTest {
 
     @BeforeEach
     void openFilesAsTheServerDoes() throws IOException {
-        var peer = new GuardedQuorumPeer(new VotingGuard(0, Optional.empty(), false, true, false), "/tuvalu", () -> {});
+        var peer = new GuardedQuorumPeer(new VotingGuard(1, Optional.empty(), false, true), "/tuvalu", () -> {});
         peer.setTxnFactory(new FileTxnSnapLog(directory.toFile(), directory.toFile()));
         files = peer.getTxnFactory();
     }

@@ -10,6 +10,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tuvalu.core.runtime.FatalErrors;
 import dev.tuvalu.core.storage.LedgerStore.LedgerWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.bookkeeper.net.BookieId;
@@ -25,7 +27,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 class StorageDiskGuardIT extends StorageNodeFixture {
     enum Damage {
         EMPTY_DISK,
-        OLD_SNAPSHOT
+        OLD_SNAPSHOT,
+        COPY_WITH_CURRENT_COUNTER
     }
 
     StorageDiskGuardIT() {
@@ -51,42 +54,96 @@ class StorageDiskGuardIT extends StorageNodeFixture {
         damaged.waitForCounterIncrement();
         damaged.kill();
         intact.kill();
+        Path recordFile = damaged.getDataDirectory().resolve("bookie/disk-record");
+        String lastRecord = Files.readString(recordFile);
         switch (damage) {
             case EMPTY_DISK -> damaged.wipeDisk();
             case OLD_SNAPSHOT -> damaged.restoreBackupAsSnapshot();
+            case COPY_WITH_CURRENT_COUNTER -> {
+                damaged.restoreBackup();
+                Files.writeString(recordFile, lastRecord);
+            }
         }
         lagging.start();
         damaged.start().waitUntilReady();
         lagging.waitUntilReady();
 
-        assertThat(damaged.readDiskRecord().node()).isNotEqualTo(damagedId.getId());
-        assertThatThrownBy(() -> ledgers.recover(ledgerId).join()).hasMessageContaining("Cannot recover");
+        assertThatThrownBy(() -> ledgers.recover(ledgerId).join())
+                .hasMessageContainingAll("Cannot recover", "tuvalu recover");
 
         intact.start().waitUntilReady();
         assertRecoversEntries(ledgers, ledgerId, 200);
-        waitUntil(() -> assertThat(cluster.readEnsembleIds(ledgerId)).doesNotContain(damagedId));
-        waitUntil(() -> assertThat(damaged.getDataDirectory()).isDirectoryNotContaining("glob:**/retired-*"));
-        lagging.kill();
-        intact.kill();
-        assertHasEntries(ledgers, ledgerId, 200);
+        if (damage == Damage.EMPTY_DISK) {
+            waitUntil(() -> assertThat(cluster.readEnsembleIds(ledgerId)).doesNotContain(damagedId));
+        }
+        // The damaged node, or its replacement, gets a whole copy.
+        waitUntil(() -> {
+            lagging.pause();
+            intact.pause();
+            try {
+                assertHasEntries(ledgers, ledgerId, 200);
+            } finally {
+                lagging.resume();
+                intact.resume();
+                Thread.sleep(BookieMaintenance.INTERVAL);
+            }
+        });
+    }
+
+    /** The entries after the first 100 are only on the two nodes whose disks are replaced by copies. */
+    @Test
+    void copiesMadeAfterACrashKeepTheirEntries() throws Exception {
+        LedgerWriter writer = createLedger(ledgers, 100);
+        List<NodeProcess> ensemble = cluster.readEnsemble(writer.getLedgerId());
+        List<String> idsBefore = readBookieIds(ensemble);
+        ensemble.getFirst().kill();
+        appendEntries(writer, 100, 200);
+        cluster.killAll();
+        for (NodeProcess node : ensemble.subList(1, 3)) {
+            node.backUpDisk();
+            node.restoreBackup();
+        }
+        cluster.startAll();
+
+        assertThat(readBookieIds(ensemble)).isEqualTo(idsBefore);
+        assertRecoversEntries(ledgers, writer.getLedgerId(), 200);
     }
 
     @Test
-    void copyWithACurrentCounterIsTrustedOnlyAfterACleanShutdown() throws Exception {
-        long ledgerId = createLedger(ledgers, 100).getLedgerId();
-        List<NodeProcess> copiedNodes = cluster.readEnsemble(ledgerId).subList(0, 2);
-        List<String> idsBefore = readBookieIds(copiedNodes);
-        copiedNodes.getFirst().stop();
-        copiedNodes.getLast().kill();
-        for (NodeProcess node : copiedNodes) {
-            node.backUpDisk();
-            node.restoreBackup();
-            node.start();
+    void diskWithoutItsRecordStillServesTheLastCopy() throws Exception {
+        LedgerWriter writer = createLedger(ledgers, 100);
+        writer.close().join();
+        List<NodeProcess> ensemble = cluster.readEnsemble(writer.getLedgerId());
+        for (NodeProcess node : cluster.getStorageNodes()) {
+            node.stop();
         }
-        copiedNodes.forEach(NodeProcess::waitUntilReady);
+        Files.delete(ensemble.getFirst().getDataDirectory().resolve("bookie/disk-record"));
+        ensemble.getFirst().start().waitUntilReady();
 
-        assertThat(readBookieIds(copiedNodes)).startsWith(idsBefore.getFirst()).doesNotContain(idsBefore.getLast());
-        assertRecoversEntries(ledgers, ledgerId, 100);
+        assertHasEntries(ledgers, writer.getLedgerId(), 100);
+    }
+
+    @Test
+    void copyOfARunningNodeJoinsUnderANewId() throws Exception {
+        NodeProcess original = cluster.getStorageNodes().getFirst();
+        NodeProcess clone = cluster.getStorageNodes().getLast();
+        clone.stop();
+        clone.backUpDisk();
+        clone.wipeDisk();
+        original.pause();
+        NodeProcess.runCommand(
+                "cp",
+                "-a",
+                original.getDataDirectory().toString(),
+                clone.getDataDirectory().toString());
+        original.resume();
+
+        clone.start().waitUntilReady();
+
+        assertThat(original.isAlive()).isTrue();
+        assertThat(readBookieIds(List.of(original, clone))).doesNotHaveDuplicates();
+        clone.kill();
+        clone.restoreBackup();
     }
 
     @Test

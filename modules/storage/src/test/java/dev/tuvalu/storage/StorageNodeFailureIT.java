@@ -137,6 +137,42 @@ class StorageNodeFailureIT extends StorageNodeFixture {
                 .hasMessageContaining("Cannot read entry 0 of ledger " + writer.getLedgerId()));
     }
 
+    @Test
+    void corruptCopyIsRewritten() throws Exception {
+        ByteString entry = ByteString.copyFromUtf8("an entry that is corrupt on one node");
+        LedgerWriter writer = createLedger(ledgers, 0);
+        writer.append(entry).join();
+        writer.close().join();
+        List<NodeProcess> ensemble = cluster.readEnsemble(writer.getLedgerId());
+        killSpareNodes(ensemble);
+        ensemble.getFirst().stop();
+        corruptStoredEntry(ensemble.getFirst(), entry);
+
+        ensemble.getFirst().start().waitForLog("missing entries of ledger " + writer.getLedgerId());
+
+        ensemble.get(1).kill();
+        ensemble.get(2).kill();
+        assertThat(ledgers.read(writer.getLedgerId(), 0, 1, 100).join()).containsExactly(entry);
+    }
+
+    @Test
+    void changedMachineAppliesToOpenAndNewLedgers() throws Exception {
+        LedgerWriter writer = createLedger(ledgers, 10);
+        List<NodeProcess> ensemble = cluster.readEnsemble(writer.getLedgerId());
+        killSpareNodes(ensemble);
+        NodeProcess moved = ensemble.getFirst();
+        moved.kill();
+        moved.start("node.machine = " + ensemble.getLast().getDataDirectory().getFileName())
+                .waitUntilReady();
+
+        waitUntil(() -> assertThatThrownBy(
+                        () -> writer.append(TestLedgers.createEntry(10)).join())
+                .hasMessageContaining("the same node.machine"));
+        waitUntil(() -> assertThatThrownBy(() -> ledgers.create(LABEL).join())
+                .hasMessageContaining("different values of node.machine"));
+        moved.kill();
+    }
+
     /** Keeps auto-recovery from moving a ledger's copies while its nodes restart. */
     private void killSpareNodes(List<NodeProcess> ensemble) throws InterruptedException {
         for (NodeProcess node : cluster.getStorageNodes()) {

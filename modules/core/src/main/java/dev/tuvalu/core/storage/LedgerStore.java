@@ -15,6 +15,10 @@ public interface LedgerStore {
     /** Each entry is sent to this many storage nodes, on different machines. */
     int COPY_COUNT = 3;
 
+    /** Ends the message of every failure that persists while stored data is missing. */
+    String RECOVERY_ADVICE =
+            "Start every storage node with its newest disk; if those disks are gone, run \"tuvalu recover\"";
+
     /** Identifies the metadata path that may list a ledger, and that path's version before the ledger's creation. */
     record LedgerLabel(String path, long pathVersion) {}
 
@@ -41,6 +45,14 @@ public interface LedgerStore {
 
     /** Fences and closes the ledger if it is open, and returns its final entry count. */
     CompletableFuture<Long> recover(long ledgerId);
+
+    /**
+     * Returns whether {@link #recover} had to take the ledger's end from disks that were copied or torn, and so may have
+     * cut off the entries of the last second. A store whose disks are always provable need not override it.
+     */
+    default CompletableFuture<Boolean> isEndUnproven(long ledgerId) {
+        return CompletableFuture.completedFuture(false);
+    }
 
     /** Returns, linearizably, whether the ledger exists and no recovery or close of it has begun. */
     CompletableFuture<Boolean> isOpen(long ledgerId);

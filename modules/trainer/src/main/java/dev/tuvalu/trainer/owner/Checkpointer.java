@@ -6,6 +6,7 @@ import dev.tuvalu.log.CheckpointStore;
 import dev.tuvalu.log.CheckpointWriter;
 import dev.tuvalu.log.DiskBudget;
 import dev.tuvalu.log.LogWriter;
+import dev.tuvalu.log.StoredNames;
 import dev.tuvalu.shard.ShardCopy;
 import dev.tuvalu.shard.proto.SegmentChunk;
 import dev.tuvalu.trainer.TrainerContext;
@@ -63,7 +64,8 @@ final class Checkpointer {
     }
 
     static CheckpointStore createStore(TrainerContext context, ShardCopy copy) {
-        return new CheckpointStore("shard-" + copy.getShard(), context.storage(), copy.getLoop());
+        return new CheckpointStore(
+                StoredNames.getShardCheckpointName(copy.getShard()), context.storage(), copy.getLoop());
     }
 
     /** Counts a committed step, and starts a checkpoint if one is due. */

@@ -11,6 +11,7 @@ import dev.tuvalu.core.storage.Storage;
 import dev.tuvalu.log.Log;
 import dev.tuvalu.log.LogSettings;
 import dev.tuvalu.log.LogTruncatedException;
+import dev.tuvalu.log.StoredNames;
 import dev.tuvalu.shard.ShardFormat;
 import dev.tuvalu.shard.ShardMethods;
 import dev.tuvalu.shard.ShardSettings;
@@ -48,7 +49,7 @@ final class DeltaLog {
 
     DeltaLog(NodeContext context, Storage storage, int shard, EventLoop loop) {
         this.loop = loop;
-        this.log = new Log("deltas-" + shard, storage, loop, LogSettings.fromConfig(context.config()));
+        this.log = new Log(StoredNames.getDeltaLogName(shard), storage, loop, LogSettings.fromConfig(context.config()));
         this.maxReplaySteps = ShardSettings.fromConfig(context.config()).maxReplaySteps();
     }
 

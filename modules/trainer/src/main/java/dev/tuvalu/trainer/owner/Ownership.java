@@ -1,10 +1,11 @@
 package dev.tuvalu.trainer.owner;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import dev.tuvalu.api.Backoff;
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.proto.WriterState;
 import dev.tuvalu.core.runtime.Scope;
+import dev.tuvalu.core.storage.LedgerStore;
 import dev.tuvalu.log.LogWriter;
 import dev.tuvalu.shard.MemoryGuard;
 import dev.tuvalu.shard.ShardCopy;
@@ -109,11 +110,13 @@ public final class Ownership {
     }
 
     private void startOwner(LogWriter logWriter) {
-        checkState(
-                copy.isComplete() || copy.getVersion() == 0,
-                "The checkpoint is incomplete or ahead of the delta log: shard=%s, head=%s",
-                copy.getShard(),
-                copy.getVersion());
+        if (copy.getVersion() > logWriter.getNextOffset() || (!copy.isComplete() && copy.getVersion() > 0)) {
+            handleFailure(new TuvaluException(
+                    ErrorCode.UNAVAILABLE,
+                    "The delta log of shard %d ends at version %d, before its checkpoint or this node's copy. %s"
+                            .formatted(copy.getShard(), logWriter.getNextOffset(), LedgerStore.RECOVERY_ADVICE)));
+            return;
+        }
         LOGGER.info("Owning shard {}: epoch={}, version={}", copy.getShard(), epoch, copy.getVersion());
         var owner = new ShardOwner(context, copy, logWriter, this::handleFailure);
         deltaLog.setOwner(owner);

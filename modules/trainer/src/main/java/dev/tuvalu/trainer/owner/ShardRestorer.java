@@ -3,8 +3,11 @@ package dev.tuvalu.trainer.owner;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.Scope;
+import dev.tuvalu.core.storage.LedgerStore;
 import dev.tuvalu.log.CheckpointReader;
 import dev.tuvalu.log.CheckpointStore;
 import dev.tuvalu.log.Log;
@@ -72,10 +75,18 @@ final class ShardRestorer {
     /** Passes the result of {@code future} on, on the loop, unless the restorer has been cancelled meanwhile. */
     <T> void awaitResult(CompletableFuture<T> future, Consumer<T> onSuccess) {
         loop.onComplete(future, onSuccess, error -> {
-            if (error instanceof LogTruncatedException) {
+            boolean isTruncated = error instanceof LogTruncatedException;
+            boolean lacksCheckpoint = isTruncated && !copy.isComplete();
+            if (isTruncated) {
                 copy.discardState();
             }
-            onFailure.accept(error);
+            onFailure.accept(
+                    lacksCheckpoint
+                            ? new TuvaluException(
+                                    ErrorCode.UNAVAILABLE,
+                                    error.getMessage() + ". " + LedgerStore.RECOVERY_ADVICE,
+                                    error)
+                            : error);
         });
     }
 
