@@ -1,5 +1,8 @@
 # Guards against empty, old and copied disks
 
+This is the design of release 0.1.0. [recovery.md](recovery.md) explains why disks no longer give up their IDs, and how copied
+coordinators now vote.
+
 ## The problem
 
 Both services trust their disks. BookKeeper's recovery closes a ledger at the first entry that two of three bookies

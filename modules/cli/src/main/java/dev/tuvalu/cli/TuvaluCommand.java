@@ -22,6 +22,7 @@ import picocli.CommandLine.ScopeType;
             NodeCommand.class,
             DrainCommand.class,
             RemoveCommand.class,
+            RecoverCommand.class,
             InitCommand.class,
             ReplayCommand.class,
             EvaluateCommand.class,

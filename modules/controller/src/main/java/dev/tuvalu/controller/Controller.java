@@ -109,6 +109,14 @@ public final class Controller {
         cluster.addListener(responder::sendHeldResponses);
     }
 
+    /** Returns the latest stored placement, for a command that runs beside the cluster. */
+    public static CompletableFuture<ClusterView> readStoredView(MetadataStore store) {
+        return store.readLinearizable(PLACEMENT_PATH)
+                .thenApply(stored -> stored.value().isEmpty()
+                        ? ClusterView.EMPTY
+                        : new ClusterView(PlanCodec.decodePlan(stored.value()).placement()));
+    }
+
     public void start(String clusterId) {
         membership.start(clusterId);
         context.transport().register(HeartbeatResponder.HEARTBEAT, request -> {

@@ -27,6 +27,7 @@ import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -68,9 +69,9 @@ public final class Nodes implements AutoCloseable {
     }
 
     private CompletableFuture<Void> startRole() {
-        if (settings.role() == Role.COORDINATOR) {
-            resources.addResource(CoordinatorServer.start(config));
-        }
+        Optional<CoordinatorServer> coordinator = settings.role() == Role.COORDINATOR
+                ? Optional.of(resources.addResource(CoordinatorServer.start(config)))
+                : Optional.empty();
         var warmUp = new WarmUp(config);
         CompletableFuture<Void> kernels = warmUp.compileKernels(settings.role());
         var security = SecuritySettings.fromConfig(config);
@@ -82,6 +83,7 @@ public final class Nodes implements AutoCloseable {
                 settings.port(),
                 security,
                 Math.clamp(coreCount / 2, 1, MAX_TRANSPORT_THREADS)));
+        coordinator.ifPresent(server -> RecoveryPeers.registerHandler(transport, server));
         PrometheusMeterRegistry metrics = createMetrics(transport);
         List<EventLoop> dataLoops = IntStream.range(0, Math.min(coreCount, MAX_DATA_LOOPS))
                 .<EventLoop>mapToObj(index -> resources.addResource(new ThreadEventLoop("data-" + index)))

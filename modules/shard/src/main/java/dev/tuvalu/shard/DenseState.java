@@ -66,6 +66,11 @@ public final class DenseState implements ShardState {
     }
 
     @Override
+    public void skipToVersion(long newVersion) {
+        version = newVersion;
+    }
+
+    @Override
     public ByteString exportSegment(int segment, boolean withOptimizer, int activeRowLimit) {
         return DenseSegment.newBuilder()
                 .setVersion(version)

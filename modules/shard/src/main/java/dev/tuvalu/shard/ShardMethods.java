@@ -1,6 +1,7 @@
 package dev.tuvalu.shard;
 
 import com.google.protobuf.Empty;
+import com.google.protobuf.Int32Value;
 import dev.tuvalu.core.runtime.RpcMethod;
 import dev.tuvalu.core.runtime.RpcMethod.TrafficClass;
 import dev.tuvalu.shard.proto.FetchSegmentsRequest;
@@ -15,6 +16,7 @@ import dev.tuvalu.shard.proto.ReadRowsResponse;
 import dev.tuvalu.shard.proto.ReadStepsRequest;
 import dev.tuvalu.shard.proto.ReadStepsResponse;
 import dev.tuvalu.shard.proto.SegmentChunk;
+import dev.tuvalu.shard.proto.Step;
 import dev.tuvalu.shard.proto.StepMessage;
 
 /** The calls between the holders of a shard. */
@@ -36,6 +38,10 @@ public final class ShardMethods {
 
     public static final RpcMethod<FetchSegmentsRequest, SegmentChunk> FETCH_SEGMENTS =
             new RpcMethod<>("FetchSegments", FetchSegmentsRequest.parser(), SegmentChunk.parser(), TrafficClass.BULK);
+
+    /** The last step, without its columns, of a complete copy of the given shard. Served by every holder. */
+    public static final RpcMethod<Int32Value, Step> GET_LAST_STEP =
+            new RpcMethod<>("GetLastStep", Int32Value.parser(), Step.parser(), TrafficClass.CONTROL);
 
     /** Served by the owner. */
     public static final RpcMethod<GetShardHeadsRequest, GetShardHeadsResponse> GET_HEADS = new RpcMethod<>(

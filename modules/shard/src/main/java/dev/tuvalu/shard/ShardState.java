@@ -23,6 +23,9 @@ public sealed interface ShardState permits SparseState, DenseState {
 
     void applyStep(Step step);
 
+    /** Gives every segment {@code version} without changing it; an absent one becomes empty. Only a repair may. */
+    void skipToVersion(long version);
+
     ByteString exportSegment(int segment, boolean withOptimizer, int activeRowLimit);
 
     void importSegment(ByteString segment);

@@ -35,6 +35,11 @@ public record SparseState(ShardTable table) implements ShardState {
     }
 
     @Override
+    public void skipToVersion(long version) {
+        table.skipToVersion(version);
+    }
+
+    @Override
     public ByteString exportSegment(int segment, boolean withOptimizer, int activeRowLimit) {
         return table.exportSegment(segment, withOptimizer, activeRowLimit);
     }

@@ -86,6 +86,13 @@ public final class ShardTable implements AutoCloseable {
         publishState();
     }
 
+    /** Gives every segment {@code version} without changing its rows. An absent segment becomes an empty one. */
+    public void skipToVersion(long version) {
+        checkOpen();
+        segmentVersions.setAllVersions(version);
+        publishState();
+    }
+
     /** Returns a self-describing copy of a present segment at its current version. */
     public ByteString exportSegment(int segment, boolean withOptimizerState) {
         return exportSegment(segment, withOptimizerState, ALL_ROWS);

@@ -8,6 +8,7 @@ import dev.tuvalu.shard.ShardSettings;
 import dev.tuvalu.shard.ShardStore;
 import dev.tuvalu.shard.proto.FetchSegmentsRequest;
 import dev.tuvalu.shard.proto.SegmentChunk;
+import dev.tuvalu.shard.proto.Step;
 import dev.tuvalu.table.ShardTable;
 import io.micrometer.core.instrument.Counter;
 import java.util.concurrent.CompletableFuture;
@@ -49,6 +50,21 @@ public final class SegmentDonor {
     public static void registerHandler(NodeContext context, ShardStore store) {
         var donor = new SegmentDonor(context, store);
         context.transport().register(ShardMethods.FETCH_SEGMENTS, donor::fetchSegments);
+        context.transport().register(ShardMethods.GET_LAST_STEP, shard -> donor.getLastStep(shard.getValue()));
+    }
+
+    private CompletableFuture<Step> getLastStep(int shard) {
+        return store.runOnCopy(shard, (copy, result) -> {
+            if (copy.isComplete()) {
+                result.complete(copy.getLastStep().toBuilder()
+                        .clearRows()
+                        .clearOptimizer()
+                        .build());
+            } else {
+                result.completeExceptionally(
+                        new TuvaluException(ErrorCode.UNAVAILABLE, "No complete copy: shard=" + shard));
+            }
+        });
     }
 
     private CompletableFuture<SegmentChunk> fetchSegments(FetchSegmentsRequest request) {

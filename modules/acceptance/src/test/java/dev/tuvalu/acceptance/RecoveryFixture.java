@@ -1,0 +1,171 @@
+package dev.tuvalu.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.io.MoreFiles;
+import com.google.protobuf.ByteString;
+import dev.tuvalu.api.v1.RowsResponse;
+import dev.tuvalu.cli.local.LocalNode;
+import dev.tuvalu.client.EventBatchBuilder;
+import dev.tuvalu.client.TuvaluClient;
+import dev.tuvalu.log.proto.CheckpointMetadata;
+import dev.tuvalu.log.proto.LogMetadata;
+import dev.tuvalu.storage.StorageClient;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One cluster whose disks the tests of a class damage, in order, and the count of its events. */
+@Timeout(900)
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+abstract class RecoveryFixture {
+    static final List<Long> USER_IDS = LongStream.range(0, 200).boxed().toList();
+    static final Duration TIMEOUT = Duration.ofMinutes(3);
+
+    Path directory;
+
+    @AutoClose
+    TestCluster cluster;
+
+    /** Each batch has one event per user. */
+    long expectedEventCount;
+
+    private final String checkpointInterval;
+
+    RecoveryFixture(String checkpointInterval) {
+        this.checkpointInterval = checkpointInterval;
+    }
+
+    @BeforeAll
+    void startCluster(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path parent) throws IOException {
+        directory = parent.resolve("cluster");
+        Path config = Files.writeString(
+                parent.resolve("test.conf"),
+                "cluster { shards = 4, partitions = 2 }, checkpoint.interval = %1$s, ingest.checkpoint_interval = %1$s"
+                        .formatted(checkpointInterval));
+        cluster = TestCluster.startCluster(directory, "--replicas", 1, "--config", config);
+        sendBatchAndCheckCounts();
+    }
+
+    /** Returns the output of the repair, after a run without {@code --accept-loss} has changed nothing. */
+    String recoverCluster() throws IOException {
+        await().atMost(TIMEOUT)
+                .untilAsserted(
+                        () -> cluster.runCommand("recover").assertFailure("Nothing was changed", "--accept-loss"));
+        CommandResult result = cluster.runCommand("recover", "--accept-loss");
+        result.assertSuccess();
+        return result.output();
+    }
+
+    void sendBatch() throws IOException {
+        var batch = new EventBatchBuilder(List.of("user", "clip", "author", "category"));
+        USER_IDS.forEach(user -> batch.addEvent("like", user, user, 1, 2));
+        var request = batch.build("batch-" + expectedEventCount);
+        await().atMost(TIMEOUT).ignoreExceptions().untilAsserted(() -> {
+            try (TuvaluClient client = cluster.connectClient()) {
+                client.sendEvents(request).join();
+            }
+        });
+        expectedEventCount++;
+    }
+
+    void sendBatchAndCheckCounts() throws IOException {
+        sendBatch();
+        assertThat(readEventCounts()).hasSameSizeAs(USER_IDS).containsOnly(expectedEventCount);
+        await().atMost(TIMEOUT).untilAsserted(() -> cluster.runCommand("verify").assertSuccess());
+    }
+
+    List<Long> readEventCounts() {
+        return readRows("trainer-0").getEventCountsList();
+    }
+
+    RowsResponse readRows(String nodeName) {
+        return await().atMost(TIMEOUT)
+                .ignoreExceptionsInstanceOf(Throwable.class)
+                .until(() -> cluster.readRows(nodeName, "user", USER_IDS), _ -> true);
+    }
+
+    String readLogs(String... names) throws IOException {
+        var text = new StringBuilder();
+        for (String name : names) {
+            text.append(Files.readString(directory.resolve("logs/" + name + ".log")));
+        }
+        return text.toString();
+    }
+
+    void killAllNodes() throws IOException {
+        List<LocalNode> nodes = cluster.getLocalCluster().listNodes();
+        nodes.stream()
+                .filter(LocalNode::isRunning)
+                .forEach(node -> ProcessHandle.of(node.pid()).ifPresent(ProcessHandle::destroyForcibly));
+        await().atMost(TIMEOUT).until(() -> nodes.stream().noneMatch(LocalNode::isRunning));
+    }
+
+    void killWriters() throws IOException {
+        for (String name : List.of("ingest-0", "ingest-1", "trainer-0", "trainer-1")) {
+            cluster.killNode(name);
+        }
+    }
+
+    /** Deletes all copies of the last ledger that a log or a checkpoint lists. */
+    void deleteLastLedger(String path) throws IOException {
+        try (StorageClient client =
+                StorageClient.connect(cluster.getLocalCluster().loadConfig())) {
+            ByteString value =
+                    client.getStorage().metadata().readLinearizable(path).join().value();
+            long ledgerId = path.startsWith("/logs/")
+                    ? LogMetadata.parseFrom(value).getLedgersList().getLast().getLedgerId()
+                    : CheckpointMetadata.parseFrom(value)
+                            .getLedgersList()
+                            .getLast()
+                            .getLedgerId();
+            client.getStorage().ledgers().delete(ledgerId).join();
+        }
+    }
+
+    void startAllNodes() throws IOException {
+        for (LocalNode node : cluster.getLocalCluster().listNodes()) {
+            cluster.getLocalCluster().startNode(node.name());
+        }
+    }
+
+    /** Kills the nodes, and starts them on empty directories. */
+    void replaceDisks(String... names) throws IOException {
+        for (String name : names) {
+            if (cluster.getNode(name).isRunning()) {
+                cluster.killNode(name);
+            }
+            MoreFiles.deleteRecursively(getDisk(name));
+        }
+        for (String name : names) {
+            cluster.getLocalCluster().startNode(name);
+        }
+    }
+
+    void backUpDisk(String name) throws IOException {
+        CommandResult.runProcess(new ProcessBuilder("cp", "-a", getDisk(name).toString(), getDisk(name) + ".backup"))
+                .assertSuccess();
+    }
+
+    void restoreBackup(String name) throws IOException {
+        MoreFiles.deleteRecursively(getDisk(name));
+        Files.move(Path.of(getDisk(name) + ".backup"), getDisk(name));
+    }
+
+    Path getDisk(String name) throws IOException {
+        return Path.of(cluster.getNode(name).dataDirectory());
+    }
+}

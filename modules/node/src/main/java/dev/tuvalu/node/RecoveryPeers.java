@@ -1,0 +1,82 @@
+package dev.tuvalu.node;
+
+import com.google.protobuf.BoolValue;
+import com.google.protobuf.StringValue;
+import com.typesafe.config.Config;
+import dev.tuvalu.core.runtime.LiveConfig;
+import dev.tuvalu.core.runtime.NodeContext;
+import dev.tuvalu.core.runtime.RpcMethod;
+import dev.tuvalu.core.runtime.Transport;
+import dev.tuvalu.core.security.SecuritySettings;
+import dev.tuvalu.node.proto.FixedSettings;
+import dev.tuvalu.storage.CoordinatorServer;
+import dev.tuvalu.transport.NettyTransport;
+import dev.tuvalu.transport.ThreadEventLoop;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** The connections of {@code tuvalu recover} to the nodes' internal ports. Methods block. */
+public final class RecoveryPeers implements AutoCloseable {
+    /** Not bound to the cluster's ID, which a coordinator without a quorum does not know. */
+    private static final RpcMethod<BoolValue, StringValue> INSPECT_DISK = new RpcMethod<>(
+            "InspectCoordinatorDisk", BoolValue.parser(), StringValue.parser(), RpcMethod.TrafficClass.CONTROL);
+
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(30);
+
+    private final Resources resources = new Resources();
+    private final List<String> coordinators;
+    private final NodeContext unboundContext;
+
+    public RecoveryPeers(Config config) {
+        coordinators = config.getStringList("cluster.coordinators");
+        // The listener is required, but nothing calls it.
+        NettyTransport transport =
+                resources.addResource(NettyTransport.start("127.0.0.1", 0, SecuritySettings.fromConfig(config), 1));
+        ThreadEventLoop loop = resources.addResource(new ThreadEventLoop("control"));
+        unboundContext = new NodeContext(
+                "recover", new LiveConfig(config), loop, List.of(loop), transport, new SimpleMeterRegistry());
+    }
+
+    static void registerHandler(Transport transport, CoordinatorServer server) {
+        transport.register(
+                INSPECT_DISK,
+                acceptsLoss ->
+                        CompletableFuture.completedFuture(StringValue.of(server.inspectDisk(acceptsLoss.getValue()))));
+    }
+
+    /** Returns {@link CoordinatorServer#inspectDisk} by address, or empty for a coordinator that does not respond. */
+    public Map<String, Optional<String>> inspectCoordinators(boolean acceptsLoss) {
+        var disks = new LinkedHashMap<String, Optional<String>>();
+        for (String address : coordinators) {
+            disks.put(
+                    address,
+                    unboundContext
+                            .transport()
+                            .call(address, INSPECT_DISK, BoolValue.of(acceptsLoss), CALL_TIMEOUT)
+                            .handle((disk, _) -> Optional.ofNullable(disk).map(StringValue::getValue))
+                            .join());
+        }
+        return disks;
+    }
+
+    /** Returns a context whose transport reaches the cluster's nodes. Fails if the configuration is another cluster's. */
+    public NodeContext joinCluster() throws Exception {
+        FixedSettings settings = FixedSettingsGuard.checkMember(unboundContext, coordinators, _ -> {})
+                .get(JOIN_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+        var transport = new ClusterTransport(unboundContext.transport());
+        transport.bindCluster(settings.getClusterId());
+        return unboundContext.withTransport(transport);
+    }
+
+    @Override
+    public void close() {
+        resources.close();
+    }
+}

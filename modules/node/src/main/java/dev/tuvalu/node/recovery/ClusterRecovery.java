@@ -1,0 +1,221 @@
+package dev.tuvalu.node.recovery;
+
+import com.google.common.base.Stopwatch;
+import com.typesafe.config.Config;
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.core.runtime.NodeContext;
+import dev.tuvalu.core.storage.LedgerStore;
+import dev.tuvalu.log.LogEditor;
+import dev.tuvalu.log.StoredNames;
+import dev.tuvalu.log.proto.LogLedger;
+import dev.tuvalu.node.RecoveryPeers;
+import dev.tuvalu.storage.MetadataRollbacks;
+import dev.tuvalu.storage.StorageClient;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Reports what a cluster has lost and, if the operator accepts that, restores its service: first the coordinators'
+ * quorum, then the storage nodes that refuse the coordinators' data, then the logs and checkpoints.
+ *
+ * <p>A repair locks every log first and unlocks them last, so an interrupted one leaves no log that is inconsistent and
+ * writable. The next run finds the locks, and replaces everything.
+ */
+public final class ClusterRecovery {
+    /** Longer than an election with abstaining coordinators, which needs no operator. */
+    private static final Duration QUORUM_TIMEOUT = Duration.ofSeconds(10);
+
+    private static final Duration START_TIMEOUT = Duration.ofMinutes(1);
+
+    /** Restored metadata lists the storage nodes of its time as registered, until their sessions expire. */
+    private static final Duration REGISTRATION_TIMEOUT = Duration.ofSeconds(7);
+
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+
+    /** Starts the storage nodes that have exited, where no service manager does. */
+    public interface StorageStarter {
+        void startStorageNodes() throws Exception;
+    }
+
+    private final Config config;
+    private final boolean acceptsLoss;
+    private final StorageStarter storageStarter;
+    private final Consumer<String> output;
+
+    public ClusterRecovery(Config config, boolean acceptsLoss, StorageStarter storageStarter, Consumer<String> output) {
+        this.config = config;
+        this.acceptsLoss = acceptsLoss;
+        this.storageStarter = storageStarter;
+        this.output = output;
+    }
+
+    /** Returns whether damage remains, which it does only when the loss is not accepted. */
+    public boolean recoverCluster() throws Exception {
+        try (var peers = new RecoveryPeers(config)) {
+            boolean lacksQuorum = !waitUntil(QUORUM_TIMEOUT, () -> hasQuorum(peers));
+            if (lacksQuorum && !restoreQuorum(peers)) {
+                return true;
+            }
+            NodeContext node = peers.joinCluster();
+            try (StorageClient client = StorageClient.connect(config)) {
+                return recoverStorage(
+                        new RecoveryContext(node, client.getStorage(), client.createSalvage()), lacksQuorum);
+            }
+        }
+    }
+
+    private static boolean hasQuorum(RecoveryPeers peers) {
+        return peers.inspectCoordinators(false).containsValue(Optional.of(""));
+    }
+
+    private boolean restoreQuorum(RecoveryPeers peers) throws Exception {
+        Map<String, Optional<String>> disks = peers.inspectCoordinators(false);
+        disks.forEach((address, disk) ->
+                output.accept("Coordinator %s %s.".formatted(address, disk.orElse("does not respond"))));
+        if (disks.values().stream().filter(Optional::isPresent).count() <= disks.size() / 2) {
+            throw new TuvaluException(
+                    ErrorCode.UNAVAILABLE,
+                    "Most coordinators must run; start those without a disk on an empty directory");
+        }
+        output.accept("POSSIBLY LOST: the changes of the metadata that none of these disks has.");
+        if (!acceptsLoss) {
+            return false;
+        }
+        var _ = peers.inspectCoordinators(true);
+        if (!waitUntil(START_TIMEOUT, () -> hasQuorum(peers))) {
+            throw new TuvaluException(
+                    ErrorCode.UNAVAILABLE,
+                    "The coordinators have formed no quorum; at least one needs data, and they must reach each other");
+        }
+        return true;
+    }
+
+    private boolean recoverStorage(RecoveryContext context, boolean lackedQuorum) throws Exception {
+        List<LogEditor> logs = listLogs(context);
+        boolean wasInterrupted = false;
+        for (LogEditor log : logs) {
+            wasInterrupted |= context.runOnLoop(log::readMetadata).getLocked();
+        }
+        if (wasInterrupted) {
+            output.accept("An earlier repair was interrupted, and has left the logs locked.");
+        }
+        var rollbacks = new MetadataRollbacks(context.storage().metadata());
+        boolean isRolledBack = lackedQuorum || !rollbacks.listRollbacks().isEmpty();
+        if (!acceptsLoss && isRolledBack) {
+            describeRollbacks(rollbacks.listRollbacks());
+            return true;
+        }
+        if (!acceptsLoss || !(isRolledBack || wasInterrupted)) {
+            List<String> damage = new ClusterRepair(context, false).describeDamage();
+            if (damage.isEmpty() && !wasInterrupted) {
+                output.accept("Nothing is lost: every log and checkpoint is readable to its end.");
+                return false;
+            }
+            if (!acceptsLoss) {
+                describeDamage(context, damage);
+                return true;
+            }
+        }
+        if (!isRolledBack
+                && !waitUntil(QUORUM_TIMEOUT, () -> countStorageNodes(context, "writable") >= LedgerStore.COPY_COUNT)) {
+            throw new TuvaluException(
+                    ErrorCode.UNAVAILABLE,
+                    "Nothing was changed: a repair needs %d writable storage nodes. Start those without a disk on an empty directory"
+                            .formatted(LedgerStore.COPY_COUNT));
+        }
+        setLocked(context, logs, true);
+        if (isRolledBack) {
+            admitStorageNodes(context, rollbacks);
+        }
+        fenceWriters(context, logs);
+        var repair = new ClusterRepair(context, isRolledBack || wasInterrupted);
+        describeDamage(context, repair.describeDamage());
+        repair.repairDamage(output);
+        setLocked(context, logs, false);
+        output.accept("The logs are repaired. Trainers and replicas now load the shards that were stored again.");
+        return false;
+    }
+
+    /** Returns when the storage nodes have had the time to start, or to refuse the metadata and start again. */
+    private void admitStorageNodes(RecoveryContext context, MetadataRollbacks rollbacks) throws Exception {
+        Stopwatch sinceLastMissing = Stopwatch.createStarted();
+        var _ = waitUntil(START_TIMEOUT, () -> {
+            Map<String, Duration> refusing = rollbacks.listRollbacks();
+            if (!refusing.isEmpty()) {
+                describeRollbacks(refusing);
+                rollbacks.acceptRollbacks();
+            }
+            storageStarter.startStorageNodes();
+            if (countStorageNodes(context, "missing") > 0) {
+                sinceLastMissing.reset().start();
+            }
+            return sinceLastMissing.elapsed().compareTo(REGISTRATION_TIMEOUT) > 0;
+        });
+    }
+
+    private static long countStorageNodes(RecoveryContext context, String state) {
+        return context.storage().ledgers().getStatus().getNodesList().stream()
+                .filter(node -> node.getState().equals(state))
+                .count();
+    }
+
+    private void describeRollbacks(Map<String, Duration> rollbacks) {
+        rollbacks.forEach((bookieId, lostTime) -> output.accept(
+                "Storage node %s ran for about %d s after the coordinators' data ends. LOST: the ledgers created in that time."
+                        .formatted(bookieId, lostTime.toSeconds())));
+    }
+
+    private void describeDamage(RecoveryContext context, List<String> damage) {
+        damage.forEach(output);
+        List<String> absentBookieIds = context.salvage().listAbsentBookieIds();
+        if (!absentBookieIds.isEmpty()) {
+            output.accept("These storage disks are not running, and may have what is missing: "
+                    + String.join(", ", absentBookieIds));
+        }
+    }
+
+    private static List<LogEditor> listLogs(RecoveryContext context) {
+        return Stream.concat(
+                        IntStream.range(0, context.node().schema().partitionCount())
+                                .mapToObj(StoredNames::getEventLogName),
+                        IntStream.rangeClosed(0, context.node().schema().getDenseShard())
+                                .mapToObj(StoredNames::getDeltaLogName))
+                .map(context::openLog)
+                .toList();
+    }
+
+    /** A trainer's copy is read before its log, and must not advance afterwards. */
+    private static void fenceWriters(RecoveryContext context, List<LogEditor> logs) throws Exception {
+        for (LogEditor log : logs) {
+            for (LogLedger ledger : context.runOnLoop(log::readMetadata).getLedgersList()) {
+                if (ledger.getState() == LogLedger.State.OPEN) {
+                    var _ = context.salvage().findEnd(ledger.getLedgerId());
+                }
+            }
+        }
+    }
+
+    private static void setLocked(RecoveryContext context, List<LogEditor> logs, boolean locked) throws Exception {
+        for (LogEditor log : logs) {
+            context.runOnLoop(() -> log.setLocked(locked));
+        }
+    }
+
+    private static boolean waitUntil(Duration timeout, Callable<Boolean> condition) throws Exception {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        while (!condition.call()) {
+            if (System.nanoTime() - deadlineNanos > 0) {
+                return false;
+            }
+            Thread.sleep(POLL_INTERVAL);
+        }
+        return true;
+    }
+}

@@ -1,0 +1,141 @@
+package dev.tuvalu.node.recovery;
+
+import dev.tuvalu.controller.Controller;
+import dev.tuvalu.core.proto.Member;
+import dev.tuvalu.core.proto.Role;
+import dev.tuvalu.log.LogEditor;
+import dev.tuvalu.log.StoredNames;
+import dev.tuvalu.shard.ShardCopy;
+import dev.tuvalu.shard.ShardStore;
+import dev.tuvalu.shard.proto.Step;
+import dev.tuvalu.table.TableMemory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** One inspection of all logs and checkpoints, and the repair that follows from it. */
+final class ClusterRepair {
+    private final RecoveryContext context;
+    private final boolean replacesEverything;
+    private final List<Long> eventStartOffsets = new ArrayList<>();
+    private final List<ShardDiagnosis> shards = new ArrayList<>();
+    private final List<PartitionRepair> partitions = new ArrayList<>();
+
+    /**
+     * Inspects the cluster, which may be running. After a rollback of the metadata no log's end can be trusted, which
+     * {@code replacesEverything} expresses.
+     */
+    ClusterRepair(RecoveryContext context, boolean replacesEverything) throws Exception {
+        this.context = context;
+        this.replacesEverything = replacesEverything;
+        int partitionCount = context.node().schema().partitionCount();
+        for (int partition = 0; partition < partitionCount; partition++) {
+            LogEditor log = context.openLog(StoredNames.getEventLogName(partition));
+            eventStartOffsets.add(context.runOnLoop(log::readMetadata).getStartOffset());
+        }
+        List<Member> trainers = context.runOnLoop(
+                        () -> Controller.readStoredView(context.storage().metadata()))
+                .listMembers(Role.TRAINER);
+        for (int shard = 0; shard <= context.node().schema().getDenseShard(); shard++) {
+            shards.add(new ShardDiagnosis(context, shard, trainers));
+        }
+        for (int partition = 0; partition < partitionCount; partition++) {
+            long highestWatermark = 0;
+            for (ShardDiagnosis shard : shards) {
+                highestWatermark = Math.max(highestWatermark, getWatermark(shard.getLatestStep(), partition));
+                highestWatermark = Math.max(
+                        highestWatermark, getWatermark(shard.getBaseStep().orElse(shard.getLatestStep()), partition));
+            }
+            partitions.add(new PartitionRepair(context, partition, eventStartOffsets.get(partition), highestWatermark));
+        }
+    }
+
+    /** Returns one line per damaged partition or shard. */
+    List<String> describeDamage() {
+        List<String> lines = new ArrayList<>();
+        for (int partition = 0; partition < partitions.size(); partition++) {
+            List<String> findings = listPartitionFindings(partition);
+            if (!findings.isEmpty()) {
+                lines.add("Partition %d: %s".formatted(partition, String.join(" ", findings)));
+            }
+        }
+        for (ShardDiagnosis shard : shards) {
+            List<String> truncations = listTruncations(shard);
+            if (!shard.getFindings().isEmpty() || !truncations.isEmpty()) {
+                List<String> sentences = new ArrayList<>(shard.getFindings());
+                sentences.add(shard.describeSource());
+                sentences.addAll(truncations);
+                if (shard.getSource() != ShardDiagnosis.Source.REMAINS && truncations.isEmpty()) {
+                    sentences.add("The event logs retain what follows.");
+                }
+                lines.add("Shard %d: %s".formatted(shard.getShard(), String.join(" ", sentences)));
+            }
+        }
+        return lines;
+    }
+
+    /** Requires that every log was locked before the inspection. Event logs come first, because shards refer to them. */
+    void repairDamage(Consumer<String> output) throws Exception {
+        List<ShardDiagnosis> replacedShards = shards.stream()
+                .filter(shard -> replacesEverything
+                        || !shard.getFindings().isEmpty()
+                        || !listTruncations(shard).isEmpty())
+                .toList();
+        for (int partition = 0; partition < partitions.size(); partition++) {
+            if (!replacedShards.isEmpty() || !listPartitionFindings(partition).isEmpty()) {
+                partitions.get(partition).replacePartition(findLowestWatermark(replacedShards, partition));
+            }
+        }
+        // The shards' clocks advance together, so another's serves where a shard's own is lost.
+        long latestClockMillis = shards.stream()
+                .mapToLong(shard -> shard.getLatestStep().getClockMillis())
+                .max()
+                .orElse(0);
+        try (var memory = new TableMemory()) {
+            var store = new ShardStore(context.node(), memory, /* hasOptimizerState= */ true);
+            for (ShardDiagnosis shard : replacedShards) {
+                List<Long> watermarks = IntStream.range(0, partitions.size())
+                        .mapToObj(partition ->
+                                Math.max(getBaseWatermark(shard, partition), eventStartOffsets.get(partition)))
+                        .toList();
+                long clockMillis = shard.getBaseStep().map(Step::getClockMillis).orElse(latestClockMillis);
+                ShardCopy copy = store.addCopy(shard.getShard());
+                String result = new ShardRepair(context, shard, copy).replaceShard(watermarks, clockMillis);
+                copy.discardState();
+                output.accept("Shard %d: %s".formatted(shard.getShard(), result));
+            }
+        }
+    }
+
+    private List<String> listPartitionFindings(int partition) {
+        return partitions.get(partition).listFindings(findLowestWatermark(shards, partition));
+    }
+
+    /** Describes the events that the shard's remaining state lacks and that cannot be trained again. */
+    private List<String> listTruncations(ShardDiagnosis shard) {
+        return IntStream.range(0, partitions.size())
+                .filter(partition -> getBaseWatermark(shard, partition) < eventStartOffsets.get(partition))
+                .mapToObj(partition -> "LOST: the effect on this shard of partition %d's offsets %d to %d."
+                        .formatted(partition, getBaseWatermark(shard, partition), eventStartOffsets.get(partition) - 1))
+                .toList();
+    }
+
+    private long findLowestWatermark(List<ShardDiagnosis> candidates, int partition) {
+        return candidates.stream()
+                .mapToLong(shard -> getBaseWatermark(shard, partition))
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    /** A state with unknown watermarks may have any event, and none may be trained twice. */
+    private long getBaseWatermark(ShardDiagnosis shard, int partition) {
+        return shard.getBaseStep()
+                .map(step -> getWatermark(step, partition))
+                .orElse(partitions.get(partition).getKnownEndOffset());
+    }
+
+    private static long getWatermark(Step step, int partition) {
+        return partition < step.getWatermarksCount() ? step.getWatermarks(partition) : 0;
+    }
+}

@@ -1,0 +1,130 @@
+package dev.tuvalu.node.recovery;
+
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.protobuf.ByteString;
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.core.storage.EventEntryCodec;
+import dev.tuvalu.log.CheckpointStore;
+import dev.tuvalu.log.Log;
+import dev.tuvalu.log.LogEditor;
+import dev.tuvalu.log.StoredNames;
+import dev.tuvalu.log.proto.LogLedger;
+import dev.tuvalu.node.recovery.LogScan.LedgerSpan;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The damage of one partition's event log and fingerprint checkpoint, and its repair. Every surviving entry keeps its
+ * offset, and heartbeats take the offsets of the lost ones, so that watermarks and tokens keep their meaning.
+ */
+final class PartitionRepair {
+    private static final ByteString HEARTBEAT = EventEntryCodec.encodeEntry(List.of());
+    private static final int MAX_PENDING_BYTES = 8 << 20;
+
+    private final RecoveryContext context;
+    private final LogEditor editor;
+    private final CheckpointStore fingerprintStore;
+    private final CheckpointScan fingerprints;
+    private final LogScan log;
+    private final boolean lacksFingerprints;
+    /** The offset below which entries are known to have existed. */
+    private final long knownEndOffset;
+
+    private final List<ByteString> pendingEntries = new ArrayList<>();
+    private long pendingBytes;
+
+    /** {@code startOffset} and {@code highestWatermark} were read earlier, so a running leader causes no finding. */
+    PartitionRepair(RecoveryContext context, int partition, long startOffset, long highestWatermark) throws Exception {
+        this.context = context;
+        editor = context.openLog(StoredNames.getEventLogName(partition));
+        fingerprintStore = context.openCheckpoints(StoredNames.getFingerprintCheckpointName(partition));
+        fingerprints = new CheckpointScan(context, fingerprintStore);
+        log = new LogScan(context, editor);
+        lacksFingerprints = fingerprints.getLostFragmentCount() > 0 || fingerprints.getOldestVersion() < startOffset;
+        knownEndOffset = Math.max(log.getEndOffset(), Math.max(highestWatermark, fingerprints.getOldestVersion()));
+    }
+
+    long getKnownEndOffset() {
+        return knownEndOffset;
+    }
+
+    /** Returns one sentence per kind of damage. Every shard keeps the effect of the entries below {@code trainedOffset}. */
+    List<String> listFindings(long trainedOffset) {
+        List<String> findings = new ArrayList<>();
+        RangeSet<Long> trained = listLostOffsets().subRangeSet(Range.lessThan(trainedOffset));
+        if (!trained.isEmpty()) {
+            findings.add("The entries at offsets %s have no intact copy, but every shard has trained them."
+                    .formatted(LogScan.formatOffsets(trained, 0)));
+        }
+        RangeSet<Long> untrained = listLostOffsets().subRangeSet(Range.atLeast(trainedOffset));
+        if (!untrained.isEmpty()) {
+            findings.add(
+                    "LOST: the events at offsets %s, which have no intact copy and which some shard has not trained."
+                            .formatted(LogScan.formatOffsets(untrained, 0)));
+        }
+        if (!log.isEndCertain()) {
+            findings.add("POSSIBLY LOST: events from offset %d on, if any were acknowledged by the missing disks alone."
+                    .formatted(knownEndOffset));
+        }
+        if (lacksFingerprints) {
+            findings.add("LOST: the fingerprints of the batches below offset %d, so a retry of one trains again."
+                    .formatted(log.getStartOffset()));
+        }
+        return findings;
+    }
+
+    /**
+     * Requires that the log is locked. Copies it from the first damaged ledger on into one new ledger, which also gets
+     * the entries from {@code retainedOffset}. Ingest may have recorded those as trained, but it truncates only whole
+     * ledgers, and the end of this one lies beyond every watermark.
+     */
+    void replacePartition(long retainedOffset) throws Exception {
+        RangeSet<Long> lostOffsets = listLostOffsets();
+        long firstOffset = lostOffsets.isEmpty()
+                ? retainedOffset
+                : Math.min(retainedOffset, lostOffsets.span().lowerEndpoint());
+        List<LedgerSpan> keptSpans = log.getSpans().stream()
+                .takeWhile(
+                        span -> span.endOffset() <= firstOffset && span.ledger().getState() != LogLedger.State.OPEN)
+                .toList();
+        LogEditor.Replacement replacement = context.runOnLoop(editor::beginReplacement);
+        long copiedOffset =
+                keptSpans.isEmpty() ? log.getStartOffset() : keptSpans.getLast().endOffset();
+        log.readEntries(copiedOffset, log.getEndOffset(), (offset, entry) -> {
+            if (entry.isEmpty() && !lostOffsets.contains(offset)) {
+                throw new TuvaluException(
+                        ErrorCode.UNAVAILABLE,
+                        "The entry at offset %d has just become unreadable. Run the command again".formatted(offset));
+            }
+            appendEntry(replacement, entry.orElse(HEARTBEAT));
+        });
+        for (long offset = log.getEndOffset(); offset < knownEndOffset + Log.PADDING_ENTRY_COUNT; offset++) {
+            appendEntry(replacement, HEARTBEAT);
+        }
+        context.runOnLoop(() -> replacement.appendEntries(pendingEntries));
+        context.runOnLoop(() -> replacement.commitLedger(
+                log.getStartOffset(), keptSpans.stream().map(LedgerSpan::ledger).toList()));
+        if (lacksFingerprints) {
+            context.runOnLoop(() -> fingerprintStore.resetCheckpoint(log.getStartOffset()));
+        }
+    }
+
+    private RangeSet<Long> listLostOffsets() {
+        RangeSet<Long> lostOffsets = log.copyLostOffsets();
+        lostOffsets.add(Range.closedOpen(log.getEndOffset(), knownEndOffset));
+        return lostOffsets;
+    }
+
+    /** Leaves {@code entry} pending. */
+    private void appendEntry(LogEditor.Replacement replacement, ByteString entry) throws Exception {
+        if (pendingBytes >= MAX_PENDING_BYTES || pendingEntries.size() == Log.PADDING_ENTRY_COUNT) {
+            context.runOnLoop(() -> replacement.appendEntries(pendingEntries));
+            pendingEntries.clear();
+            pendingBytes = 0;
+        }
+        pendingEntries.add(entry);
+        pendingBytes += entry.size();
+    }
+}
