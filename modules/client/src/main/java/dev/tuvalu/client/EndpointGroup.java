@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Nodes that can serve the same call.
  *
- * @param preferredEndpoints the members that the topology lists as ready and not draining and, among ingest nodes, as a leader
+ * @param preferredEndpoints the members that the topology lists as ready, and neither draining nor slow, and, among ingest nodes, as a leader
  */
 record EndpointGroup(ClientRuntime runtime, List<Endpoint> preferredEndpoints, List<Endpoint> allEndpoints) {
     /**

@@ -28,6 +28,7 @@ record ResolvedTopology(
                 .map(node -> resolveUrl.apply(node.getUrl()))
                 .toList();
         Predicate<Topology.Node> isReady = node -> node.getReady() && !node.getDraining();
+        Predicate<Topology.Node> isHealthy = isReady.and(node -> !node.getSlow());
         Predicate<Topology.Node> isIngest = node -> node.getRole().equals("ingest");
         Predicate<Topology.Node> isReplica = node -> node.getRole().equals("replica");
         Predicate<Topology.Node> isScorer = Topology.Node::getScorer;
@@ -43,8 +44,9 @@ record ResolvedTopology(
                 topology,
                 endpointsByName,
                 new EndpointGroup(runtime, selectNodes.apply(isLeader.and(isReady)), selectNodes.apply(isIngest)),
-                new EndpointGroup(runtime, selectNodes.apply(receivesReads.and(isReady)), selectNodes.apply(isReplica)),
-                new EndpointGroup(runtime, selectNodes.apply(isReady), membersAndSeeds));
+                new EndpointGroup(
+                        runtime, selectNodes.apply(receivesReads.and(isHealthy)), selectNodes.apply(isReplica)),
+                new EndpointGroup(runtime, selectNodes.apply(isHealthy), membersAndSeeds));
     }
 
     @Nullable

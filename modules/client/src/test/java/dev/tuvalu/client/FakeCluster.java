@@ -68,6 +68,7 @@ final class FakeCluster implements AutoCloseable {
                 .setRole(node.role)
                 .setUrl(node.getUrl())
                 .setReady(true)
+                .setSlow(node.slow)
                 .setDraining(node.draining)
                 .setScorer(node.name.startsWith("scorer")));
         return topology.build();
@@ -83,6 +84,7 @@ final class FakeCluster implements AutoCloseable {
         volatile Status transportStatus;
 
         volatile boolean draining;
+        volatile boolean slow;
 
         private final String name;
         private final String role;

@@ -120,7 +120,8 @@ class TuvaluClientTest {
     }
 
     @Test
-    void discoversNewReplicaAndAvoidsDrainingOnes() {
+    void discoversNewReplicaAndAvoidsDrainingAndSlowOnes() {
+        cluster.addNode("slow-replica", "replica").slow = true;
         firstReplica.draining = true;
         secondReplica.draining = true;
         try (var client = cluster.connectClient(createSettings().setMinHedgeDelay(TIMEOUT))) {

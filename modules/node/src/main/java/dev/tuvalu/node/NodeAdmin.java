@@ -83,7 +83,8 @@ record NodeAdmin(
                     .setUrl(member.getUrl())
                     .setReady(member.getReady())
                     .setDraining(member.getDraining())
-                    .setScorer(member.getScorer()));
+                    .setScorer(member.getScorer())
+                    .setSlow(member.getSlow()));
         }
         for (int partition = 0; partition < schema.partitionCount(); partition++) {
             topology.addPartitionLeaders(view.getPartition(partition).getLeader());
