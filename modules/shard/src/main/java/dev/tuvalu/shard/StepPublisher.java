@@ -4,13 +4,11 @@ import dev.tuvalu.core.runtime.MessageStream;
 import dev.tuvalu.log.EntryWindow;
 import dev.tuvalu.shard.ShardCopy.TimedStep;
 import dev.tuvalu.shard.proto.FollowRequest;
-import dev.tuvalu.shard.proto.Step;
 import dev.tuvalu.shard.proto.StepMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Streams the steps of one copy's window to its followers. Each follower grants its own credit, so a slow one holds no
@@ -32,7 +30,6 @@ public final class StepPublisher {
         private OptionalLong version;
 
         private long creditBytes;
-        private @Nullable Step proposal;
 
         /** The follower's clock minus this node's, apart from the transit time; empty once it has been echoed. */
         private OptionalLong echoOffsetNanos = OptionalLong.empty();
@@ -81,20 +78,6 @@ public final class StepPublisher {
         }
     }
 
-    /** Sends an uncommitted step to the followers that have every earlier one. */
-    public void publishProposal(Step step) {
-        for (Subscriber subscriber : subscribers) {
-            if (subscriber.creditBytes > 0 && subscriber.version.equals(OptionalLong.of(step.getVersion() - 1))) {
-                StepMessage message = StepMessage.newBuilder()
-                        .setProposal(ShardFormat.selectColumns(step, subscriber.request.getWithOptimizer()))
-                        .build();
-                subscriber.proposal = step;
-                subscriber.creditBytes -= message.getSerializedSize();
-                subscriber.stream.send(message);
-            }
-        }
-    }
-
     /** Called after each change of the window. */
     void publishSteps() {
         subscribers.removeIf(subscriber -> !sendSteps(subscriber));
@@ -115,7 +98,7 @@ public final class StepPublisher {
         }
         while (subscriber.creditBytes > 0 && version < window.getEndOffset()) {
             StepMessage message = buildMessage(subscriber, window.readEntries(version, ShardMethods.MAX_FETCH_BYTES));
-            version += message.getStepAgeMicrosCount();
+            version += message.getStepsCount();
             subscriber.creditBytes -= message.getSerializedSize();
             subscriber.stream.send(message);
         }
@@ -127,13 +110,8 @@ public final class StepPublisher {
         long nowNanos = copy.getLoop().getNanos();
         var message = StepMessage.newBuilder();
         for (TimedStep timed : steps) {
-            if (timed.step().equals(subscriber.proposal)) {
-                message.setCommitsProposal(true);
-            } else {
-                message.addSteps(ShardFormat.selectColumns(timed.step(), subscriber.request.getWithOptimizer()));
-            }
-            subscriber.proposal = null;
-            message.addStepAgeMicros(TimeUnit.NANOSECONDS.toMicros(nowNanos - timed.commitNanos()));
+            message.addSteps(ShardFormat.selectColumns(timed.step(), subscriber.request.getWithOptimizer()))
+                    .addStepAgeMicros(TimeUnit.NANOSECONDS.toMicros(nowNanos - timed.commitNanos()));
         }
         subscriber.echoOffsetNanos.ifPresent(offsetNanos -> message.setEchoNanos(nowNanos + offsetNanos));
         subscriber.echoOffsetNanos = OptionalLong.empty();

@@ -13,7 +13,6 @@ import dev.tuvalu.shard.proto.FollowRequest;
 import dev.tuvalu.shard.proto.LagReport;
 import dev.tuvalu.shard.proto.ReadStepsRequest;
 import dev.tuvalu.shard.proto.ReadStepsResponse;
-import dev.tuvalu.shard.proto.Step;
 import dev.tuvalu.shard.proto.StepMessage;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
@@ -57,7 +56,6 @@ public final class ShardFollower {
     private final Counter reloads;
     private final Counter sourceChanges;
     private Scope loading;
-    private Step proposal = Step.getDefaultInstance();
     private int consumedBytes;
     private OptionalLong gapSinceNanos = OptionalLong.empty();
     private boolean reportedLate;
@@ -142,24 +140,15 @@ public final class ShardFollower {
             handleGap();
             return;
         }
-        consumedBytes += message.getSerializedSize();
-        if (message.hasProposal()) {
-            proposal = message.getProposal();
-            copy.getPublisher().publishProposal(proposal);
-            return;
-        }
         if (copy.isUnset()) {
             copy.beginLoading(message.getSteps(0).getVersion() - 1);
             new SegmentLoader(copy, loading, cluster, name, selector::getRoute).start();
         }
-        timers.addSteps(
-                message.getCommitsProposal()
-                        ? message.toBuilder().addSteps(0, proposal).build()
-                        : message,
-                copy);
+        timers.addSteps(message, copy);
         if (!recordProgress()) {
             return;
         }
+        consumedBytes += message.getSerializedSize();
         if (selector.hasBetterSource()) {
             followSource();
         } else if (consumedBytes >= WINDOW_BYTES / CREDITS_PER_WINDOW) {

@@ -227,9 +227,6 @@ final class ShardOwner {
                     commitStep(step, position, headReadCount);
                 },
                 onFailure);
-        if (hasEvents && Boolean.getBoolean("tuvalu.relay_proposals")) {
-            copy.getPublisher().publishProposal(step);
-        }
         eventPushNanos.forEach(pushNanos -> stepStage.record(appendNanos - pushNanos, TimeUnit.NANOSECONDS));
         eventPushNanos.clear();
         drainInbox();
