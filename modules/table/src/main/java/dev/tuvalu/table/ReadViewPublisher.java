@@ -94,6 +94,10 @@ final class ReadViewPublisher {
     private void replaceUndoLog(int capacity) {
         UndoLog previousLog = undoLog;
         undoLog = new UndoLog(format, capacity);
+        for (int index = 0; index < RETAINED_VERSION_COUNT; index++) {
+            // An earlier view would keep the previous log on the heap.
+            recentViews.setRelease(index, null);
+        }
         ReadView current = view;
         if (current != null) {
             publishVersion(current.version());
