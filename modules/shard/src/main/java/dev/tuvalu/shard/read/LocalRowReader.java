@@ -180,17 +180,17 @@ public final class LocalRowReader {
         scratch.tables[shard] = null;
     }
 
+    /** Each hand-over between threads costs milliseconds on a busy machine, so only the continuation moves to {@code loop}. */
     private void continueAfter(CompletableFuture<Boolean> wait, RowRead read, EventLoop loop, Runnable continuation) {
-        Runnable checkAgain = () -> {
+        var _ = wait.thenRun(() -> {
             CompletableFuture<Boolean> next = findWait(read);
             if (next == null) {
                 waitingReadCount.decrementAndGet();
-                continuation.run();
+                loop.execute(continuation);
             } else {
                 continueAfter(next, read, loop, continuation);
             }
-        };
-        loop.onComplete(wait, reached -> checkAgain.run(), error -> checkAgain.run());
+        });
     }
 
     /** Starts waiting for the first fresh copy that is behind the read; returns null when no wait is left. */
