@@ -19,6 +19,11 @@
     </dependency>
     <dependency>
       <groupId>dev.tuvalu</groupId>
+      <artifactId>tuvalu-model</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.tuvalu</groupId>
       <artifactId>tuvalu-testkit</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

@@ -9,10 +9,8 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Timeout;
@@ -45,8 +43,11 @@ class StoredClusterIT {
     @ParameterizedTest
     @MethodSource("listArchives")
     void restoresRowsScoresAndFingerprintsAndContinuesTraining(Path archive) throws Exception {
-        CommandResult.runProcess(new ProcessBuilder("tar", "-xf", archive.toString(), "-C", directory.toString()))
-                .assertSuccess();
+        extractArchive(archive);
+        if (!Files.exists(directory.resolve("snapshot"))) {
+            // Release 0.1.0 could not write a snapshot, so release 0.2.0 wrote that of its cluster.
+            extractArchive(Path.of("src/test/resources/stored-snapshots").resolve(archive.getFileName()));
+        }
         CommandResult.runTuvalu("init", "--dir", directory.resolve("cluster")).assertSuccess();
         try (var cluster = TestCluster.startCluster(directory.resolve("cluster"))) {
             // Ingest must recognize both batches as retries, or the rows below would differ.
@@ -54,10 +55,7 @@ class StoredClusterIT {
             postJson(cluster, "ingest-1", "events", readJson("events-logged"));
             long eventCount = readEventCount(cluster);
 
-            for (String feature : FEATURES) {
-                assertThat(parseRows(postJson(cluster, "trainer-0", "rows", readJson(feature + "-request"))))
-                        .isEqualTo(parseRows(readJson(feature + "-response")));
-            }
+            assertStoredRows(cluster);
             assertStoredScores(cluster);
 
             postJson(cluster, "ingest-0", "events", readJson("events-logged").put("batch_id", "new"));
@@ -65,6 +63,22 @@ class StoredClusterIT {
                     .isEqualTo(
                             eventCount + readJson("events-logged").get("events").size());
             cluster.runCommand("verify").assertSuccess();
+
+            cluster.runCommand("restore", directory.resolve("snapshot")).assertSuccess();
+            assertStoredRows(cluster);
+            assertStoredScores(cluster);
+        }
+    }
+
+    private void extractArchive(Path archive) throws IOException {
+        CommandResult.runProcess(new ProcessBuilder("tar", "-xf", archive.toString(), "-C", directory.toString()))
+                .assertSuccess();
+    }
+
+    private void assertStoredRows(TestCluster cluster) throws Exception {
+        for (String feature : FEATURES) {
+            assertThat(parseRows(postJson(cluster, "trainer-0", "rows", readJson(feature + "-request"))))
+                    .isEqualTo(parseRows(readJson(feature + "-response")));
         }
     }
 
@@ -96,18 +110,8 @@ class StoredClusterIT {
     }
 
     private static JsonNode postJson(TestCluster cluster, String node, String call, JsonNode body) throws Exception {
-        HttpRequest request = HttpRequest.newBuilder(
-                        URI.create(cluster.getNode(node).url() + "/v1/" + call))
-                .version(HttpClient.Version.HTTP_1_1)
-                .header(
-                        "Authorization",
-                        "Bearer " + cluster.getLocalCluster().getEndpoint().apiToken())
-                .POST(HttpRequest.BodyPublishers.ofString(body.toString()))
-                .build();
-        try (HttpClient client = HttpClient.newHttpClient()) {
-            HttpResponse<String> response = client.send(request, HttpResponse.BodyHandlers.ofString());
-            assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
-            return JSON.readTree(response.body());
-        }
+        HttpResponse<String> response = cluster.postJson(node, call, body.toString());
+        assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
+        return JSON.readTree(response.body());
     }
 }

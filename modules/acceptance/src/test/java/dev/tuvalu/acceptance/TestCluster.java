@@ -17,6 +17,10 @@ import java.io.UncheckedIOException;
 import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -105,6 +109,22 @@ public final class TestCluster implements AutoCloseable {
             RowsResponse response = node.getRows(request).join();
             assertThat(response.getTokenReflected()).isTrue();
             return response;
+        }
+    }
+
+    /** Posts {@code body} to {@code /v1/CALL} of one node. */
+    public HttpResponse<String> postJson(String nodeName, String call, String body)
+            throws IOException, InterruptedException {
+        HttpRequest request = HttpRequest.newBuilder(
+                        URI.create(getNode(nodeName).url() + "/v1/" + call))
+                .version(HttpClient.Version.HTTP_1_1)
+                .header(
+                        "Authorization",
+                        "Bearer " + getLocalCluster().getEndpoint().apiToken())
+                .POST(HttpRequest.BodyPublishers.ofString(body))
+                .build();
+        try (HttpClient client = HttpClient.newHttpClient()) {
+            return client.send(request, HttpResponse.BodyHandlers.ofString());
         }
     }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
 import dev.tuvalu.api.v1.Column;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import java.nio.ByteBuffer;
@@ -23,6 +24,7 @@ import java.util.List;
  * tag 2  one per column, by ascending feature name: int32 name length, name, int64 IDs
  * tag 3  one per action name that an event uses, ascending: the name
  * tag 4  for each event: uint8 index into the sections of tag 3
+ * tag 64 only in a row operation, which has no other section but tag 1: the serialized RowOperation
  * </pre>
  *
  * Fingerprints are stored, so that of an existing batch must never change. A new field of the request gets a new tag,
@@ -33,6 +35,7 @@ public record Fingerprint(long high, long low) {
     private static final byte COLUMN_TAG = 2;
     private static final byte ACTION_NAME_TAG = 3;
     private static final byte ACTIONS_TAG = 4;
+    private static final byte OPERATION_TAG = 64;
 
     /** Hashes a batch whose actions are valid indexes into action_names. */
     public static Fingerprint compute(SendEventsRequest request) {
@@ -42,6 +45,18 @@ public record Fingerprint(long high, long low) {
                 .sorted(Comparator.comparing(Column::getFeature))
                 .forEachOrdered(column -> hashSection(hasher, COLUMN_TAG, encodeColumn(column)));
         hashActions(hasher, request);
+        return finishHash(hasher);
+    }
+
+    /** Hashes a serialized {@code RowOperation}. */
+    public static Fingerprint computeForOperation(String batchId, ByteString operation) {
+        Hasher hasher = Hashing.sha256().newHasher();
+        hashSection(hasher, BATCH_ID_TAG, batchId.getBytes(UTF_8));
+        hashSection(hasher, OPERATION_TAG, operation.toByteArray());
+        return finishHash(hasher);
+    }
+
+    private static Fingerprint finishHash(Hasher hasher) {
         ByteBuffer hash = ByteBuffer.wrap(hasher.hash().asBytes()).order(ByteOrder.LITTLE_ENDIAN);
         return new Fingerprint(hash.getLong(Long.BYTES), hash.getLong(0));
     }

@@ -19,6 +19,9 @@ public final class Limits {
     /** Applies to an HTTP body and to a gRPC message. */
     public static final int MAX_REQUEST_BYTES = 32 << 20;
 
+    /** Keeps the step of one row operation well within a ledger entry. */
+    public static final int MAX_OPERATION_BYTES = 4 << 20;
+
     public static final int MAX_WAIT_MILLIS = 60_000;
 
     /** The wait of a request that has a min_token and no max_wait_ms. */

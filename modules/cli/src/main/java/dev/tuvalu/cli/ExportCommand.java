@@ -3,7 +3,6 @@ package dev.tuvalu.cli;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
-import com.google.common.io.MoreFiles;
 import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.dataset.EmbeddingWriter;
 import dev.tuvalu.dataset.ShardDownloader;
@@ -18,7 +17,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Locale;
 import java.util.concurrent.ThreadLocalRandom;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -45,7 +43,7 @@ final class ExportCommand extends Subcommand {
 
     @Override
     public Integer call() throws IOException {
-        EmbeddingWriter.Format format = selectFormat();
+        EmbeddingWriter.Format format = EmbeddingWriter.selectFormat(file);
         Path partialFile = Path.of(file + ".partial");
         partialFile.toFile().deleteOnExit();
         long rowCount;
@@ -59,16 +57,6 @@ final class ExportCommand extends Subcommand {
         Files.move(partialFile, file, ATOMIC_MOVE);
         getOutput().printf("%d rows of %s are in %s.%n", rowCount, featureName, file);
         return ExitCode.OK;
-    }
-
-    private EmbeddingWriter.Format selectFormat() {
-        return switch (MoreFiles.getFileExtension(file).toLowerCase(Locale.ROOT)) {
-            case "csv" -> EmbeddingWriter.Format.CSV;
-            case "jsonl" -> EmbeddingWriter.Format.JSONL;
-            default ->
-                throw new IllegalArgumentException(
-                        "FILE is %s; expected a name that ends in .csv or .jsonl".formatted(file));
-        };
     }
 
     private int findFeature(Topology topology) {

@@ -28,6 +28,9 @@ import picocli.CommandLine.ScopeType;
             EvaluateCommand.class,
             VerifyCommand.class,
             ExportCommand.class,
+            ImportCommand.class,
+            SnapshotCommand.class,
+            RestoreCommand.class,
             BenchCommand.class,
         })
 public final class TuvaluCommand {

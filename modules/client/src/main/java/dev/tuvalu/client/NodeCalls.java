@@ -1,5 +1,6 @@
 package dev.tuvalu.client;
 
+import dev.tuvalu.api.v1.DeleteRowsRequest;
 import dev.tuvalu.api.v1.RowsRequest;
 import dev.tuvalu.api.v1.RowsResponse;
 import dev.tuvalu.api.v1.ScoreBatchRequest;
@@ -7,6 +8,7 @@ import dev.tuvalu.api.v1.ScoreBatchResponse;
 import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.api.v1.ScoreResponse;
 import dev.tuvalu.api.v1.SendEventsRequest;
+import dev.tuvalu.api.v1.SendOperationRequest;
 import dev.tuvalu.api.v1.StatusResponse;
 import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.api.v1.Topology;
@@ -19,6 +21,10 @@ public interface NodeCalls extends AutoCloseable {
     CompletableFuture<TokenResponse> sendEvents(SendEventsRequest request);
 
     CompletableFuture<TokenResponse> createBarrier();
+
+    CompletableFuture<TokenResponse> deleteRows(DeleteRowsRequest request);
+
+    CompletableFuture<TokenResponse> sendOperation(SendOperationRequest request);
 
     CompletableFuture<ScoreResponse> scoreCandidates(ScoreRequest request);
 

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.tuvalu.api.v1.AdminGrpc;
 import dev.tuvalu.api.v1.BarrierRequest;
 import dev.tuvalu.api.v1.ClusterHealth;
+import dev.tuvalu.api.v1.DeleteRowsRequest;
 import dev.tuvalu.api.v1.DigestRequest;
 import dev.tuvalu.api.v1.DigestResponse;
 import dev.tuvalu.api.v1.DrainRequest;
@@ -24,6 +25,9 @@ import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.api.v1.ScoreResponse;
 import dev.tuvalu.api.v1.ScoringGrpc;
 import dev.tuvalu.api.v1.SendEventsRequest;
+import dev.tuvalu.api.v1.SendOperationRequest;
+import dev.tuvalu.api.v1.SnapshotPart;
+import dev.tuvalu.api.v1.SnapshotPartRequest;
 import dev.tuvalu.api.v1.StatusRequest;
 import dev.tuvalu.api.v1.StatusResponse;
 import dev.tuvalu.api.v1.TokenResponse;
@@ -77,6 +81,16 @@ public final class NodeClient implements NodeCalls {
     }
 
     @Override
+    public CompletableFuture<TokenResponse> deleteRows(DeleteRowsRequest request) {
+        return startCall(IngestGrpc.getDeleteRowsMethod(), request, ingestTimeoutNanos);
+    }
+
+    @Override
+    public CompletableFuture<TokenResponse> sendOperation(SendOperationRequest request) {
+        return startCall(IngestGrpc.getSendOperationMethod(), request, ingestTimeoutNanos);
+    }
+
+    @Override
     public CompletableFuture<ScoreResponse> scoreCandidates(ScoreRequest request) {
         return startCall(ScoringGrpc.getScoreMethod(), request, getReadTimeoutNanos(request.getMaxWaitMs()));
     }
@@ -118,6 +132,10 @@ public final class NodeClient implements NodeCalls {
 
     public CompletableFuture<ExportShardResponse> exportShard(ExportShardRequest request) {
         return startCall(AdminGrpc.getExportShardMethod(), request, EXPORT_TIMEOUT.toNanos());
+    }
+
+    public CompletableFuture<SnapshotPart> readSnapshotPart(SnapshotPartRequest request) {
+        return startCall(AdminGrpc.getReadSnapshotPartMethod(), request, EXPORT_TIMEOUT.toNanos());
     }
 
     public CompletableFuture<DrainResponse> drainNode() {

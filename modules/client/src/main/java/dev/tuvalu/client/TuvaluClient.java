@@ -12,11 +12,13 @@ import dev.tuvalu.api.RetryBudget;
 import dev.tuvalu.api.RoutingHash;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.BarrierRequest;
+import dev.tuvalu.api.v1.DeleteRowsRequest;
 import dev.tuvalu.api.v1.RowsRequest;
 import dev.tuvalu.api.v1.RowsResponse;
 import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.api.v1.ScoreResponse;
 import dev.tuvalu.api.v1.SendEventsRequest;
+import dev.tuvalu.api.v1.SendOperationRequest;
 import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.client.CallPolicy.EndpointSelector;
@@ -124,6 +126,31 @@ public final class TuvaluClient implements AutoCloseable {
                 CallListener.NONE,
                 BarrierRequest.getDefaultInstance(),
                 endpoint -> endpoint.getNode().createBarrier());
+    }
+
+    /**
+     * Deletes rows after every event acknowledged before this call. They are absent where the token is reflected. After any
+     * failure, sending the same request again is safe within the retry horizon.
+     */
+    public CompletableFuture<TokenResponse> deleteRows(DeleteRowsRequest request) {
+        CallPolicy<TokenResponse> policy = createIngestPolicy((previous, unusedPending) -> selectIngestNode(previous));
+        return startCall(
+                ingestBytes,
+                policy,
+                CallListener.NONE,
+                request,
+                endpoint -> endpoint.getNode().deleteRows(request));
+    }
+
+    /** Saves one row operation of a restore or an import. Retries are as for {@link #deleteRows}. */
+    public CompletableFuture<TokenResponse> sendOperation(SendOperationRequest request) {
+        CallPolicy<TokenResponse> policy = createIngestPolicy((previous, unusedPending) -> selectIngestNode(previous));
+        return startCall(
+                ingestBytes,
+                policy,
+                CallListener.NONE,
+                request,
+                endpoint -> endpoint.getNode().sendOperation(request));
     }
 
     public CompletableFuture<ScoreResponse> scoreCandidates(ScoreRequest request) {

@@ -2,12 +2,15 @@ package dev.tuvalu.dataset;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.io.MoreFiles;
 import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowBatch;
 import dev.tuvalu.table.RowReader;
 import dev.tuvalu.table.ShardTable;
 import java.io.IOException;
 import java.io.Writer;
+import java.nio.file.Path;
+import java.util.Locale;
 import java.util.stream.IntStream;
 
 /** Writes the rows of one feature as text, one line per row. */
@@ -59,6 +62,16 @@ public final class EmbeddingWriter {
             }
             output.write('\n');
         }
+    }
+
+    public static Format selectFormat(Path file) {
+        return switch (MoreFiles.getFileExtension(file).toLowerCase(Locale.ROOT)) {
+            case "csv" -> Format.CSV;
+            case "jsonl" -> Format.JSONL;
+            default ->
+                throw new IllegalArgumentException(
+                        "FILE is %s; expected a name that ends in .csv or .jsonl".formatted(file));
+        };
     }
 
     public long getRowCount() {

@@ -10,13 +10,13 @@ import org.apache.commons.io.input.ProxyInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** A progress bar, which is drawn only on a terminal. */
-final class Progress implements AutoCloseable {
+public final class Progress implements AutoCloseable {
     private static final int UPDATE_INTERVAL_MILLIS = 200;
 
     private final @Nullable ProgressBar bar;
 
     /** Displays counts divided by {@code unitSize}. A {@code totalCount} of 0 is unknown. */
-    Progress(String taskName, long totalCount, String unitName, int unitSize) {
+    public Progress(String taskName, long totalCount, String unitName, int unitSize) {
         bar = Optional.ofNullable(System.console()).filter(Console::isTerminal).isEmpty()
                 ? null
                 : new ProgressBarBuilder()
@@ -28,7 +28,7 @@ final class Progress implements AutoCloseable {
                         .build();
     }
 
-    void addCount(long count) {
+    public void addCount(long count) {
         if (bar != null) {
             bar.stepBy(count);
         }

@@ -2,6 +2,7 @@ package dev.tuvalu.frontend;
 
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
+import dev.tuvalu.api.Limits;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.AdminGrpc;
 import dev.tuvalu.api.v1.IngestGrpc;
@@ -50,6 +51,9 @@ final class GrpcServices {
                 ServerServiceDefinition.builder(IngestGrpc.getServiceDescriptor())
                         .addMethod(bindMethod(IngestGrpc.getSendEventsMethod(), operations.events))
                         .addMethod(bindMethod(IngestGrpc.getCreateBarrierMethod(), operations.barrier))
+                        .addMethod(bindMethod(IngestGrpc.getDeleteRowsMethod(), operations.deletion))
+                        .addMethod(bindMethod(
+                                IngestGrpc.getSendOperationMethod(), operations.rowOperation, Limits.MAX_REQUEST_BYTES))
                         .build(),
                 ServerServiceDefinition.builder(ScoringGrpc.getServiceDescriptor())
                         .addMethod(bindMethod(ScoringGrpc.getScoreMethod(), operations.score))
@@ -63,6 +67,7 @@ final class GrpcServices {
                         .addMethod(bindMethod(AdminGrpc.getGetTopologyMethod(), operations.topology))
                         .addMethod(bindMethod(AdminGrpc.getGetDigestMethod(), operations.digest))
                         .addMethod(bindMethod(AdminGrpc.getExportShardMethod(), operations.export))
+                        .addMethod(bindMethod(AdminGrpc.getReadSnapshotPartMethod(), operations.snapshot))
                         .addMethod(bindMethod(AdminGrpc.getDrainMethod(), operations.drain))
                         .addMethod(bindMethod(AdminGrpc.getGetHealthMethod(), operations.health))
                         .addMethod(bindMethod(AdminGrpc.getRemoveNodeMethod(), operations.remove))
@@ -83,13 +88,18 @@ final class GrpcServices {
                 isReady ? ServingStatus.SERVING : ServingStatus.NOT_SERVING);
     }
 
+    private <Q extends Message, R extends Message> ServerMethodDefinition<Q, R> bindMethod(
+            MethodDescriptor<Q, R> descriptor, Operation<Q, R> operation) {
+        return bindMethod(descriptor, operation, maxMessageBytes);
+    }
+
     /** The {@link GrpcStreams} receives the message and the end of the call, so gRPC's listener has no work. */
     @SuppressWarnings("unchecked") // The prototype has the type of the request.
     private <Q extends Message, R extends Message> ServerMethodDefinition<Q, R> bindMethod(
-            MethodDescriptor<Q, R> descriptor, Operation<Q, R> operation) {
+            MethodDescriptor<Q, R> descriptor, Operation<Q, R> operation, int maxRequestBytes) {
         Q prototype = Objects.requireNonNull(
                 ((PrototypeMarshaller<Q>) descriptor.getRequestMarshaller()).getMessagePrototype());
-        var method = new GrpcCall.Method<>(operation, (Parser<Q>) prototype.getParserForType(), maxMessageBytes);
+        var method = new GrpcCall.Method<>(operation, (Parser<Q>) prototype.getParserForType(), maxRequestBytes);
         if (operation.isSheddable()) {
             sheddableOperations.put("/" + descriptor.getFullMethodName(), operation);
         }

@@ -57,6 +57,9 @@ final class HttpRoutes {
                                 operations.barrier,
                                 createEmptyDecoder(BarrierRequest.getDefaultInstance()),
                                 JsonResponses::writeMessage)),
+                entry(
+                        "/v1/rows/delete",
+                        new Call<>(POST, operations.deletion, requests::readDeletion, JsonResponses::writeMessage)),
                 entry("/v1/score", new Call<>(POST, operations.score, requests::readScore, JsonResponses::writeScores)),
                 entry("/v1/rows", new Call<>(POST, operations.rows, requests::readRows, JsonResponses::writeRows)),
                 entry(

@@ -3,6 +3,7 @@ package dev.tuvalu.frontend;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.api.Limits;
 import dev.tuvalu.api.v1.Column;
+import dev.tuvalu.api.v1.DeleteRowsRequest;
 import dev.tuvalu.api.v1.DigestRequest;
 import dev.tuvalu.api.v1.RowsRequest;
 import dev.tuvalu.api.v1.ScoreRequest;
@@ -22,6 +23,7 @@ final class JsonRequests {
     private static final List<String> BATCH_FIELDS = List.of("batch_id", "events", "previous_token");
     private static final List<String> ROWS_FIELDS =
             List.of("feature", "ids", "min_token", "max_wait_ms", "allow_stale");
+    private static final List<String> DELETION_FIELDS = List.of("batch_id", "feature", "ids");
     private static final List<String> DIGEST_FIELDS = List.of("shard", "start_version");
 
     /** Accepted because the objects of event files have it, and ignored because events train in order of arrival. */
@@ -83,6 +85,18 @@ final class JsonRequests {
                 case "min_token" -> request.setMinToken(reader.readString());
                 case "max_wait_ms" -> request.setMaxWaitMs(reader.readInteger(Limits.MAX_WAIT_MILLIS));
                 default -> request.setAllowStale(reader.readBoolean());
+            }
+        });
+        return request.build();
+    }
+
+    DeleteRowsRequest readDeletion(JsonReader reader) throws IOException {
+        var request = DeleteRowsRequest.newBuilder();
+        reader.readObject(new Fields(DELETION_FIELDS, 3), field -> {
+            switch (DELETION_FIELDS.get(field)) {
+                case "batch_id" -> request.setBatchId(reader.readString());
+                case "feature" -> request.setFeature(reader.readString());
+                default -> reader.readArray(limits.maxRowIds(), _ -> request.addIds(reader.readUnsignedLong()));
             }
         });
         return request.build();

@@ -10,6 +10,7 @@ import dev.tuvalu.api.Limits;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.BarrierRequest;
 import dev.tuvalu.api.v1.ClusterHealth;
+import dev.tuvalu.api.v1.DeleteRowsRequest;
 import dev.tuvalu.api.v1.DigestRequest;
 import dev.tuvalu.api.v1.DigestResponse;
 import dev.tuvalu.api.v1.DrainRequest;
@@ -26,6 +27,9 @@ import dev.tuvalu.api.v1.ScoreBatchResponse;
 import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.api.v1.ScoreResponse;
 import dev.tuvalu.api.v1.SendEventsRequest;
+import dev.tuvalu.api.v1.SendOperationRequest;
+import dev.tuvalu.api.v1.SnapshotPart;
+import dev.tuvalu.api.v1.SnapshotPartRequest;
 import dev.tuvalu.api.v1.StatusRequest;
 import dev.tuvalu.api.v1.StatusResponse;
 import dev.tuvalu.api.v1.TokenResponse;
@@ -43,6 +47,8 @@ import org.jspecify.annotations.Nullable;
 final class Operations {
     final Operation<SendEventsRequest, TokenResponse> events;
     final Operation<BarrierRequest, TokenResponse> barrier;
+    final Operation<DeleteRowsRequest, TokenResponse> deletion;
+    final Operation<SendOperationRequest, TokenResponse> rowOperation;
     final Operation<ScoreRequest, ScoreResponse> score;
     final Operation<ScoreBatchRequest, ScoreBatchResponse> scoreBatch;
     final Operation<RowsRequest, RowsResponse> rows;
@@ -51,6 +57,7 @@ final class Operations {
     final Operation<Empty, Overview> overview;
     final Operation<DigestRequest, DigestResponse> digest;
     final Operation<ExportShardRequest, ExportShardResponse> export;
+    final Operation<SnapshotPartRequest, SnapshotPart> snapshot;
     final Operation<DrainRequest, DrainResponse> drain;
     final Operation<HealthRequest, ClusterHealth> health;
     final Operation<RemoveNodeRequest, RemoveNodeResponse> remove;
@@ -94,6 +101,22 @@ final class Operations {
                     return 0;
                 },
                 (_, _) -> requireNonNull(services.ingest()).createBarrier());
+        deletion = createDataOperation(
+                "delete",
+                (request, _) -> {
+                    requireService(services.ingest(), "Deletions", "an ingest node");
+                    validator.validateDeletion(request);
+                    return RequestMemory.estimateOperation(request);
+                },
+                (request, _) -> requireNonNull(services.ingest()).deleteRows(request));
+        rowOperation = createDataOperation(
+                "row_operation",
+                (request, _) -> {
+                    requireService(services.ingest(), "Row operations", "an ingest node");
+                    RequestValidator.validateBatchId(request.getBatchId());
+                    return RequestMemory.estimateOperation(request);
+                },
+                (request, _) -> requireNonNull(services.ingest()).sendOperation(request));
         score = createDataOperation(
                 "score",
                 (request, _) -> {
@@ -118,6 +141,13 @@ final class Operations {
                     return memory.estimateRows(request, isJson);
                 },
                 (request, reservation) -> waits.getRows(requireNonNull(services.rows()), request, reservation));
+        snapshot = createDataOperation(
+                "snapshot",
+                (request, _) -> {
+                    validator.validateSnapshotPart(request);
+                    return Limits.MAX_OPERATION_BYTES;
+                },
+                (request, _) -> admin.readSnapshotPart(request));
         export = createDataOperation(
                 "export",
                 (request, _) -> {

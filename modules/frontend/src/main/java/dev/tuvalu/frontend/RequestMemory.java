@@ -1,5 +1,6 @@
 package dev.tuvalu.frontend;
 
+import com.google.protobuf.Message;
 import dev.tuvalu.api.v1.Column;
 import dev.tuvalu.api.v1.RowsRequest;
 import dev.tuvalu.api.v1.ScoreRequest;
@@ -28,6 +29,11 @@ record RequestMemory(Schema schema) {
     /** The stored form of the batch is not included, because ingest.max_pending bounds it. */
     static long estimateEvents(SendEventsRequest request) {
         return request.getSerializedSize();
+    }
+
+    /** The decoded request and its stored form, which waits for a barrier before ingest.max_pending counts it. */
+    static long estimateOperation(Message request) {
+        return 2L * request.getSerializedSize();
     }
 
     long estimateScore(ScoreRequest request) {

@@ -9,11 +9,13 @@ import com.google.protobuf.ByteString;
 import dev.tuvalu.api.Limits;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.api.v1.Column;
+import dev.tuvalu.api.v1.DeleteRowsRequest;
 import dev.tuvalu.api.v1.DigestRequest;
 import dev.tuvalu.api.v1.ExportShardRequest;
 import dev.tuvalu.api.v1.RowsRequest;
 import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.api.v1.SendEventsRequest;
+import dev.tuvalu.api.v1.SnapshotPartRequest;
 import dev.tuvalu.core.data.RequestLimits;
 import dev.tuvalu.core.data.Schema;
 import java.util.List;
@@ -67,6 +69,18 @@ final class RequestValidator {
         validateWait(request.getMinToken(), request.getMaxWaitMs());
     }
 
+    void validateDeletion(DeleteRowsRequest request) {
+        validateBatchId(request.getBatchId());
+        resolveFeature(request.getFeature(), "feature");
+        validateCount("ids", request.getIdsCount(), limits.maxRowIds());
+    }
+
+    void validateSnapshotPart(SnapshotPartRequest request) {
+        validateRange("shard", Integer.toUnsignedLong(request.getShard()), schema.getDenseShard());
+        validateRange("first_segment", Integer.toUnsignedLong(request.getFirstSegment()), Integer.MAX_VALUE);
+        validateToken(request.getMinToken(), "min_token");
+    }
+
     void validateDigest(DigestRequest request) {
         validateRange("shard", Integer.toUnsignedLong(request.getShard()), schema.getDenseShard());
         validateRange("start_version", request.getStartVersion(), Long.MAX_VALUE);
@@ -100,7 +114,7 @@ final class RequestValidator {
         }
     }
 
-    private static void validateBatchId(String batchId) {
+    static void validateBatchId(String batchId) {
         if (batchId.isEmpty() || batchId.length() > Limits.MAX_BATCH_ID_LENGTH) {
             throw createInvalidArgument(
                     "batch_id",

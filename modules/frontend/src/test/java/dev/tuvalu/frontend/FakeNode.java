@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.typesafe.config.ConfigFactory;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.api.v1.ClusterHealth;
+import dev.tuvalu.api.v1.DeleteRowsRequest;
 import dev.tuvalu.api.v1.DigestRequest;
 import dev.tuvalu.api.v1.DigestResponse;
 import dev.tuvalu.api.v1.DrainResponse;
@@ -15,7 +16,10 @@ import dev.tuvalu.api.v1.RowsResponse;
 import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.api.v1.ScoreResponse;
 import dev.tuvalu.api.v1.SendEventsRequest;
+import dev.tuvalu.api.v1.SendOperationRequest;
 import dev.tuvalu.api.v1.ShardStatus;
+import dev.tuvalu.api.v1.SnapshotPart;
+import dev.tuvalu.api.v1.SnapshotPartRequest;
 import dev.tuvalu.api.v1.StatusResponse;
 import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.api.v1.Topology;
@@ -51,6 +55,21 @@ final class FakeNode implements AdminService, IngestService, ScoringService, Row
     @Override
     public Set<String> getActionNames() {
         return Schema.fromConfig(ConfigFactory.load()).actionLabels().keySet();
+    }
+
+    @Override
+    public CompletableFuture<TokenResponse> deleteRows(DeleteRowsRequest request) {
+        return recordRequest(request, TokenResponse.newBuilder().setToken(TOKEN).build());
+    }
+
+    @Override
+    public CompletableFuture<TokenResponse> sendOperation(SendOperationRequest request) {
+        return recordRequest(request, TokenResponse.newBuilder().setToken(TOKEN).build());
+    }
+
+    @Override
+    public CompletableFuture<SnapshotPart> readSnapshotPart(SnapshotPartRequest request) {
+        return recordRequest(request, SnapshotPart.getDefaultInstance());
     }
 
     @Override

@@ -6,13 +6,16 @@ import com.google.common.primitives.Longs;
 import dev.tuvalu.api.RoutingHash;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.api.v1.DeleteRowsRequest;
 import dev.tuvalu.api.v1.PartitionStatus;
 import dev.tuvalu.api.v1.SendEventsRequest;
+import dev.tuvalu.api.v1.SendOperationRequest;
 import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.core.cluster.ClusterView;
 import dev.tuvalu.core.cluster.IngestMethods;
 import dev.tuvalu.core.cluster.Reachability;
+import dev.tuvalu.core.data.RowOperations;
 import dev.tuvalu.core.proto.NodeReport;
 import dev.tuvalu.core.proto.PartitionAssignment;
 import dev.tuvalu.core.proto.StoredBatch;
@@ -62,6 +65,7 @@ public final class IngestNode implements IngestService {
     private final LeaderRouter barrierRouter;
     private final BarrierRounds barriers;
     private final BarrierRounds proofBarriers;
+    private final OperationSequencer sequencer;
     private final Reachability reachability;
     private final TokenMerger tokenMerger;
 
@@ -81,6 +85,8 @@ public final class IngestNode implements IngestService {
         this.barrierRouter = new LeaderRouter(context.controlLoop(), cluster, settings.requestTimeout());
         this.barriers = new BarrierRounds(context.controlLoop(), cluster, barrierRouter, partitions.size(), true);
         this.proofBarriers = new BarrierRounds(context.controlLoop(), cluster, barrierRouter, partitions.size(), false);
+        this.sequencer = new OperationSequencer(
+                context.controlLoop(), barriers, partitions.size(), settings.requestTimeout(), this::routeBatch);
         this.reachability = new Reachability(
                 context,
                 cluster,
@@ -173,10 +179,7 @@ public final class IngestNode implements IngestService {
         }
         StoredBatch batch = BatchEncoder.encodeBatch(context.schema(), request);
         int index = selectPartition(batch);
-        return admitBatch(
-                        batch,
-                        _ -> batchRouters.get(index).callLeader(index, leader -> sendBatch(leader, index, batch)),
-                        Long::valueOf)
+        return routeBatch(batch)
                 .thenCompose(offset -> tokenMerger.mergeToken(index, offset, previousToken))
                 .thenApply(IngestNode::createResponse);
     }
@@ -187,6 +190,34 @@ public final class IngestNode implements IngestService {
                 context.controlLoop(),
                 barriers::requestBarrier,
                 barrier -> createResponse(Token.ofOffsets(Longs.toArray(barrier.getOffsetsList()))));
+    }
+
+    @Override
+    public CompletableFuture<TokenResponse> deleteRows(DeleteRowsRequest request) {
+        return sequencer
+                .sendDeletion(request.getBatchId(), RowOperations.createDeletion(context.schema(), request))
+                .thenApply(IngestNode::createResponse);
+    }
+
+    @Override
+    public CompletableFuture<TokenResponse> sendOperation(SendOperationRequest request) {
+        try {
+            cluster.requireView();
+            OperationValidator.validateOperation(context.schema(), context.config(), request.getOperation());
+        } catch (TuvaluException error) {
+            return CompletableFuture.failedFuture(error);
+        }
+        return sequencer
+                .sendOperation(request.getBatchId(), request.getOperation())
+                .thenApply(IngestNode::createResponse);
+    }
+
+    private CompletableFuture<Long> routeBatch(StoredBatch batch) {
+        int index = selectPartition(batch);
+        return admitBatch(
+                batch,
+                _ -> batchRouters.get(index).callLeader(index, leader -> sendBatch(leader, index, batch)),
+                offset -> offset);
     }
 
     /** Batches spread evenly, so the partitions of other leaders are assumed to resemble this node's. */

@@ -190,12 +190,20 @@ final class PartitionLeader {
         int eventCount = 0;
         while (!queuedBatches.isEmpty()) {
             eventCount += queuedBatches.element().getLabels().size();
-            if (eventCount > context.settings().maxEntryEvents() && !batches.isEmpty()) {
+            if (!batches.isEmpty()
+                    && (eventCount > context.settings().maxEntryEvents()
+                            || hasOperation(batches.getFirst())
+                            || hasOperation(queuedBatches.element()))) {
                 break;
             }
             batches.add(queuedBatches.remove());
         }
         return batches;
+    }
+
+    /** An entry is applied atomically, and an operation takes a step of its own. */
+    private static boolean hasOperation(StoredBatch batch) {
+        return !batch.getOperation().isEmpty();
     }
 
     private void commitEntry(long offset, ByteString entry, List<StoredBatch> batches) {

@@ -257,9 +257,9 @@ final class IngestNodeTest {
 
     @Test
     void refusesEntryOfNewerFormat() {
-        ByteString entry = EventEntry.newBuilder().setFormatVersion(3).build().toByteString();
+        ByteString entry = EventEntry.newBuilder().setFormatVersion(4).build().toByteString();
 
-        assertThatThrownBy(() -> EventEntryCodec.decodeEntry(entry)).hasMessageContaining("format_version=3");
+        assertThatThrownBy(() -> EventEntryCodec.decodeEntry(entry)).hasMessageContaining("format_version=4");
     }
 
     @Test

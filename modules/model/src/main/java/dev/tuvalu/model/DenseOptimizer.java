@@ -68,18 +68,27 @@ public final class DenseOptimizer {
         if (eventCount == 0) {
             return new Result(network, state, 0);
         }
-        var evidence = new float[groupRates.length];
+        float[] evidence = decodeState(shape, state);
+        var next = new DenseNetwork(shape, network.getParameters().clone());
+        updateInPlace(next, evidence, gradient);
+        return new Result(next, encodeState(evidence), eventCount);
+    }
+
+    static ByteString encodeState(float[] evidence) {
+        return BinaryFormat.finishMessage(BinaryFormat.startMessage(evidence.length * Float.BYTES), evidence);
+    }
+
+    static float[] decodeState(ModelShape shape, ByteString state) {
+        var evidence = new float[shape.getGroupCount()];
         if (!state.isEmpty()) {
-            int groupCount = BinaryFormat.readVersion(STATE_NAME, state) > 1 ? evidence.length : firstScaleGroup;
+            int groupCount = BinaryFormat.readVersion(STATE_NAME, state) > 1
+                    ? evidence.length
+                    : shape.getScalarGroup(shape.getBiasScaleOffset(0));
             BinaryFormat.openMessage(STATE_NAME, state, groupCount * Float.BYTES)
                     .asFloatBuffer()
                     .get(evidence, 0, groupCount);
         }
-        var next = new DenseNetwork(shape, network.getParameters().clone());
-        updateInPlace(next, evidence, gradient);
-        ByteString nextState =
-                BinaryFormat.finishMessage(BinaryFormat.startMessage(evidence.length * Float.BYTES), evidence);
-        return new Result(next, nextState, eventCount);
+        return evidence;
     }
 
     /** Applies {@code gradient} to a network that the caller has not shared, and overwrites the gradient. */

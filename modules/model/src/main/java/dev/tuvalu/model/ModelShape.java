@@ -26,11 +26,11 @@ record ModelShape(int featureCount, int dimension, int hiddenUnitCount, int obje
     }
 
     int getPaddedDimension() {
-        return VectorMath.roundUp(dimension, VectorMath.MAX_LANES);
+        return roundUp(dimension, VectorMath.MAX_LANES);
     }
 
     int getInputCount() {
-        return VectorMath.roundUp(featureCount * getPaddedDimension(), MatrixMath.TILE_COLUMNS);
+        return roundUp(featureCount * getPaddedDimension(), MatrixMath.TILE_COLUMNS);
     }
 
     int getHiddenBiasOffset() {
@@ -90,5 +90,10 @@ record ModelShape(int featureCount, int dimension, int hiddenUnitCount, int obje
 
     private static int countPairs(int positionCount) {
         return positionCount * (positionCount - 1) / 2;
+    }
+
+    /** Is not in {@link VectorMath}, because that needs the vector module, which an ingest node's JVM lacks. */
+    private static int roundUp(int value, int multiple) {
+        return Math.ceilDiv(value, multiple) * multiple;
     }
 }

@@ -35,10 +35,6 @@ final class VectorMath {
 
     private VectorMath() {}
 
-    static int roundUp(int value, int multiple) {
-        return Math.ceilDiv(value, multiple) * multiple;
-    }
-
     /** Computes {@code target += factor * source}. */
     static void addScaled(
             float factor, float[] source, int sourceOffset, float[] target, int targetOffset, int length) {

@@ -11,6 +11,8 @@ import dev.tuvalu.api.v1.DigestResponse;
 import dev.tuvalu.api.v1.DrainResponse;
 import dev.tuvalu.api.v1.ExportShardRequest;
 import dev.tuvalu.api.v1.ExportShardResponse;
+import dev.tuvalu.api.v1.SnapshotPart;
+import dev.tuvalu.api.v1.SnapshotPartRequest;
 import dev.tuvalu.api.v1.StatusResponse;
 import dev.tuvalu.api.v1.StorageStatus;
 import dev.tuvalu.api.v1.Topology;
@@ -29,6 +31,7 @@ import dev.tuvalu.monitoring.HealthMonitor;
 import dev.tuvalu.monitoring.OverviewCollector;
 import dev.tuvalu.shard.ShardExport;
 import dev.tuvalu.shard.ShardStore;
+import dev.tuvalu.shard.SnapshotSource;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -120,6 +123,16 @@ record NodeAdmin(
     @Override
     public CompletableFuture<ExportShardResponse> exportShard(ExportShardRequest request) {
         return ShardExport.exportPart(requireStore(), request);
+    }
+
+    @Override
+    public CompletableFuture<SnapshotPart> readSnapshotPart(SnapshotPartRequest request) {
+        if (role != Role.TRAINER) {
+            throw new TuvaluException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "Node %s is not a trainer and holds no optimizer state".formatted(context.name()));
+        }
+        return SnapshotSource.readPart(context, requireStore(), request);
     }
 
     @Override

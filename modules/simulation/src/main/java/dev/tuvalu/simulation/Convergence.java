@@ -76,11 +76,11 @@ public final class Convergence {
         traffic.stop();
         cluster.runUntil(
                 "every batch is acknowledged",
-                () -> traffic.getAcknowledgedEventCount() == traffic.getSentEventCount(),
+                () -> traffic.getAcknowledgedEventCount() == traffic.getSentEventCount() && !traffic.hasPendingCalls(),
                 TIMEOUT);
         Token acknowledged = cluster.getHistory().getEvents().getAcknowledgedBefore(Long.MAX_VALUE);
         cluster.runUntil("every batch is trained", () -> cluster.getHistory().isTrained(acknowledged), TIMEOUT);
-        long trainedEventCount = cluster.getHistory().getDenseEventCount();
+        long trainedEventCount = cluster.getHistory().getTrainedEventCount();
         verify(
                 trainedEventCount == traffic.getSentEventCount(),
                 "trainedEventCount=%s; expected %s",

@@ -3,12 +3,16 @@ package dev.tuvalu.simulation;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.api.Fingerprint;
 import dev.tuvalu.api.Token;
+import dev.tuvalu.api.v1.DeleteRowsRequest;
 import dev.tuvalu.api.v1.RowsRequest;
 import dev.tuvalu.api.v1.RowsResponse;
 import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.api.v1.ScoreResponse;
 import dev.tuvalu.api.v1.SendEventsRequest;
+import dev.tuvalu.api.v1.SnapshotPart;
+import dev.tuvalu.api.v1.SnapshotPartRequest;
 import dev.tuvalu.api.v1.VersionVector;
+import dev.tuvalu.core.data.RowOperations;
 import dev.tuvalu.core.storage.LedgerStore.LedgerLabel;
 import dev.tuvalu.simulation.history.CommittedBatch;
 import dev.tuvalu.simulation.history.CommittedStep;
@@ -52,6 +56,25 @@ final class Observer {
     void observeAcknowledgement(SendEventsRequest request, Token token) {
         checkInvariants(invariant -> invariant.checkAcknowledgement(request, token));
         history.getEvents().recordAcknowledgement(Fingerprint.compute(request), history.getNanos());
+    }
+
+    void observeOperationAttempt(Fingerprint fingerprint) {
+        checkInvariants(invariant -> invariant.checkOperationAttempt(fingerprint));
+    }
+
+    void observeOperationAcknowledgement(Fingerprint fingerprint, Token token, boolean isDeletion) {
+        checkInvariants(invariant -> invariant.checkOperationAcknowledgement(fingerprint, token, isDeletion));
+        history.getEvents().recordAcknowledgement(fingerprint, history.getNanos());
+    }
+
+    void observeSnapshotPart(SnapshotPartRequest request, SnapshotPart part) {
+        checkInvariants(invariant -> invariant.checkSnapshotPart(request, part));
+    }
+
+    Fingerprint computeFingerprint(DeleteRowsRequest request) {
+        return Fingerprint.computeForOperation(
+                request.getBatchId(),
+                RowOperations.createDeletion(history.getSchema(), request).toByteString());
     }
 
     void observeBarrier(long requestNanos, Token barrier) {

@@ -21,14 +21,14 @@ public final class SeededRun {
         RandomGenerator random = new SplittableRandom(seed).split();
         ClusterSpec spec = ClusterSpec.drawSpec(random);
         try {
-            return runCluster(new SimulatedCluster(seed, spec));
+            return runCluster(new SimulatedCluster(seed, spec), seed % 2 != 0);
         } catch (RuntimeException | AssertionError error) {
             throw new AssertionError(
                     "Rerun with -Dsimulation.seed=%d: %s\n%s".formatted(seed, error.getMessage(), spec), error);
         }
     }
 
-    private static Result runCluster(SimulatedCluster cluster) {
+    private static Result runCluster(SimulatedCluster cluster, boolean hasRowOperations) {
         Simulator simulator = cluster.getSimulator();
         RandomGenerator random = simulator.getRandom();
         simulator
@@ -36,6 +36,9 @@ public final class SeededRun {
                 .setDelayRange(Duration.ofNanos(50_000), Duration.ofMillis(random.nextBoolean() ? 1 : 10));
         var traffic = new Traffic(cluster);
         traffic.start();
+        if (hasRowOperations) {
+            new LifecycleTraffic(cluster, traffic).start();
+        }
         if (cluster.getHistory().getMaxTableBytes() > 0) {
             traffic.startNewIds();
         }

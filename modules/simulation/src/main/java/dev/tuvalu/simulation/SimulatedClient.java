@@ -3,14 +3,20 @@ package dev.tuvalu.simulation;
 import static java.util.Objects.requireNonNull;
 
 import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.Fingerprint;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.api.v1.DeleteRowsRequest;
 import dev.tuvalu.api.v1.RowsRequest;
 import dev.tuvalu.api.v1.RowsResponse;
 import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.api.v1.ScoreResponse;
 import dev.tuvalu.api.v1.SendEventsRequest;
+import dev.tuvalu.api.v1.SendOperationRequest;
+import dev.tuvalu.api.v1.SnapshotPart;
+import dev.tuvalu.api.v1.SnapshotPartRequest;
 import dev.tuvalu.api.v1.TokenResponse;
+import dev.tuvalu.core.service.IngestService;
 import dev.tuvalu.frontend.NodeServices;
 import dev.tuvalu.testkit.Simulator;
 import java.time.Duration;
@@ -41,6 +47,23 @@ public final class SimulatedClient {
                 (_, token) -> observer.observeAcknowledgement(request, token));
     }
 
+    public CompletableFuture<Token> deleteRows(SimulatedNode node, DeleteRowsRequest request) {
+        return callOperation(node, observer.computeFingerprint(request), true, ingest -> ingest.deleteRows(request));
+    }
+
+    public CompletableFuture<Token> sendOperation(SimulatedNode node, SendOperationRequest request) {
+        var fingerprint = Fingerprint.computeForOperation(
+                request.getBatchId(), request.getOperation().toByteString());
+        return callOperation(node, fingerprint, false, ingest -> ingest.sendOperation(request));
+    }
+
+    public CompletableFuture<SnapshotPart> readSnapshotPart(SimulatedNode node, SnapshotPartRequest request) {
+        return callNode(
+                node,
+                services -> services.admin().readSnapshotPart(request),
+                (_, part) -> observer.observeSnapshotPart(request, part));
+    }
+
     public CompletableFuture<Token> createBarrier(SimulatedNode node) {
         return callNode(
                 node,
@@ -65,6 +88,18 @@ public final class SimulatedClient {
     /** Runs {@code callback} as a simulator event, so that an exception from it ends the run. */
     void onCompletion(CompletableFuture<?> future, Runnable callback) {
         var _ = future.whenComplete((_, _) -> simulator.schedule(Duration.ZERO, callback));
+    }
+
+    private CompletableFuture<Token> callOperation(
+            SimulatedNode node,
+            Fingerprint fingerprint,
+            boolean isDeletion,
+            Function<IngestService, CompletableFuture<TokenResponse>> call) {
+        observer.observeOperationAttempt(fingerprint);
+        return callNode(
+                node,
+                services -> call.apply(requireNonNull(services.ingest())).thenApply(SimulatedClient::parseToken),
+                (_, token) -> observer.observeOperationAcknowledgement(fingerprint, token, isDeletion));
     }
 
     /** Passes the time at which the node began the call, and its response, to {@code observe}. */

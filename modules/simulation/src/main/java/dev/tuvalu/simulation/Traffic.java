@@ -1,12 +1,16 @@
 package dev.tuvalu.simulation;
 
 import dev.tuvalu.api.Token;
+import dev.tuvalu.api.v1.DeleteRowsRequest;
+import dev.tuvalu.api.v1.RowOperation;
 import dev.tuvalu.api.v1.SendEventsRequest;
+import dev.tuvalu.api.v1.SendOperationRequest;
 import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.testkit.Simulator;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 
@@ -26,6 +30,8 @@ public final class Traffic {
     private long sentEventCount;
     private long acknowledgedEventCount;
     private long completedReadCount;
+    private long operationCount;
+    private int pendingCallCount;
     private boolean stopped;
 
     public Traffic(SimulatedCluster cluster) {
@@ -77,15 +83,47 @@ public final class Traffic {
 
     /** Sends a batch through random ingest nodes until one acknowledges it, and sometimes once more afterwards. */
     public CompletableFuture<Token> sendBatch(SendEventsRequest request) {
-        var acknowledged = new CompletableFuture<Token>();
         sentEventCount += request.getActions().size();
-        sendUntilAcknowledged(request, acknowledged, random.nextInt(Integer.MAX_VALUE / 2));
+        return repeatCall(
+                node -> client.sendEvents(node, request),
+                () -> acknowledgedEventCount += request.getActions().size());
+    }
+
+    /** The same for a deletion. */
+    public CompletableFuture<Token> deleteRows(String feature, List<Long> ids) {
+        var request = DeleteRowsRequest.newBuilder()
+                .setBatchId("deletion-" + operationCount++)
+                .setFeature(feature)
+                .addAllIds(ids)
+                .build();
+        return repeatCall(node -> client.deleteRows(node, request), () -> {});
+    }
+
+    /** The same for any row operation. */
+    public CompletableFuture<Token> sendOperation(RowOperation operation) {
+        var request = SendOperationRequest.newBuilder()
+                .setBatchId("operation-" + operationCount++)
+                .setOperation(operation)
+                .build();
+        return repeatCall(node -> client.sendOperation(node, request), () -> {});
+    }
+
+    public boolean hasPendingCalls() {
+        return pendingCallCount > 0;
+    }
+
+    private CompletableFuture<Token> repeatCall(
+            Function<SimulatedNode, CompletableFuture<Token>> call, Runnable onAcknowledgement) {
+        var acknowledged = new CompletableFuture<Token>();
+        pendingCallCount++;
+        sendUntilAcknowledged(call, acknowledged, random.nextInt(Integer.MAX_VALUE / 2));
         client.onCompletion(acknowledged, () -> {
-            acknowledgedEventCount += request.getActions().size();
+            pendingCallCount--;
+            onAcknowledgement.run();
             latestToken = acknowledged.resultNow();
             if (random.nextDouble() < LATE_DUPLICATE_PROBABILITY) {
                 simulator.schedule(Duration.ofMillis(random.nextLong(MAX_DUPLICATE_DELAY_MILLIS)), () -> {
-                    var _ = client.sendEvents(cluster.drawNode(Role.INGEST), request);
+                    var _ = call.apply(cluster.drawNode(Role.INGEST));
                 });
             }
         });
@@ -108,15 +146,18 @@ public final class Traffic {
         return completedReadCount;
     }
 
-    private void sendUntilAcknowledged(SendEventsRequest request, CompletableFuture<Token> acknowledged, int attempt) {
+    private void sendUntilAcknowledged(
+            Function<SimulatedNode, CompletableFuture<Token>> call,
+            CompletableFuture<Token> acknowledged,
+            int attempt) {
         if (!acknowledged.isDone()) {
             List<SimulatedNode> nodes = cluster.listNodes(Role.INGEST);
             // The routing client sends to partition leaders, which a slow node is not.
             boolean isSlow =
                     cluster.getView().isSlow(nodes.get(attempt % nodes.size()).getName());
-            var _ = client.sendEvents(nodes.get((attempt + (isSlow ? 1 : 0)) % nodes.size()), request)
+            var _ = call.apply(nodes.get((attempt + (isSlow ? 1 : 0)) % nodes.size()))
                     .thenAccept(acknowledged::complete);
-            simulator.schedule(RETRY_INTERVAL, () -> sendUntilAcknowledged(request, acknowledged, attempt + 1));
+            simulator.schedule(RETRY_INTERVAL, () -> sendUntilAcknowledged(call, acknowledged, attempt + 1));
         }
     }
 

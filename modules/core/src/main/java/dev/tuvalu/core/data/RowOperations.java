@@ -1,6 +1,7 @@
 package dev.tuvalu.core.data;
 
 import com.google.protobuf.UnsafeByteOperations;
+import dev.tuvalu.api.v1.DeleteRowsRequest;
 import dev.tuvalu.api.v1.RowKeys;
 import dev.tuvalu.api.v1.RowOperation;
 import java.util.ArrayList;
@@ -20,6 +21,15 @@ public final class RowOperations {
     /** Returns the number of rows of {@code rowLength} weights at which a producer ends an operation. */
     public static int computeTargetRowCount(int rowLength) {
         return TARGET_BYTES / (rowLength * Short.BYTES + ROW_OVERHEAD_BYTES);
+    }
+
+    /** Returns the operation of a valid request. */
+    public static RowOperation createDeletion(Schema schema, DeleteRowsRequest request) {
+        int feature =
+                schema.getFeature(schema.findFeature(request.getFeature())).table();
+        var keys = new KeyBatch();
+        request.getIdsList().forEach(id -> keys.add(feature, id));
+        return RowOperation.newBuilder().setDeletedKeys(encodeKeys(keys)).build();
     }
 
     public static RowKeys encodeKeys(KeyBatch keys) {
@@ -50,7 +60,7 @@ public final class RowOperations {
             deletedKeys[keys.getShard(index, shardCount)].add(keys.getFeature(index), keys.getId(index));
         }
         var writtenRows = new RowValuesBuilder[shardCount];
-        Arrays.setAll(writtenRows, _ -> new RowValuesBuilder(schema.dimension() + 1));
+        Arrays.setAll(writtenRows, _ -> new RowValuesBuilder(schema.getTableDimension() + 1));
         keys = decodeKeys(operation.getWrittenRows().getKeys());
         for (int index = 0; index < keys.getSize(); index++) {
             writtenRows[keys.getShard(index, shardCount)].copyRow(

@@ -6,6 +6,8 @@ import dev.tuvalu.api.v1.DigestResponse;
 import dev.tuvalu.api.v1.DrainResponse;
 import dev.tuvalu.api.v1.ExportShardRequest;
 import dev.tuvalu.api.v1.ExportShardResponse;
+import dev.tuvalu.api.v1.SnapshotPart;
+import dev.tuvalu.api.v1.SnapshotPartRequest;
 import dev.tuvalu.api.v1.StatusResponse;
 import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.core.proto.Overview;
@@ -31,6 +33,8 @@ public interface AdminService {
     CompletableFuture<DigestResponse> getDigest(DigestRequest request);
 
     CompletableFuture<ExportShardResponse> exportShard(ExportShardRequest request);
+
+    CompletableFuture<SnapshotPart> readSnapshotPart(SnapshotPartRequest request);
 
     DrainResponse drainNode();
 

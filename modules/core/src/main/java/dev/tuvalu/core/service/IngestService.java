@@ -1,6 +1,8 @@
 package dev.tuvalu.core.service;
 
+import dev.tuvalu.api.v1.DeleteRowsRequest;
 import dev.tuvalu.api.v1.SendEventsRequest;
+import dev.tuvalu.api.v1.SendOperationRequest;
 import dev.tuvalu.api.v1.TokenResponse;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -10,6 +12,11 @@ public interface IngestService {
     CompletableFuture<TokenResponse> sendEvents(SendEventsRequest request);
 
     CompletableFuture<TokenResponse> createBarrier();
+
+    CompletableFuture<TokenResponse> deleteRows(DeleteRowsRequest request);
+
+    /** Validates the operation itself. */
+    CompletableFuture<TokenResponse> sendOperation(SendOperationRequest request);
 
     /** Returns the actions in effect, which can change. Throws {@code UNAVAILABLE} until the node knows them. */
     Set<String> getActionNames();

@@ -1,6 +1,7 @@
 package dev.tuvalu.core.storage;
 
 import com.google.protobuf.ByteString;
+import dev.tuvalu.api.v1.RowOperation;
 import dev.tuvalu.core.proto.EventEntry;
 import dev.tuvalu.core.proto.StoredBatch;
 import java.util.List;
@@ -8,7 +9,7 @@ import java.util.List;
 /** Encodes and decodes the entries of an event log, which {@code events.proto} specifies. */
 public final class EventEntryCodec {
     private static final String FORMAT = "event log entry";
-    private static final int FORMAT_VERSION = 2;
+    private static final int FORMAT_VERSION = 3;
 
     private EventEntryCodec() {}
 
@@ -24,5 +25,9 @@ public final class EventEntryCodec {
         EventEntry entry = StoredMessages.parseMessage(FORMAT, EventEntry.parser(), bytes);
         StoredMessages.checkVersion(FORMAT, entry.getFormatVersion(), 1, FORMAT_VERSION);
         return entry.getBatchesList();
+    }
+
+    public static RowOperation decodeOperation(ByteString bytes) {
+        return StoredMessages.parseMessage("row operation", RowOperation.parser(), bytes);
     }
 }

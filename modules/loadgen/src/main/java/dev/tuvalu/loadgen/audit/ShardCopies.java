@@ -32,8 +32,12 @@ public record ShardCopies(
     public record Copy(Topology.Node node, ShardStatus status) {}
 
     public static ShardCopies fetchCopies(ClusterConnection connection) {
+        return fetchCopies(connection, ROLES_WITH_SHARDS);
+    }
+
+    public static ShardCopies fetchCopies(ClusterConnection connection, Set<String> roles) {
         List<Topology.Node> nodes = connection.getTopology().getNodesList().stream()
-                .filter(node -> ROLES_WITH_SHARDS.contains(node.getRole()))
+                .filter(node -> roles.contains(node.getRole()))
                 .toList();
         var copies = ImmutableListMultimap.<Integer, Copy>builder();
         var omissions = ImmutableMap.<String, String>builder();

@@ -47,7 +47,11 @@ public final class Visibility {
      * @return for each shard, the dense one last, a version that reflects those events
      */
     public long[] waitForAcknowledgedEvents(Duration timeout) {
-        String token = retryUntilSuccess(timeout, () -> waitForResult(connection.createBarrier()));
+        return waitForToken(retryUntilSuccess(timeout, () -> waitForResult(connection.createBarrier())), timeout);
+    }
+
+    /** The same for the events of {@code token}. */
+    public long[] waitForToken(String token, Duration timeout) {
         return retryUntilSuccess(timeout, () -> {
             List<Topology.Node> replicas = connection.listReadyNodes("replica");
             checkAvailable(!replicas.isEmpty(), "No replica is ready");

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /** Resolves unknown outcomes: resends the same batch after the client's own timeout, until it is acknowledged. */
 public final class BatchSender {
@@ -19,16 +20,20 @@ public final class BatchSender {
     /** Returns the batch's token; fails on a permanent error or after {@link #TIMEOUT}. */
     public static CompletableFuture<String> sendUntilAcknowledged(
             ClusterConnection connection, SendEventsRequest batch) {
-        return sendUntilDeadline(connection, batch, System.nanoTime() + TIMEOUT.toNanos());
+        return sendUntilAcknowledged(() -> connection.sendEvents(batch, CallListener.NONE));
+    }
+
+    /** The same for any call that returns a token and takes effect once, however often it is made. */
+    public static CompletableFuture<String> sendUntilAcknowledged(Supplier<CompletableFuture<String>> call) {
+        return sendUntilDeadline(call, System.nanoTime() + TIMEOUT.toNanos());
     }
 
     private static CompletableFuture<String> sendUntilDeadline(
-            ClusterConnection connection, SendEventsRequest batch, long deadlineNanos) {
-        return connection
-                .sendEvents(batch, CallListener.NONE)
+            Supplier<CompletableFuture<String>> call, long deadlineNanos) {
+        return call.get()
                 .exceptionallyComposeAsync(
                         error -> Calls.isTransient(error) && System.nanoTime() - deadlineNanos < 0
-                                ? sendUntilDeadline(connection, batch, deadlineNanos)
+                                ? sendUntilDeadline(call, deadlineNanos)
                                 : CompletableFuture.failedFuture(error),
                         RETRY_EXECUTOR);
     }

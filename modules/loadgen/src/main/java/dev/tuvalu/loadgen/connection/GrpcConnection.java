@@ -10,6 +10,9 @@ import dev.tuvalu.api.v1.RowsResponse;
 import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.api.v1.ScoreResponse;
 import dev.tuvalu.api.v1.SendEventsRequest;
+import dev.tuvalu.api.v1.SendOperationRequest;
+import dev.tuvalu.api.v1.SnapshotPart;
+import dev.tuvalu.api.v1.SnapshotPartRequest;
 import dev.tuvalu.api.v1.StatusResponse;
 import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.api.v1.Topology;
@@ -85,6 +88,15 @@ public final class GrpcConnection implements ClusterConnection, AutoCloseable {
     @Override
     public CompletableFuture<DigestResponse> getDigest(Topology.Node node, DigestRequest request) {
         return getNodeClient(node).getDigest(request);
+    }
+
+    /** Returns the operation's token. */
+    public CompletableFuture<String> sendOperation(SendOperationRequest request) {
+        return client.sendOperation(request).thenApply(TokenResponse::getToken);
+    }
+
+    public CompletableFuture<SnapshotPart> readSnapshotPart(Topology.Node node, SnapshotPartRequest request) {
+        return getNodeClient(node).readSnapshotPart(request);
     }
 
     public CompletableFuture<ExportShardResponse> exportShard(Topology.Node node, ExportShardRequest request) {

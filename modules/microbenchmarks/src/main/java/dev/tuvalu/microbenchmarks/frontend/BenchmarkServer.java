@@ -8,9 +8,11 @@ import com.typesafe.config.Config;
 import com.typesafe.config.ConfigFactory;
 import dev.tuvalu.api.RoutingHash;
 import dev.tuvalu.api.Token;
+import dev.tuvalu.api.v1.DeleteRowsRequest;
 import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.api.v1.ScoreResponse;
 import dev.tuvalu.api.v1.SendEventsRequest;
+import dev.tuvalu.api.v1.SendOperationRequest;
 import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.api.v1.VersionVector;
 import dev.tuvalu.core.data.Schema;
@@ -93,6 +95,16 @@ final class BenchmarkServer implements ScoringService, IngestService {
     @Override
     public Set<String> getActionNames() {
         return ACTION_NAMES;
+    }
+
+    @Override
+    public CompletableFuture<TokenResponse> deleteRows(DeleteRowsRequest request) {
+        return createBarrier();
+    }
+
+    @Override
+    public CompletableFuture<TokenResponse> sendOperation(SendOperationRequest request) {
+        return createBarrier();
     }
 
     @Override

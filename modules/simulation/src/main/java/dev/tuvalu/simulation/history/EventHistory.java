@@ -54,7 +54,12 @@ public final class EventHistory {
             var events = new EventBatch(schema);
             events.addAll(stored);
             var fingerprint = new Fingerprint(stored.getFingerprintHigh(), stored.getFingerprintLow());
-            entry.add(new CommittedBatch(fingerprint, partition, entries.size() + 1L, events));
+            entry.add(new CommittedBatch(
+                    fingerprint,
+                    partition,
+                    entries.size() + 1L,
+                    events,
+                    EventEntryCodec.decodeOperation(stored.getOperation())));
             batches.putIfAbsent(fingerprint, entry.getLast());
         }
         entries.add(entry);

@@ -24,6 +24,9 @@ public final class History {
     private final EventHistory events;
     private final List<ShardHistory> shards = new ArrayList<>();
 
+    /** What restores have added to the dense event count. */
+    private long restoredEventCount;
+
     public History(Config config, LongSupplier clockNanos) {
         this.config = config;
         this.schema = Schema.fromConfig(config);
@@ -85,11 +88,23 @@ public final class History {
                 .getEventCount();
     }
 
+    /** The same, including the events that restores have undone. */
+    public long getTrainedEventCount() {
+        return getDenseEventCount() - restoredEventCount;
+    }
+
     public List<CommittedBatch> addEventEntry(int partition, ByteString entry) {
         return events.addEntry(partition, entry);
     }
 
     public CommittedStep addStep(int shard, ByteString entry) {
-        return getShard(shard).addStep(ShardFormat.parseStep(entry), events, getNanos());
+        boolean hasDenseModel =
+                shard == schema.getDenseShard() && getShard(shard).getHead() > 0;
+        long previousEventCount = hasDenseModel ? getDenseEventCount() : 0;
+        CommittedStep step = getShard(shard).addStep(ShardFormat.parseStep(entry), events, getNanos());
+        if (hasDenseModel) {
+            step.findDenseModel().ifPresent(model -> restoredEventCount += model.getEventCount() - previousEventCount);
+        }
+        return step;
     }
 }

@@ -1,7 +1,10 @@
 package dev.tuvalu.simulation.history;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import com.google.common.primitives.Shorts;
+import dev.tuvalu.api.v1.KeyRange;
+import dev.tuvalu.api.v1.RowOperation;
 import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowBatch;
 import dev.tuvalu.core.data.Schema;
@@ -19,6 +22,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The reference copy of one sparse shard, with the value of each row at every version. */
 final class RowHistory {
@@ -41,23 +45,33 @@ final class RowHistory {
         return entry == null ? RowValue.ABSENT : entry.getValue();
     }
 
+    Map<RowKey, RowValue> getRows(KeyRange range, long version) {
+        return Maps.toMap(
+                Sets.filter(
+                        valuesByKey.keySet(),
+                        key -> key.isIn(range) && getRow(key, version).isPresent()),
+                key -> getRow(key, version));
+    }
+
     /** Applies a step whose watermarks newly cover {@code batches}. */
     List<RowChange> applyStep(Step step, List<CommittedBatch> batches) {
         table.applyStep(step.getVersion(), step.getClockMillis(), step.getRows(), step.getOptimizer());
         Map<RowKey, Integer> eventCounts = countEvents(batches);
         var changes = new ArrayList<RowChange>();
-        readRows(List.copyOf(eventCounts.keySet()))
-                .forEach((key, value) -> changes.add(changeRow(key, value, eventCounts.getOrDefault(key, 0))));
+        Map<RowKey, RowValue> assignedValues = collectAssignedValues(batches);
+        readRows(List.copyOf(Sets.union(eventCounts.keySet(), assignedValues.keySet())))
+                .forEach((key, value) ->
+                        changes.add(changeRow(key, value, eventCounts.getOrDefault(key, 0), assignedValues.get(key))));
         if (table.getRowCount() != presentKeys.size()) {
             Maps.filterValues(readRows(List.copyOf(presentKeys)), value -> !value.isPresent())
-                    .forEach((key, value) -> changes.add(changeRow(key, value, 0)));
+                    .forEach((key, value) -> changes.add(changeRow(key, value, 0, null)));
         }
         return changes;
     }
 
-    private RowChange changeRow(RowKey key, RowValue value, int coveredEventCount) {
+    private RowChange changeRow(RowKey key, RowValue value, int coveredEventCount, @Nullable RowValue assignedValue) {
         long version = table.getMaxVersion();
-        var change = new RowChange(key, getRow(key, version), value, coveredEventCount);
+        var change = new RowChange(key, getRow(key, version), value, coveredEventCount, assignedValue);
         valuesByKey.computeIfAbsent(key, _ -> new TreeMap<>()).put(version, value);
         if (value.isPresent()) {
             presentKeys.add(key);
@@ -65,6 +79,22 @@ final class RowHistory {
             presentKeys.remove(key);
         }
         return change;
+    }
+
+    private Map<RowKey, RowValue> collectAssignedValues(List<CommittedBatch> batches) {
+        var values = new LinkedHashMap<RowKey, RowValue>();
+        for (CommittedBatch batch : batches) {
+            RowOperation operation = batch.operation();
+            if (operation.hasReplacedRange()) {
+                presentKeys.stream()
+                        .filter(key -> key.isIn(operation.getReplacedRange()))
+                        .forEach(key -> values.put(key, RowValue.ABSENT));
+            }
+            RowKey.listKeys(operation.getDeletedKeys()).forEach(key -> values.put(key, RowValue.ABSENT));
+            values.putAll(RowValue.decodeRows(operation.getWrittenRows()));
+        }
+        values.keySet().removeIf(key -> key.selectShard(schema) != shard);
+        return values;
     }
 
     private Map<RowKey, Integer> countEvents(List<CommittedBatch> batches) {

@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Longs;
 import dev.tuvalu.api.Token;
+import dev.tuvalu.api.v1.KeyRange;
 import dev.tuvalu.shard.proto.Step;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +42,11 @@ public final class ShardHistory {
         return token.isCoveredBy(watermarksByVersion.get((int) version));
     }
 
+    /** Returns the present rows of a sparse shard in {@code range}. */
+    public Map<RowKey, RowValue> getRows(KeyRange range, long version) {
+        return requireNonNull(rows).getRows(range, version);
+    }
+
     RowValue getRow(RowKey key, long version) {
         return requireNonNull(rows).getRow(key, version);
     }
@@ -64,9 +71,6 @@ public final class ShardHistory {
             denseSteps.put(step.getVersion(), step);
         }
         return new CommittedStep(
-                shard,
-                step.getVersion(),
-                batches.stream().mapToLong(batch -> batch.events().getSize()).sum(),
-                rows == null ? List.of() : rows.applyStep(step, batches));
+                shard, step.getVersion(), batches, rows == null ? List.of() : rows.applyStep(step, batches));
     }
 }

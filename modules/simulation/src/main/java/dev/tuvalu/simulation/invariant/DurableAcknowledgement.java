@@ -21,6 +21,13 @@ record DurableAcknowledgement(History history) implements Invariant {
     }
 
     @Override
+    public void checkOperationAcknowledgement(Fingerprint fingerprint, Token token, boolean isDeletion) {
+        Optional<CommittedBatch> batch = history.getEvents().findBatch(fingerprint);
+        verify(batch.isPresent(), "No log holds an acknowledged operation: fingerprint=%s", fingerprint);
+        verifyCoverage(token, Token.of(batch.get().partition(), batch.get().endOffset()));
+    }
+
+    @Override
     public void checkBarrier(long requestNanos, Token barrier) {
         verifyCoverage(barrier, history.getEvents().getAcknowledgedBefore(requestNanos));
     }

@@ -12,7 +12,7 @@ import java.util.Set;
 
 /**
  * The event logs hold each batch once, and each step adds exactly the events between its watermarks and the previous
- * step's: to the event count of every row, and to that of the dense network.
+ * step's: to the event count of every row, and to that of the dense network. A row operation among them has exactly its effect.
  */
 final class ExactlyOnce implements Invariant {
     private final History history;
@@ -40,6 +40,14 @@ final class ExactlyOnce implements Invariant {
                     && !change.before().isPresent()
                     && !change.after().isPresent();
             verify(
+                    change.assignedValue() == null
+                            || (change.coveredEventCount() == 0
+                                    && (isOmitted || change.after().equals(change.assignedValue()))),
+                    "Wrong result of a row operation: shard=%s, version=%s, change=%s",
+                    step.shard(),
+                    step.version(),
+                    change);
+            verify(
                     change.coveredEventCount() == 0
                             || isOmitted
                             || change.after().eventCount() == change.before().eventCount() + change.coveredEventCount(),
@@ -49,7 +57,14 @@ final class ExactlyOnce implements Invariant {
                     change);
         }
         if (step.shard() == history.getSchema().getDenseShard()) {
-            expectedDenseEventCount += step.coveredEventCount();
+            step.findDenseModel().ifPresent(model -> {
+                expectedDenseEventCount = model.getEventCount();
+                verify(
+                        history.getEncodedNetwork(step.version()).equals(model.getNetwork()),
+                        "The dense network is not the restored one: version=%s",
+                        step.version());
+            });
+            expectedDenseEventCount += step.countCoveredEvents();
             verify(
                     history.getDenseEventCount() == expectedDenseEventCount,
                     "Wrong dense event count: version=%s, eventCount=%s, expected %s",

@@ -1,11 +1,14 @@
 package dev.tuvalu.simulation.invariant;
 
+import dev.tuvalu.api.Fingerprint;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.api.v1.RowsRequest;
 import dev.tuvalu.api.v1.RowsResponse;
 import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.api.v1.ScoreResponse;
 import dev.tuvalu.api.v1.SendEventsRequest;
+import dev.tuvalu.api.v1.SnapshotPart;
+import dev.tuvalu.api.v1.SnapshotPartRequest;
 import dev.tuvalu.simulation.history.CommittedBatch;
 import dev.tuvalu.simulation.history.CommittedStep;
 import dev.tuvalu.simulation.history.History;
@@ -21,6 +24,8 @@ public interface Invariant {
         return List.of(
                 new DurableAcknowledgement(history),
                 new ExactlyOnce(history),
+                new OperationOrder(history),
+                new SnapshotReflectsToken(history),
                 new NoEarlyExpiry(history),
                 new MonotonicShardVersion(history),
                 new EqualVersionsEqualRows(history),
@@ -33,6 +38,13 @@ public interface Invariant {
     default void checkStep(CommittedStep step) {}
 
     default void checkAcknowledgement(SendEventsRequest request, Token token) {}
+
+    /** Receives every attempt to send a row operation, before a node does. */
+    default void checkOperationAttempt(Fingerprint fingerprint) {}
+
+    default void checkOperationAcknowledgement(Fingerprint fingerprint, Token token, boolean isDeletion) {}
+
+    default void checkSnapshotPart(SnapshotPartRequest request, SnapshotPart part) {}
 
     default void checkBarrier(long requestNanos, Token barrier) {}
 

@@ -4,21 +4,28 @@ import static com.google.common.base.Verify.verify;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.Multimap;
 import com.google.common.collect.Multiset;
+import dev.tuvalu.api.Fingerprint;
+import dev.tuvalu.api.v1.RowValues;
 import dev.tuvalu.simulation.history.CommittedBatch;
 import dev.tuvalu.simulation.history.CommittedStep;
 import dev.tuvalu.simulation.history.CommittedStep.RowChange;
 import dev.tuvalu.simulation.history.History;
 import dev.tuvalu.simulation.history.RowKey;
+import dev.tuvalu.simulation.history.RowValue;
 import dev.tuvalu.table.TableSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /**
- * A step removes a row only when more than its TTL has passed since its last event was logged, unless {@code
+ * A step removes a row only when more than its TTL has passed since its last event was logged, unless an operation deletes it, {@code
  * table.max_rows} is set, or the shard remains at a row count that {@code table.max_memory} can limit.
  */
 final class NoEarlyExpiry implements Invariant {
@@ -28,6 +35,14 @@ final class NoEarlyExpiry implements Invariant {
     private final Multiset<Integer> rowCountsByShard = HashMultiset.create();
     private final Map<RowKey, List<Long>> loggedNanosByKey = new HashMap<>();
     private final Multiset<RowKey> trainedEventCounts = HashMultiset.create();
+
+    /** The logged operations that a shard has not covered. It may already have deleted rows of their ranges. */
+    private final Multimap<Integer, CommittedBatch> pendingOperationsByShard = LinkedListMultimap.create();
+
+    private final Map<Fingerprint, Long> loggedNanosByOperation = new HashMap<>();
+
+    /** For each row whose last change was by an operation: the earliest start of its idle time. */
+    private final Map<RowKey, Long> writtenIdleSinceNanos = new HashMap<>();
 
     NoEarlyExpiry(History history) {
         this.history = history;
@@ -40,6 +55,11 @@ final class NoEarlyExpiry implements Invariant {
 
     @Override
     public void checkBatch(CommittedBatch batch) {
+        if (batch.operation().getSerializedSize() > 0) {
+            loggedNanosByOperation.put(batch.fingerprint(), history.getNanos());
+            IntStream.range(0, history.getSchema().shardCount())
+                    .forEach(shard -> pendingOperationsByShard.put(shard, batch));
+        }
         for (int feature = 0; feature < history.getSchema().getFeatureCount(); feature++) {
             for (int event = 0; event < batch.events().getSize(); event++) {
                 var key = new RowKey(feature, batch.events().getColumn(feature)[event]);
@@ -57,16 +77,46 @@ final class NoEarlyExpiry implements Invariant {
                 .filter(change -> change.before().isPresent())
                 .forEach(_ -> rowCountsByShard.remove(step.shard()));
         boolean mayEvict = hasRowCapacity || rowCountsByShard.count(step.shard()) >= minEvictingRowCount;
+        step.batches().forEach(batch -> recordCoveredOperation(step.shard(), batch));
         for (RowChange change : step.changes()) {
             RowKey key = change.key();
             trainedEventCounts.add(key, change.coveredEventCount());
-            if (!change.after().isPresent() && !mayEvict) {
-                // When n events have been trained, in any order, the latest of them was not logged before the nth.
-                long loggedNanos = requireNonNull(loggedNanosByKey.get(key)).get(trainedEventCounts.count(key) - 1);
-                Duration idleTime = Duration.ofNanos(history.getNanos() - loggedNanos);
+            if (change.coveredEventCount() > 0) {
+                writtenIdleSinceNanos.remove(key);
+            }
+            if (!change.after().isPresent() && !mayEvict && !isDeleted(step.shard(), change)) {
+                Duration idleTime = Duration.ofNanos(history.getNanos() - getIdleSinceNanos(key));
                 Duration ttl = history.getSchema().features().get(key.feature()).ttl();
                 verify(idleTime.compareTo(ttl) > 0, "%s expired after idleTime=%s; ttl=%s", key, idleTime, ttl);
             }
         }
+    }
+
+    private void recordCoveredOperation(int shard, CommittedBatch batch) {
+        if (pendingOperationsByShard.remove(shard, batch)) {
+            long loggedNanos = requireNonNull(loggedNanosByOperation.get(batch.fingerprint()));
+            RowValues rows = batch.operation().getWrittenRows();
+            List<RowKey> keys = RowKey.listKeys(rows.getKeys());
+            for (int index = 0; index < keys.size(); index++) {
+                if (keys.get(index).selectShard(history.getSchema()) == shard) {
+                    writtenIdleSinceNanos.put(
+                            keys.get(index), loggedNanos - TimeUnit.MILLISECONDS.toNanos(rows.getIdleMillis(index)));
+                }
+            }
+        }
+    }
+
+    private boolean isDeleted(int shard, RowChange change) {
+        return RowValue.ABSENT.equals(change.assignedValue())
+                || pendingOperationsByShard.get(shard).stream()
+                        .anyMatch(batch -> change.key().isIn(batch.operation().getReplacedRange()));
+    }
+
+    private long getIdleSinceNanos(RowKey key) {
+        Long writtenNanos = writtenIdleSinceNanos.get(key);
+        // When n events have been trained, in any order, the latest of them was not logged before the nth.
+        return writtenNanos != null
+                ? writtenNanos
+                : requireNonNull(loggedNanosByKey.get(key)).get(trainedEventCounts.count(key) - 1);
     }
 }

@@ -1,6 +1,8 @@
 package dev.tuvalu.trainer.owner;
 
 import com.google.protobuf.ByteString;
+import dev.tuvalu.api.v1.DenseModel;
+import dev.tuvalu.api.v1.RowOperation;
 import dev.tuvalu.model.DenseNetwork;
 import dev.tuvalu.model.DenseOptimizer;
 import dev.tuvalu.shard.DenseState;
@@ -46,11 +48,20 @@ final class DenseStepBuilder implements StepBuilder {
         DenseTrainingState previous = state.getTrainingState();
         DenseOptimizer.Result result = optimizer.applyGradients(network, previous.getOptimizerState(), gradients);
         gradients.clear();
-        step.setRows(result.network().encode())
-                .setOptimizer(DenseTrainingState.newBuilder()
-                        .setOptimizerState(result.state())
-                        .setEventCount(previous.getEventCount() + result.eventCount())
-                        .build()
-                        .toByteString());
+        setColumns(step, result.network().encode(), result.state(), previous.getEventCount() + result.eventCount());
+    }
+
+    @Override
+    public boolean buildOperationStep(RowOperation operation, Step.Builder step) {
+        DenseModel model = operation.getDenseModel();
+        setColumns(step, model.getNetwork(), model.getOptimizerState(), model.getEventCount());
+        return true;
+    }
+
+    private static void setColumns(Step.Builder step, ByteString network, ByteString optimizerState, long eventCount) {
+        var trainingState = DenseTrainingState.newBuilder()
+                .setOptimizerState(optimizerState)
+                .setEventCount(eventCount);
+        step.setRows(network).setOptimizer(trainingState.build().toByteString());
     }
 }

@@ -1,12 +1,14 @@
 package dev.tuvalu.trainer.owner;
 
+import com.google.protobuf.ByteString;
 import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.trainer.owner.PushQueue.QueuedPush;
 import dev.tuvalu.trainer.proto.Push;
 import dev.tuvalu.trainer.proto.PushProgress;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The pushes of one ownership, from their acceptance to their commit. A push is accepted only when it starts at its
@@ -25,17 +27,18 @@ final class GradientInbox {
         }
     }
 
-    private record QueuedPush(int partition, Push push) {}
-
     private final EventLoop loop;
     private final long maxUnreportedBytes;
     private final long[] acceptedWatermarks;
-    private final Deque<QueuedPush> queue = new ArrayDeque<>();
+    private final PushQueue queue = new PushQueue();
     private final List<PushSession> sessions = new ArrayList<>();
     private final Position added;
     private Position committed;
     private long committedVersion;
     private boolean throttled;
+
+    /** The push of a row operation that follows the drained pushes. No further push is drained before it. */
+    private @Nullable QueuedPush dueOperation;
 
     GradientInbox(EventLoop loop, long[] watermarks, long version, long windowBytes) {
         this.loop = loop;
@@ -70,24 +73,39 @@ final class GradientInbox {
             return false;
         }
         acceptedWatermarks[partition] = push.getToOffset();
-        queue.add(new QueuedPush(partition, push));
+        queue.addPush(partition, push);
         return true;
     }
 
     /** Moves queued pushes into the next step while it has capacity, and returns how many of them have events. */
     int drainInto(StepBuilder builder) {
         int eventPushCount = 0;
-        while (!throttled && !queue.isEmpty() && !builder.isFull()) {
-            QueuedPush queued = queue.remove();
+        while (!throttled && dueOperation == null && !builder.isFull()) {
+            QueuedPush queued = queue.pollPush(added.watermarks());
+            if (queued == null || !queued.push().getOperation().isEmpty()) {
+                dueOperation = queued;
+                break;
+            }
             Push push = queued.push();
             if (!push.getGradients().isEmpty()) {
                 builder.addGradients(push.getGradients());
             }
-            added.watermarks()[queued.partition()] = push.getToOffset();
-            added.batchBytes()[queued.partition()] += push.getBatchBytes();
+            advancePosition(queued);
             eventPushCount += push.getBatchBytes() > 0 ? 1 : 0;
         }
         return eventPushCount;
+    }
+
+    /** Returns the serialized operation at which draining has stopped, or null. */
+    @Nullable
+    ByteString getDueOperation() {
+        return dueOperation == null ? null : dueOperation.push().getOperation();
+    }
+
+    /** Adds the due operation to the position, because the next step completes it. */
+    void completeOperation() {
+        advancePosition(Objects.requireNonNull(dueOperation));
+        dueOperation = null;
     }
 
     /** Returns the position of a step that has every push that was drained. */
@@ -110,6 +128,11 @@ final class GradientInbox {
             throttled = newThrottled;
             sendDueReports();
         }
+    }
+
+    private void advancePosition(QueuedPush queued) {
+        added.watermarks()[queued.partition()] = queued.push().getToOffset();
+        added.batchBytes()[queued.partition()] += queued.push().getBatchBytes();
     }
 
     private void sendDueReports() {

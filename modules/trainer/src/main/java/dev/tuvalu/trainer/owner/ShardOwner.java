@@ -3,12 +3,14 @@ package dev.tuvalu.trainer.owner;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.FreshnessStage;
 import dev.tuvalu.core.runtime.Scope;
 import dev.tuvalu.core.runtime.Timing;
+import dev.tuvalu.core.storage.EventEntryCodec;
 import dev.tuvalu.log.LogWriter;
 import dev.tuvalu.shard.ShardCopy;
 import dev.tuvalu.shard.ShardFormat;
@@ -39,6 +41,7 @@ import java.util.function.Supplier;
  * <ul>
  *   <li>The watermarks of the {@link GradientInbox} are committed in the same entry as the rows. Each event therefore
  *       changes the shard once.
+ *   <li>A row operation has steps without gradients, and the watermark passes it in the last of them.
  *   <li>At most one append is in flight, and the copy changes only after the commit, so every step is computed from
  *       committed state and nothing is ever rolled back.
  *   <li>Accepted pushes live only in this object, which is never used again after a failure.
@@ -188,8 +191,9 @@ final class ShardOwner {
     }
 
     private long computeDueNanos() {
-        if (!eventPushNanos.isEmpty()) {
-            return trigger.getDueNanos(context.getTickInterval(), builder.isFull());
+        boolean hasOperation = inbox.getDueOperation() != null;
+        if (!eventPushNanos.isEmpty() || hasOperation) {
+            return trigger.getDueNanos(context.getTickInterval(), builder.isFull() || hasOperation);
         }
         if (copy.isComputingDigest()) {
             return lastStepNanos + DIGEST_STEP_INTERVAL.toNanos();
@@ -205,13 +209,14 @@ final class ShardOwner {
         lastStepNanos = scope.getNanos();
         stepDueNanos = lastStepNanos - 1;
         trigger.recordStep(lastStepNanos);
-        Position position = inbox.getAddedPosition();
+
         Step.Builder next = Step.newBuilder()
                 .setFormatVersion(ShardFormat.VERSION)
                 .setVersion(copy.getVersion() + 1)
-                .setClockMillis(clock.advanceClock(position.watermarks(), lastStepNanos))
-                .addAllWatermarks(Longs.asList(position.watermarks()));
-        builder.buildStep(next);
+                .setClockMillis(clock.advanceClock(inbox.getAddedPosition().watermarks(), lastStepNanos));
+        buildColumns(next);
+        Position position = inbox.getAddedPosition();
+        next.addAllWatermarks(Longs.asList(position.watermarks()));
         // New settings apply from the next step, because a builder is empty only now.
         builder = currentBuilder.get();
         Step step = next.build();
@@ -230,6 +235,16 @@ final class ShardOwner {
         eventPushNanos.forEach(pushNanos -> stepStage.record(appendNanos - pushNanos, TimeUnit.NANOSECONDS));
         eventPushNanos.clear();
         drainInbox();
+    }
+
+    /** A due operation follows the drained gradients, so those get their step first. */
+    private void buildColumns(Step.Builder step) {
+        ByteString operation = inbox.getDueOperation();
+        if (operation == null || !eventPushNanos.isEmpty()) {
+            builder.buildStep(step);
+        } else if (builder.buildOperationStep(EventEntryCodec.decodeOperation(operation), step)) {
+            inbox.completeOperation();
+        }
     }
 
     private void commitStep(Step step, Position position, int headReadCount) {

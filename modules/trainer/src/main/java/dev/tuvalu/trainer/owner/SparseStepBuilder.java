@@ -1,6 +1,7 @@
 package dev.tuvalu.trainer.owner;
 
 import com.google.protobuf.ByteString;
+import dev.tuvalu.api.v1.RowOperation;
 import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.core.data.RequestLimits;
 import dev.tuvalu.model.learning.GradientAccumulator;
@@ -8,6 +9,7 @@ import dev.tuvalu.shard.CapacityReporter;
 import dev.tuvalu.shard.SparseState;
 import dev.tuvalu.shard.proto.Step;
 import dev.tuvalu.table.EncodedStep;
+import dev.tuvalu.table.OperationEncoder;
 import dev.tuvalu.table.ShardTable;
 import dev.tuvalu.table.StepEncoder;
 import dev.tuvalu.table.TableSettings;
@@ -25,6 +27,7 @@ final class SparseStepBuilder implements StepBuilder {
     private final RandomGenerator random;
     private final GradientAccumulator accumulator;
     private final StepEncoder encoder;
+    private final OperationEncoder operationEncoder;
     private final MeterProvider<Counter> changedRows;
     private final Counter rowBytes;
 
@@ -34,8 +37,9 @@ final class SparseStepBuilder implements StepBuilder {
         this.state = state;
         this.random = random;
         this.accumulator = new GradientAccumulator(context.getSchema(), context.modelSettings());
-        this.encoder = new StepEncoder(
-                context.getSchema(), TableSettings.fromConfig(context.node().config()));
+        var tableSettings = TableSettings.fromConfig(context.node().config());
+        this.encoder = new StepEncoder(context.getSchema(), tableSettings);
+        this.operationEncoder = new OperationEncoder(context.getSchema(), tableSettings);
         this.changedRows = Counter.builder(CapacityReporter.STEP_ROWS_METER)
                 .description("Row changes in the steps that this node built")
                 .withRegistry(context.getMetrics());
@@ -57,12 +61,29 @@ final class SparseStepBuilder implements StepBuilder {
 
     @Override
     public void buildStep(Step.Builder step) {
-        encoder.setRowCapacity(
-                CapacityReporter.getMemoryCapacity(cluster.getView().getPlacement()));
+
         encoder.setActiveRowLimit(
                 ShardTable.decodeActiveRowLimit(cluster.getView().getPlacement().getActiveRowLimit()));
+        encoder.setRowCapacity(getRowCapacity());
         EncodedStep encoded = encoder.encodeStep(state.table(), accumulator, step.getClockMillis(), random);
         accumulator.clear();
+        setColumns(step, encoded);
+    }
+
+    @Override
+    public boolean buildOperationStep(RowOperation operation, Step.Builder step) {
+        OperationEncoder.Result result = operationEncoder.encodeOperation(
+                state.table(), operation, step.getClockMillis(), getRowCapacity(), random);
+        setColumns(step, result.step());
+        countRows("deleted", result.deletedCount());
+        return result.isLast();
+    }
+
+    private long getRowCapacity() {
+        return CapacityReporter.getMemoryCapacity(cluster.getView().getPlacement());
+    }
+
+    private void setColumns(Step.Builder step, EncodedStep encoded) {
         step.setRows(encoded.rows()).setOptimizer(encoded.optimizer());
         countRows("inserted", encoded.insertedCount());
         countRows("updated", encoded.updatedCount());

@@ -1,6 +1,7 @@
 package dev.tuvalu.trainer.owner;
 
 import com.google.protobuf.ByteString;
+import dev.tuvalu.api.v1.RowOperation;
 import dev.tuvalu.shard.DenseState;
 import dev.tuvalu.shard.ShardCopy;
 import dev.tuvalu.shard.SparseState;
@@ -17,6 +18,12 @@ interface StepBuilder {
 
     /** Sets the step's row and optimizer columns and forgets the gradients. The state is not changed. */
     void buildStep(Step.Builder step);
+
+    /**
+     * Sets the columns of a step of {@code operation}, while the builder has no gradients. Returns false if the operation
+     * needs a further step. The state is not changed.
+     */
+    boolean buildOperationStep(RowOperation operation, Step.Builder step);
 
     static StepBuilder createBuilder(TrainerContext context, ShardCopy copy) {
         return switch (copy.getState()) {

@@ -1,11 +1,15 @@
 package dev.tuvalu.trainer.worker;
 
+import com.google.protobuf.ByteString;
 import dev.tuvalu.api.Backoff;
+import dev.tuvalu.api.Token;
 import dev.tuvalu.core.cluster.ClusterClock;
 import dev.tuvalu.core.data.EventBatch;
 import dev.tuvalu.core.data.RequestLimits;
+import dev.tuvalu.core.data.RowOperations;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.FreshnessStage;
+import dev.tuvalu.core.storage.EventEntryCodec;
 import dev.tuvalu.model.learning.QualityMonitor;
 import dev.tuvalu.model.learning.TrainingBatch;
 import dev.tuvalu.shard.read.PeerRowReader;
@@ -113,6 +117,10 @@ final class BatchPipeline {
     }
 
     private Queued classifyQueue() {
+        if (feed.hasQueuedRangeStart()) {
+            // The next batch cannot grow by waiting for the tick.
+            return Queued.FULL_BATCH;
+        }
         long eventCount = feed.getQueuedEventCount();
         if (eventCount == 0) {
             return feed.peekEntry() == null ? Queued.NOTHING : Queued.HEARTBEATS;
@@ -126,10 +134,16 @@ final class BatchPipeline {
         long fromOffset = nextOffset;
         long endOffset = pusher.findNextWatermark(fromOffset);
         events.clear();
+        QueuedEntry first = feed.peekEntry();
+        Token predecessors = first == null ? Token.EMPTY : first.predecessors();
+        ByteString operation = first == null ? ByteString.EMPTY : first.getOperation();
         for (QueuedEntry queued = feed.peekEntry();
                 queued != null && nextOffset < endOffset;
                 queued = feed.peekEntry()) {
             if (events.getSize() > 0 && events.getSize() + queued.eventCount() > maxBatchEvents) {
+                break;
+            }
+            if (nextOffset > fromOffset && (queued.startsRange() || !operation.isEmpty())) {
                 break;
             }
             feed.removeEntry();
@@ -142,7 +156,12 @@ final class BatchPipeline {
         Batch batch = idleBatches.isEmpty() ? new Batch() : idleBatches.pop();
         batch.training.prepareEvents(events);
         batchesInFlight.add(batch);
-        var range = new ComputedRange(fromOffset, nextOffset, new ArrayList<>(), ticker.getTick());
+        var range = new ComputedRange(
+                fromOffset, nextOffset, new ArrayList<>(), !operation.isEmpty(), predecessors, ticker.getTick());
+        if (range.isOperation()) {
+            RowOperations.splitOperation(context.getSchema(), EventEntryCodec.decodeOperation(operation))
+                    .forEach(part -> range.parts().add(part.toByteString()));
+        }
         if (events.getSize() == 0) {
             batch.range = range;
         } else {
@@ -174,9 +193,9 @@ final class BatchPipeline {
         TrainingBatch training = batch.training;
         training.computeGradients(batch.read.getNetwork(context.modelSettings()));
         for (int shard = 0; shard < context.getSchema().shardCount(); shard++) {
-            range.gradients().add(training.encodeGradients(shard));
+            range.parts().add(training.encodeGradients(shard));
         }
-        range.gradients().add(training.encodeDenseGradient());
+        range.parts().add(training.encodeDenseGradient());
         batch.range = range;
         computeStage.record(scope.getNanos() - startNanos, TimeUnit.NANOSECONDS);
         computedEvents.increment(training.getEventCount());

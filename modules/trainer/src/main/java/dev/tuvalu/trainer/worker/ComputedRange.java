@@ -1,13 +1,21 @@
 package dev.tuvalu.trainer.worker;
 
 import com.google.protobuf.ByteString;
+import dev.tuvalu.api.Token;
 import java.util.List;
 import java.util.OptionalLong;
 
 /**
- * The gradients of the entries in {@code [fromOffset, toOffset)}.
+ * The gradients of the entries in {@code [fromOffset, toOffset)}, or the row operation of a single entry.
  *
- * @param gradients by shard; empty if the entries hold no events
+ * @param parts the gradients or the operation by shard; empty if the entries hold neither
+ * @param predecessors see {@code Push.after_offsets}
  * @param tick see {@code Push.tick}
  */
-record ComputedRange(long fromOffset, long toOffset, List<ByteString> gradients, OptionalLong tick) {}
+record ComputedRange(
+        long fromOffset,
+        long toOffset,
+        List<ByteString> parts,
+        boolean isOperation,
+        Token predecessors,
+        OptionalLong tick) {}

@@ -1,6 +1,8 @@
 package dev.tuvalu.trainer.worker;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import dev.tuvalu.api.Token;
 import dev.tuvalu.core.cluster.StreamClient;
 import dev.tuvalu.core.proto.EventMessage;
 import dev.tuvalu.core.proto.EventRequest;
@@ -19,12 +21,25 @@ final class EventFeed {
     private static final int WINDOW_BYTES = 4 << 20;
     private static final int CREDITS_PER_WINDOW = 4;
 
-    record QueuedEntry(List<StoredBatch> batches, int eventCount, int sizeBytes, long arrivalNanos) {}
+    /** {@code predecessors} covers the {@code after_offsets} of the entry's batches. */
+    record QueuedEntry(
+            List<StoredBatch> batches, int eventCount, Token predecessors, int sizeBytes, long arrivalNanos) {
+        /** Returns the serialized row operation, which is empty in any other entry. */
+        ByteString getOperation() {
+            return batches.isEmpty() ? ByteString.EMPTY : batches.getFirst().getOperation();
+        }
+
+        /** Returns whether a range must start here, because its predecessors may wait for the preceding entries. */
+        boolean startsRange() {
+            return !predecessors.isEmpty() || !getOperation().isEmpty();
+        }
+    }
 
     private final StreamClient<EventRequest, EventMessage> stream;
     private final Deque<QueuedEntry> queue = new ArrayDeque<>();
     private long committedOffset;
     private long queuedEventCount;
+    private int queuedRangeStartCount;
     private int consumedBytes;
     private long trainedOffset;
 
@@ -52,7 +67,8 @@ final class EventFeed {
             List<StoredBatch> batches = EventEntryCodec.decodeEntry(entry);
             int eventCount =
                     batches.stream().mapToInt(batch -> batch.getLabels().size()).sum();
-            queue.add(new QueuedEntry(batches, eventCount, entry.size(), nowNanos));
+            queue.add(new QueuedEntry(batches, eventCount, mergePredecessors(batches), entry.size(), nowNanos));
+            queuedRangeStartCount += queue.getLast().startsRange() ? 1 : 0;
             queuedEventCount += eventCount;
             stream.resetBackoff();
         }
@@ -60,6 +76,10 @@ final class EventFeed {
 
     long getCommittedOffset() {
         return committedOffset;
+    }
+
+    boolean hasQueuedRangeStart() {
+        return queuedRangeStartCount > 0;
     }
 
     long getQueuedEventCount() {
@@ -74,6 +94,7 @@ final class EventFeed {
     void removeEntry() {
         QueuedEntry queued = queue.remove();
         queuedEventCount -= queued.eventCount();
+        queuedRangeStartCount -= queued.startsRange() ? 1 : 0;
         consumedBytes += queued.sizeBytes();
         if (consumedBytes >= WINDOW_BYTES / CREDITS_PER_WINDOW) {
             sendRequest();
@@ -94,5 +115,15 @@ final class EventFeed {
                 .setTrainedOffset(trainedOffset)
                 .build());
         consumedBytes = 0;
+    }
+
+    private static Token mergePredecessors(List<StoredBatch> batches) {
+        Token predecessors = Token.EMPTY;
+        for (StoredBatch batch : batches) {
+            if (batch.getAfterOffsetsCount() > 0) {
+                predecessors = predecessors.merge(Token.ofOffsets(Longs.toArray(batch.getAfterOffsetsList())));
+            }
+        }
+        return predecessors;
     }
 }

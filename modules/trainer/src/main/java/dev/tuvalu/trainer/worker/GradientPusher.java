@@ -105,13 +105,21 @@ final class GradientPusher {
                 .setReleasedNanos(
                         context.cluster().getClock().convertNanos(context.node().getNanos()))
                 .setBatchBytes(
-                        range.gradients().stream().mapToLong(ByteString::size).sum());
+                        range.parts().stream().mapToLong(ByteString::size).sum());
         range.tick().ifPresent(push::setTick);
+        if (!range.predecessors().isEmpty()) {
+            IntStream.range(0, context.getSchema().partitionCount())
+                    .forEach(partition ->
+                            push.addAfterOffsets(range.predecessors().getOffset(partition)));
+        }
         for (int shard = 0; shard < channels.size(); shard++) {
-            push.setGradients(
-                    range.gradients().isEmpty()
-                            ? ByteString.EMPTY
-                            : range.gradients().get(shard));
+            ByteString part =
+                    range.parts().isEmpty() ? ByteString.EMPTY : range.parts().get(shard);
+            if (range.isOperation()) {
+                push.setOperation(part);
+            } else {
+                push.setGradients(part);
+            }
             channels.get(shard).addPush(push.build());
             previousKeptBytes[shard] = channels.get(shard).getKeptBytes();
         }

@@ -190,6 +190,8 @@ final class PushChannel {
     }
 
     private static long countHeapBytes(Push push) {
-        return PUSH_OVERHEAD_BYTES + push.getGradients().size();
+        return PUSH_OVERHEAD_BYTES
+                + push.getGradients().size()
+                + push.getOperation().size();
     }
 }

@@ -1,0 +1,29 @@
+package dev.tuvalu.dataset.snapshot;
+
+/**
+ * The files of a snapshot directory.
+ *
+ * <pre>
+ * manifest.json  format_version, created_at and row_count
+ * model.conf     the settings that define the model, as a configuration file
+ * shard-N.bin    RowOperation messages, each after its length as a varint, whose ranges cover shard N
+ * dense.bin      one such message, with the dense model
+ * SHA256SUMS     the SHA-256 of each other file, as sha256sum writes it
+ * </pre>
+ *
+ * <p>The checksum file gets its name last, after the others are synced. A directory without it is no snapshot.
+ */
+final class SnapshotFormat {
+    static final int VERSION = 1;
+    static final String MANIFEST_FILE = "manifest.json";
+    static final String CONFIG_FILE = "model.conf";
+    static final String DENSE_FILE = "dense.bin";
+    static final String CHECKSUM_FILE = "SHA256SUMS";
+    static final String CHECKSUM_SEPARATOR = "  ";
+
+    private SnapshotFormat() {}
+
+    static String getShardFile(int shard) {
+        return "shard-%d.bin".formatted(shard);
+    }
+}

@@ -1,0 +1,159 @@
+package dev.tuvalu.dataset.snapshot;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
+import com.google.common.hash.HashingOutputStream;
+import com.google.common.io.MoreFiles;
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tuvalu.api.v1.SnapshotPart;
+import dev.tuvalu.api.v1.SnapshotPartRequest;
+import dev.tuvalu.dataset.Progress;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/** Writes a snapshot in the {@link SnapshotFormat}. Each of its threads holds one part of one shard at a time. */
+public final class SnapshotWriter {
+    private static final int THREAD_COUNT = 8;
+
+    /** Marks the directory of an unfinished snapshot. Its writer locks it. */
+    private static final String PARTIAL_CHECKSUM_FILE = SnapshotFormat.CHECKSUM_FILE + ".partial";
+
+    private interface Content {
+        void writeTo(OutputStream output) throws IOException;
+    }
+
+    private final Path directory;
+    private final Function<SnapshotPartRequest, SnapshotPart> readPart;
+    private final Map<String, HashCode> checksumsByFile = new ConcurrentSkipListMap<>();
+    private final AtomicLong rowCount = new AtomicLong();
+
+    private SnapshotWriter(Path directory, Function<SnapshotPartRequest, SnapshotPart> readPart) {
+        this.directory = directory;
+        this.readPart = readPart;
+    }
+
+    /**
+     * Writes a snapshot that reflects {@code token}, and returns its row count.
+     *
+     * @param directory is absent, empty, or holds an interrupted snapshot
+     * @param readPart makes the blocking call {@code ReadSnapshotPart}, on several threads
+     */
+    public static long writeSnapshot(
+            Path directory, int shardCount, String token, Function<SnapshotPartRequest, SnapshotPart> readPart)
+            throws IOException {
+        Path partialFile = Files.createDirectories(directory).resolve(PARTIAL_CHECKSUM_FILE);
+        if (!Files.exists(partialFile) && !MoreFiles.listFiles(directory).isEmpty()) {
+            throw new IOException(directory + " is not empty; expected a new directory for each snapshot");
+        }
+        try (var channel = FileChannel.open(partialFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            if (channel.tryLock() == null) {
+                throw new IOException("Another process is writing a snapshot to " + directory);
+            }
+            var writer = new SnapshotWriter(directory, readPart);
+            writer.writeModel(
+                    shardCount,
+                    SnapshotPartRequest.newBuilder().setMinToken(token).build());
+            Channels.newOutputStream(channel.truncate(0))
+                    .write(writer.formatChecksums().getBytes(UTF_8));
+            channel.force(true);
+            syncPath(directory);
+            Files.move(partialFile, directory.resolve(SnapshotFormat.CHECKSUM_FILE), StandardCopyOption.ATOMIC_MOVE);
+            syncPath(directory);
+            return writer.rowCount.get();
+        }
+    }
+
+    private void writeModel(int shardCount, SnapshotPartRequest request) throws IOException {
+        try (var progress = new Progress("Writing", 0, "k rows", 1000);
+                ExecutorService threads = Executors.newFixedThreadPool(THREAD_COUNT)) {
+            var writes = new ArrayList<Future<?>>();
+            for (int shard = 0; shard < shardCount; shard++) {
+                SnapshotPartRequest firstRequest =
+                        request.toBuilder().setShard(shard).build();
+                writes.add(threads.submit(() -> {
+                    writeFile(
+                            SnapshotFormat.getShardFile(firstRequest.getShard()),
+                            output -> writeParts(firstRequest, output, progress));
+                    return null;
+                }));
+            }
+            waitForWrites(writes);
+        }
+        SnapshotPart dense =
+                readPart.apply(request.toBuilder().setShard(shardCount).build());
+        writeFile(SnapshotFormat.DENSE_FILE, dense.getOperation()::writeDelimitedTo);
+        writeFile(SnapshotFormat.CONFIG_FILE, dense.getModelConfigBytes()::writeTo);
+        String manifest =
+                """
+                {"format_version": %d, "created_at": "%s", "row_count": %d}
+                """.formatted(SnapshotFormat.VERSION, Instant.now().truncatedTo(ChronoUnit.SECONDS), rowCount.get());
+        writeFile(SnapshotFormat.MANIFEST_FILE, output -> output.write(manifest.getBytes(UTF_8)));
+    }
+
+    private void writeParts(SnapshotPartRequest firstRequest, OutputStream output, Progress progress)
+            throws IOException {
+        var part = SnapshotPart.newBuilder().setNextRequest(firstRequest).build();
+        while (part.hasNextRequest()) {
+            part = readPart.apply(part.getNextRequest());
+            part.getOperation().writeDelimitedTo(output);
+            int partRowCount = part.getOperation().getWrittenRows().getKeys().getIdsCount();
+            rowCount.addAndGet(partRowCount);
+            progress.addCount(partRowCount);
+        }
+    }
+
+    private void writeFile(String name, Content content) throws IOException {
+        try (var output = new HashingOutputStream(
+                Hashing.sha256(), new BufferedOutputStream(Files.newOutputStream(directory.resolve(name)), 1 << 16))) {
+            content.writeTo(output);
+            checksumsByFile.put(name, output.hash());
+        }
+        syncPath(directory.resolve(name));
+    }
+
+    private String formatChecksums() {
+        return checksumsByFile.entrySet().stream()
+                .map(entry -> entry.getValue() + SnapshotFormat.CHECKSUM_SEPARATOR + entry.getKey() + "\n")
+                .collect(Collectors.joining());
+    }
+
+    private static void waitForWrites(List<Future<?>> writes) {
+        try {
+            for (Future<?> write : writes) {
+                Uninterruptibles.getUninterruptibly(write);
+            }
+        } catch (ExecutionException error) {
+            writes.forEach(write -> write.cancel(false));
+            throw new CompletionException(error);
+        }
+    }
+
+    private static void syncPath(Path path) throws IOException {
+        try (var channel = FileChannel.open(path)) {
+            channel.force(true);
+        }
+    }
+}

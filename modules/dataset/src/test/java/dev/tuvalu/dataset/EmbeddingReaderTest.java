@@ -1,0 +1,76 @@
+package dev.tuvalu.dataset;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.typesafe.config.ConfigFactory;
+import dev.tuvalu.api.v1.RowValues;
+import dev.tuvalu.core.data.RowValuesBuilder;
+import dev.tuvalu.core.data.Schema;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class EmbeddingReaderTest {
+    private static final int CLIP_FEATURE = 1;
+
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            a.csv   | id,shard,version,bias,embedding_0,embedding_1;18446744073709551615,3,9,-2.4414062E-4,-8.0,7.999756
+            a.csv   | embedding_1,embedding_0,bias,id;;8,-8,-0.0003,"-1"
+            a.jsonl | {"id":"18446744073709551615","shard":3,"version":9,"bias":-2.4414062E-4,"embedding":[-8.0,7.999756]}
+            a.jsonl | {"embedding":[-8,8],"bias":-0.0002,"id":18446744073709551615};;
+            """)
+    void readsColumnsByNameAndRoundsWeights(String fileName, String lines) throws IOException {
+        var expected = new RowValuesBuilder(3);
+        expected.addRow(CLIP_FEATURE, -1, new short[] {Short.MIN_VALUE, Short.MAX_VALUE, -1}, 0, 0, 0);
+
+        assertThat(readRows(fileName, lines, "")).containsExactly(expected.takeRows());
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            a.csv   | ;                                                  | the header is missing
+            a.csv   | id,bias,embedding_0;1,0,0                          | line 2: embedding_1 is missing
+            a.csv   | id,bias,embedding_0,embedding_1,embedding_2        | line 1: "embedding_2" is unknown
+            a.csv   | id,id,bias,embedding_0,embedding_1;1,2,0,0,0       | id occurs twice
+            a.csv   | id,bias,embedding_0,embedding_1;1,0,0,0;2,0,0      | line 3
+            a.csv   | id,bias,embedding_0,embedding_1;1,0,0,0,0          | line 2
+            a.csv   | id,bias,embedding_0,embedding_1;x,0,0,0            | id: "x" is not an integer
+            a.csv   | id,bias,embedding_0,embedding_1;1,NaN,0,0          | bias: "NaN" is not a number from -8 to 8
+            a.csv   | id,bias,embedding_0,embedding_1;1,0,,0             | embedding_0: "" is not a number
+            a.jsonl | {"id":1,"bias":0,"embedding":[0,8.1]}              | embedding_1: "8.1" is not a number
+            a.jsonl | {"id":1,"bias":0,"embedding":[0,0,0]}              | more elements than model.dimension
+            a.jsonl | {"id":null,"bias":0,"embedding":[0,0]}             | id is missing
+            a.jsonl | {"id":[1],"bias":0,"embedding":[0,0]}              | expected a number or a string
+            a.jsonl | {"id":1,"bias":0,"embedding":[0,0]};{"embedding":[ | line 2
+            a.jsonl | [1]                                                | expected a JSON object
+            """)
+    void namesTheLineAndTheCauseOfAnError(String fileName, String lines, String expectedText) {
+        assertThatThrownBy(() -> readRows(fileName, lines, ""))
+                .isInstanceOf(IOException.class)
+                .hasMessageContainingAll(fileName, expectedText);
+    }
+
+    private List<RowValues> readRows(String fileName, String lines, String settings) throws IOException {
+        Path file = Files.writeString(directory.resolve(fileName), lines.replace(';', '\n'));
+        var schema = Schema.fromConfig(ConfigFactory.parseString("model.dimension = 2\n" + settings)
+                .withFallback(ConfigFactory.defaultReference()));
+        var rows = new ArrayList<RowValues>();
+        EmbeddingReader.readFile(
+                file,
+                EmbeddingWriter.selectFormat(file),
+                schema,
+                CLIP_FEATURE,
+                operation -> rows.add(operation.getWrittenRows()));
+        return rows;
+    }
+}

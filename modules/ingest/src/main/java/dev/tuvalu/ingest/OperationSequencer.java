@@ -1,0 +1,145 @@
+package dev.tuvalu.ingest;
+
+import com.google.protobuf.ByteString;
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.Fingerprint;
+import dev.tuvalu.api.Token;
+import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.api.v1.RowOperation;
+import dev.tuvalu.core.proto.GetBarrierResponse;
+import dev.tuvalu.core.proto.StoredBatch;
+import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.core.runtime.LoopFutures;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/**
+ * Logs row operations, and orders them against the events of all partitions. It waits for no trainer.
+ *
+ * <ol>
+ *   <li>The operation goes to one partition, with a barrier as its {@code after_offsets}. It therefore follows everything
+ *       that was acknowledged before its call.
+ *   <li>A deletion is acknowledged only once every other partition has an <em>ordering marker</em>, whose {@code
+ *       after_offsets} cover the deletion. It therefore precedes every event that is sent afterwards.
+ * </ol>
+ *
+ * <p>An entry waits only for entries that were committed before its append, so the order has no cycle. Its state is
+ * confined to its loop.
+ */
+final class OperationSequencer {
+    /** Each deletion makes every worker end a batch early. With one barrier round per 50 ms, this bounds their rate. */
+    private static final int MAX_ACTIVE_DELETIONS = 8;
+
+    private record QueuedDeletion(StoredBatch batch, long queuedNanos, CompletableFuture<Token> result) {}
+
+    private final EventLoop loop;
+    private final BarrierRounds barriers;
+    private final int partitionCount;
+    private final Duration queueTimeout;
+    private final Function<StoredBatch, CompletableFuture<Long>> appendBatch;
+    private final Deque<QueuedDeletion> queuedDeletions = new ArrayDeque<>();
+    private int activeDeletionCount;
+
+    /** {@code appendBatch} returns an exclusive offset that covers the batch in the partition of its routing hash. */
+    OperationSequencer(
+            EventLoop loop,
+            BarrierRounds barriers,
+            int partitionCount,
+            Duration queueTimeout,
+            Function<StoredBatch, CompletableFuture<Long>> appendBatch) {
+        this.loop = loop;
+        this.barriers = barriers;
+        this.partitionCount = partitionCount;
+        this.queueTimeout = queueTimeout;
+        this.appendBatch = appendBatch;
+    }
+
+    /** Thread-safe. */
+    CompletableFuture<Token> sendOperation(String batchId, RowOperation operation) {
+        StoredBatch batch = encodeOperation(batchId, operation);
+        return LoopFutures.callOnLoop(loop, () -> appendAfterBarrier(batch), Function.identity());
+    }
+
+    /** Thread-safe. */
+    CompletableFuture<Token> sendDeletion(String batchId, RowOperation operation) {
+        StoredBatch batch = encodeOperation(batchId, operation);
+        var result = new CompletableFuture<Token>();
+        loop.execute(() -> {
+            queuedDeletions.add(new QueuedDeletion(batch, loop.getNanos(), result));
+            startDeletions();
+        });
+        return result;
+    }
+
+    private void startDeletions() {
+        while (activeDeletionCount < MAX_ACTIVE_DELETIONS && !queuedDeletions.isEmpty()) {
+            QueuedDeletion deletion = queuedDeletions.remove();
+            CompletableFuture<Token> result = deletion.result();
+            if (loop.getNanos() - deletion.queuedNanos() > queueTimeout.toNanos()) {
+                result.completeExceptionally(
+                        new TuvaluException(
+                                ErrorCode.OVERLOADED,
+                                "The deletion waited for earlier ones for longer than ingest.request_timeout; send more IDs per call"));
+            } else {
+                activeDeletionCount++;
+                loop.onComplete(
+                        appendAfterBarrier(deletion.batch())
+                                .thenCompose(token -> appendMarkers(deletion.batch(), token)),
+                        result::complete,
+                        result::completeExceptionally);
+                loop.onComplete(result, _ -> finishDeletion(), _ -> finishDeletion());
+            }
+        }
+    }
+
+    private void finishDeletion() {
+        activeDeletionCount--;
+        startDeletions();
+    }
+
+    private CompletableFuture<Token> appendAfterBarrier(StoredBatch batch) {
+        return barriers.requestBarrier()
+                .thenApply(GetBarrierResponse::getOffsetsList)
+                .thenCompose(offsets -> appendBatch.apply(
+                        batch.toBuilder().addAllAfterOffsets(offsets).build()))
+                .thenApply(offset -> Token.of((int) batch.getRoutingHashHigh(), offset));
+    }
+
+    private CompletableFuture<Token> appendMarkers(StoredBatch deletion, Token token) {
+        StoredBatch.Builder marker = deletion.toBuilder().clearOperation();
+        IntStream.range(0, partitionCount).forEach(partition -> marker.addAfterOffsets(token.getOffset(partition)));
+        var appends = new ArrayList<CompletableFuture<Long>>();
+        for (int partition = 0; partition < partitionCount; partition++) {
+            if (partition != deletion.getRoutingHashHigh()) {
+                // Each marker has a fingerprint of its own, so a retry adds exactly the missing ones.
+                marker.setRoutingHashHigh(partition).setFingerprintHigh(deletion.getFingerprintHigh() + 1 + partition);
+                appends.add(appendBatch.apply(marker.build()));
+            }
+        }
+        return LoopFutures.collectValues(appends).thenApply(_ -> token).exceptionally(error -> {
+            // OVERLOADED would tell the caller that nothing was saved.
+            throw new TuvaluException(
+                    ErrorCode.UNAVAILABLE,
+                    "The deletion is saved, but not yet ordered before later events: "
+                            + EventLoop.unwrapFailure(error).getMessage(),
+                    error);
+        });
+    }
+
+    /** The routing hash is the number of the partition, which the fingerprint selects. */
+    private StoredBatch encodeOperation(String batchId, RowOperation operation) {
+        ByteString bytes = operation.toByteString();
+        Fingerprint fingerprint = Fingerprint.computeForOperation(batchId, bytes);
+        return StoredBatch.newBuilder()
+                .setRoutingHashHigh(Long.remainderUnsigned(fingerprint.high(), partitionCount))
+                .setFingerprintHigh(fingerprint.high())
+                .setFingerprintLow(fingerprint.low())
+                .setOperation(bytes)
+                .build();
+    }
+}

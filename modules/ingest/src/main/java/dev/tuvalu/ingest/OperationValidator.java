@@ -1,0 +1,109 @@
+package dev.tuvalu.ingest;
+
+import com.typesafe.config.Config;
+import dev.tuvalu.api.ErrorMessages;
+import dev.tuvalu.api.Limits;
+import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.api.v1.DenseModel;
+import dev.tuvalu.api.v1.KeyRange;
+import dev.tuvalu.api.v1.RowKeys;
+import dev.tuvalu.api.v1.RowOperation;
+import dev.tuvalu.api.v1.RowValues;
+import dev.tuvalu.core.data.Schema;
+import dev.tuvalu.model.DenseModels;
+import dev.tuvalu.model.ModelSettings;
+
+/** Refuses each operation that an owner could not apply, because a logged one would block its partition forever. */
+final class OperationValidator {
+    /** Keeps a later event count or a difference of clock values from overflowing. */
+    private static final long MAX_COUNTER_VALUE = 1L << 56;
+
+    private OperationValidator() {}
+
+    static void validateOperation(Schema schema, Config config, RowOperation operation) {
+        int rowBytes = operation.toBuilder().clearDenseModel().build().getSerializedSize();
+        if (rowBytes > Limits.MAX_OPERATION_BYTES) {
+            throw ErrorMessages.createTooLarge(
+                    "operation",
+                    "has %d bytes of rows; the limit is %d".formatted(rowBytes, Limits.MAX_OPERATION_BYTES));
+        }
+        if (operation.getSerializedSize() == 0) {
+            throw ErrorMessages.createInvalidArgument("operation", "is empty");
+        }
+        if (operation.hasReplacedRange()) {
+            validateRange(operation.getReplacedRange());
+        }
+        validateKeys("deleted_keys", schema, operation.getDeletedKeys());
+        validateRows(schema, operation.getWrittenRows());
+        if (operation.hasDenseModel()) {
+            validateDenseModel(schema, ModelSettings.fromConfig(config), operation.getDenseModel());
+        }
+    }
+
+    private static void validateRange(KeyRange range) {
+        if (range.getSegmentCount() < 0 || Integer.bitCount(range.getSegmentCount()) != 1) {
+            throw createError(
+                    "replaced_range.segment_count",
+                    "is %s; expected a power of two below 2^31"
+                            .formatted(Integer.toUnsignedString(range.getSegmentCount())));
+        }
+        validateMaximum(
+                "replaced_range.end_segment", Integer.toUnsignedLong(range.getEndSegment()), range.getSegmentCount());
+        validateMaximum(
+                "replaced_range.first_segment", Integer.toUnsignedLong(range.getFirstSegment()), range.getEndSegment());
+        validateMaximum("replaced_range.min_hash", range.getMinHash(), range.getMaxHash());
+    }
+
+    private static void validateKeys(String fieldName, Schema schema, RowKeys keys) {
+        String featuresName = fieldName + ".features";
+        validateSize(featuresName, keys.getFeatures().size(), keys.getIdsCount());
+        for (int index = 0; index < keys.getIdsCount(); index++) {
+            validateMaximum(
+                    featuresName, Byte.toUnsignedInt(keys.getFeatures().byteAt(index)), schema.getFeatureCount() - 1);
+        }
+    }
+
+    private static void validateRows(Schema schema, RowValues rows) {
+        validateKeys("written_rows.keys", schema, rows.getKeys());
+        int rowCount = rows.getKeys().getIdsCount();
+        validateSize(
+                "written_rows.weights",
+                rows.getWeights().size(),
+                (long) rowCount * (schema.getTableDimension() + 1) * Short.BYTES);
+        validateSize("written_rows.optimizer_states", rows.getOptimizerStatesCount(), rowCount);
+        validateSize("written_rows.event_counts", rows.getEventCountsCount(), rowCount);
+        validateSize("written_rows.idle_millis", rows.getIdleMillisCount(), rowCount);
+        for (int index = 0; index < rowCount; index++) {
+            validateMaximum("written_rows.event_counts", rows.getEventCounts(index), MAX_COUNTER_VALUE);
+            validateMaximum("written_rows.idle_millis", rows.getIdleMillis(index), MAX_COUNTER_VALUE);
+        }
+    }
+
+    private static void validateDenseModel(Schema schema, ModelSettings settings, DenseModel model) {
+        validateMaximum("dense_model.event_count", model.getEventCount(), MAX_COUNTER_VALUE);
+        try {
+            DenseModels.validateModel(schema, settings, model);
+        } catch (IllegalArgumentException error) {
+            throw createError("dense_model", String.valueOf(error.getMessage()));
+        }
+    }
+
+    private static void validateSize(String fieldName, int size, long expectedSize) {
+        if (size != expectedSize) {
+            throw createError(fieldName, "has the length %d; expected %d".formatted(size, expectedSize));
+        }
+    }
+
+    private static void validateMaximum(String fieldName, long unsignedValue, long unsignedMaximum) {
+        if (Long.compareUnsigned(unsignedValue, unsignedMaximum) > 0) {
+            throw createError(
+                    fieldName,
+                    "is %s; expected 0 to %s"
+                            .formatted(Long.toUnsignedString(unsignedValue), Long.toUnsignedString(unsignedMaximum)));
+        }
+    }
+
+    private static TuvaluException createError(String fieldName, String problem) {
+        return ErrorMessages.createInvalidArgument("operation." + fieldName, problem);
+    }
+}

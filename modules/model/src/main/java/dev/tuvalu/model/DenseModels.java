@@ -1,0 +1,98 @@
+package dev.tuvalu.model;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.tuvalu.api.v1.DenseModel;
+import dev.tuvalu.core.data.Schema;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+
+/** Validates and converts the dense model of a row operation. It does not need the vector module. */
+public final class DenseModels {
+    private DenseModels() {}
+
+    /** Throws {@link IllegalArgumentException} unless a cluster of {@code schema} can score with and train the model. */
+    public static void validateModel(Schema schema, ModelSettings settings, DenseModel model) {
+        var _ = DenseNetwork.decode(schema, settings, model.getNetwork());
+        for (float evidence : DenseOptimizer.decodeState(new ModelShape(schema, settings), model.getOptimizerState())) {
+            checkArgument(
+                    evidence >= 0 && Float.isFinite(evidence),
+                    "A value of the dense optimizer state is %s; expected a finite value of at least 0",
+                    evidence);
+        }
+    }
+
+    /**
+     * Converts a model for a schema that has all features of {@code source}, in any order, and otherwise the same shape.
+     * A further feature gets hidden weights of 0 and its initial scales. Scores stay equal while its rows are absent.
+     */
+    public static DenseModel convertModel(
+            DenseModel model,
+            Schema source,
+            ModelSettings sourceSettings,
+            Schema target,
+            ModelSettings targetSettings) {
+        var sourceShape = new ModelShape(source, sourceSettings);
+        var shape = new ModelShape(target, targetSettings);
+        int[] positions = mapPositions(source, target);
+        float[] sourceParameters =
+                DenseNetwork.decode(source, sourceSettings, model.getNetwork()).getParameters();
+        float[] parameters = DenseNetwork.createInitial(target, targetSettings)
+                .getParameters()
+                .clone();
+        Arrays.fill(parameters, 0, shape.getHiddenBiasOffset(), 0);
+        int length = shape.getPaddedDimension() * shape.hiddenUnitCount();
+        for (int position = 0; position < positions.length; position++) {
+            System.arraycopy(sourceParameters, position * length, parameters, positions[position] * length, length);
+        }
+        System.arraycopy(
+                sourceParameters,
+                sourceShape.getHiddenBiasOffset(),
+                parameters,
+                shape.getHiddenBiasOffset(),
+                shape.getBiasScaleOffset(0) - shape.getHiddenBiasOffset());
+
+        float[] sourceEvidence = DenseOptimizer.decodeState(sourceShape, model.getOptimizerState());
+        var evidence = new float[shape.getGroupCount()];
+        System.arraycopy(sourceEvidence, 0, evidence, 0, shape.getScalarGroup(shape.getBiasScaleOffset(0)));
+        int sourceScale = sourceShape.getBiasScaleOffset(0);
+        for (int scale : mapScales(shape, positions)) {
+            parameters[scale] = sourceParameters[sourceScale];
+            evidence[shape.getScalarGroup(scale)] = sourceEvidence[sourceShape.getScalarGroup(sourceScale++)];
+        }
+        return model.toBuilder()
+                .setNetwork(new DenseNetwork(shape, parameters).encode())
+                .setOptimizerState(DenseOptimizer.encodeState(evidence))
+                .build();
+    }
+
+    /** Returns the target's position for each position of the source. */
+    private static int[] mapPositions(Schema source, Schema target) {
+        var sourceOrder = new InputOrder(source);
+        var targetOrder = new InputOrder(target);
+        return IntStream.range(0, source.getFeatureCount())
+                .map(position -> target.findFeature(
+                        source.getFeature(sourceOrder.getFeature(position)).name()))
+                .map(targetOrder::getPosition)
+                .toArray();
+    }
+
+    /** Returns the target's parameter index for each scale of the source. */
+    private static int[] mapScales(ModelShape shape, int[] positions) {
+        IntStream.Builder scales = IntStream.builder();
+        for (int objective = 0; objective < shape.objectiveCount(); objective++) {
+            for (int position : positions) {
+                scales.add(shape.getBiasScaleOffset(objective) + position);
+            }
+            for (int later = 0; later < positions.length; later++) {
+                for (int earlier = 0; earlier < later; earlier++) {
+                    scales.add(shape.getPairScaleOffset(objective, Math.max(positions[earlier], positions[later]))
+                            + Math.min(positions[earlier], positions[later]));
+                }
+            }
+            IntStream.range(shape.getDimensionScaleOffset(objective), shape.getBiasScaleOffset(objective + 1))
+                    .forEach(scales);
+        }
+        return scales.build().toArray();
+    }
+}

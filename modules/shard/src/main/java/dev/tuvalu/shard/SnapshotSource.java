@@ -1,0 +1,134 @@
+package dev.tuvalu.shard;
+
+import com.typesafe.config.Config;
+import com.typesafe.config.ConfigRenderOptions;
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.ErrorMessages;
+import dev.tuvalu.api.Token;
+import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.api.v1.DenseModel;
+import dev.tuvalu.api.v1.KeyRange;
+import dev.tuvalu.api.v1.RowOperation;
+import dev.tuvalu.api.v1.SnapshotPart;
+import dev.tuvalu.api.v1.SnapshotPartRequest;
+import dev.tuvalu.core.data.KeyBatch;
+import dev.tuvalu.core.data.KeyRanges;
+import dev.tuvalu.core.data.RowOperations;
+import dev.tuvalu.core.runtime.NodeContext;
+import dev.tuvalu.table.RangeReader;
+import dev.tuvalu.table.ShardTable;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/**
+ * Serves a trainer's copy of a shard as the row operations that restore it. Each part is read between two steps, and has
+ * about a megabyte, so training does not pause.
+ */
+public final class SnapshotSource {
+    private static final Duration TOKEN_TIMEOUT = Duration.ofSeconds(1);
+
+    /** The settings that give stored rows their meaning, and those that create a cluster of the same layout. */
+    private static final List<String> MODEL_CONFIG_PATHS = List.of(
+            "model",
+            "features",
+            "feature_defaults",
+            "actions",
+            "cluster.shards",
+            "cluster.partitions",
+            "table.segments");
+
+    private SnapshotSource() {}
+
+    public static CompletableFuture<SnapshotPart> readPart(
+            NodeContext context, ShardStore store, SnapshotPartRequest request) {
+        Token token = Token.parse(request.getMinToken(), "min_token");
+        Predicate<ShardSnapshot> reflectsToken = snapshot -> token.isCoveredBy(snapshot.watermarks());
+        return store.runOnCopy(
+                request.getShard(),
+                (copy, result) -> copy.getLoop()
+                        .onComplete(
+                                copy.awaitSnapshot(reflectsToken, TOKEN_TIMEOUT),
+                                _ -> {
+                                    try {
+                                        // The copy may have been discarded since it reflected the token.
+                                        ShardSnapshot snapshot = copy.getSnapshot();
+                                        if (snapshot == null || !reflectsToken.test(snapshot)) {
+                                            throw new TuvaluException(
+                                                    ErrorCode.UNAVAILABLE,
+                                                    "The copy of shard %d on %s does not reflect min_token yet"
+                                                            .formatted(copy.getShard(), context.name()));
+                                        }
+                                        result.complete(buildPart(context, copy, request));
+                                    } catch (TuvaluException error) {
+                                        result.completeExceptionally(error);
+                                    }
+                                },
+                                result::completeExceptionally));
+    }
+
+    private static SnapshotPart buildPart(NodeContext context, ShardCopy copy, SnapshotPartRequest request) {
+        return switch (copy.getState()) {
+            case DenseState dense -> buildDensePart(context.config(), dense);
+            case SparseState sparse ->
+                buildSparsePart(
+                        sparse.table(),
+                        context.schema().shardCount(),
+                        copy.getLastStep().getClockMillis(),
+                        request);
+        };
+    }
+
+    private static SnapshotPart buildSparsePart(
+            ShardTable table, int shardCount, long clockMillis, SnapshotPartRequest request) {
+        int segmentCount = table.getLayout().segmentCount();
+        if (request.getFirstSegment() >= segmentCount) {
+            throw ErrorMessages.createInvalidArgument(
+                    "first_segment", "%d is not below %d".formatted(request.getFirstSegment(), segmentCount));
+        }
+        boolean continuesSegment = request.getMinHash() != 0;
+        if (continuesSegment && KeyBatch.selectShard(request.getMinHash(), shardCount) != request.getShard()) {
+            throw ErrorMessages.createInvalidArgument("min_hash", "is not in shard " + request.getShard());
+        }
+        KeyRange remainder = KeyRange.newBuilder()
+                .setMinHash(
+                        continuesSegment
+                                ? request.getMinHash()
+                                : KeyRanges.computeMinHash(request.getShard(), shardCount))
+                .setMaxHash(KeyRanges.computeMaxHash(request.getShard(), shardCount))
+                .setSegmentCount(segmentCount)
+                .setFirstSegment(request.getFirstSegment())
+                .setEndSegment(continuesSegment ? request.getFirstSegment() + 1 : segmentCount)
+                .build();
+        KeyRange range = RangeReader.selectPrefix(
+                table,
+                remainder,
+                RowOperations.computeTargetRowCount(table.getLayout().dimension() + 1));
+        var part = SnapshotPart.newBuilder().setOperation(RangeReader.readRange(table, range, clockMillis));
+        if (range.getMaxHash() != remainder.getMaxHash()) {
+            part.setNextRequest(request.toBuilder().setMinHash(range.getMaxHash() + 1));
+        } else if (range.getEndSegment() < segmentCount) {
+            part.setNextRequest(
+                    request.toBuilder().setFirstSegment(range.getEndSegment()).clearMinHash());
+        }
+        return part.build();
+    }
+
+    private static SnapshotPart buildDensePart(Config config, DenseState state) {
+        var model = DenseModel.newBuilder()
+                .setNetwork(state.getEncodedNetwork())
+                .setOptimizerState(state.getTrainingState().getOptimizerState())
+                .setEventCount(state.getTrainingState().getEventCount());
+        Config modelConfig = MODEL_CONFIG_PATHS.stream()
+                .map(config::withOnlyPath)
+                .reduce(Config::withFallback)
+                .orElseThrow();
+        return SnapshotPart.newBuilder()
+                .setOperation(RowOperation.newBuilder().setDenseModel(model))
+                .setModelConfig(modelConfig
+                        .root()
+                        .render(ConfigRenderOptions.concise().setFormatted(true).setJson(false)))
+                .build();
+    }
+}

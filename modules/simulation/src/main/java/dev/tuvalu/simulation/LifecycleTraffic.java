@@ -1,0 +1,101 @@
+package dev.tuvalu.simulation;
+
+import dev.tuvalu.api.Token;
+import dev.tuvalu.api.v1.RowOperation;
+import dev.tuvalu.api.v1.RowsRequest;
+import dev.tuvalu.api.v1.SnapshotPart;
+import dev.tuvalu.api.v1.SnapshotPartRequest;
+import dev.tuvalu.core.proto.Role;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/** The calls of a model's owner: deletions, snapshots, and restores that are sometimes interrupted. */
+public final class LifecycleTraffic {
+    private static final Duration RETRY_INTERVAL = Duration.ofMillis(30);
+    private static final int OPERATIONS_PER_ROUND = 8;
+
+    private final SimulatedCluster cluster;
+    private final Traffic traffic;
+    private final RandomGenerator random;
+    private CompletableFuture<List<RowOperation>> latestSnapshot = CompletableFuture.completedFuture(List.of());
+    private List<RowOperation> unsentOperations = List.of();
+    private CompletableFuture<?> round = CompletableFuture.completedFuture(true);
+
+    public LifecycleTraffic(SimulatedCluster cluster, Traffic traffic) {
+        this.cluster = cluster;
+        this.traffic = traffic;
+        this.random = cluster.getSimulator().getRandom();
+    }
+
+    /** Starts about three deletions per second, and one snapshot and restore after another, until the traffic stops. */
+    public void start() {
+        traffic.repeatAction(Duration.ofMillis(300), () -> {
+            RowsRequest.Builder rows = traffic.getRequests().drawRowsRequest();
+            var _ = traffic.deleteRows(rows.getFeature(), rows.getIdsList());
+        });
+        traffic.repeatAction(Duration.ofSeconds(3), () -> {
+            if (latestSnapshot.isDone()) {
+                unsentOperations = latestSnapshot.resultNow();
+                latestSnapshot = takeSnapshot();
+            }
+        });
+        traffic.repeatAction(Duration.ofMillis(100), () -> {
+            if (round.isDone()) {
+                int count = Math.min(random.nextInt(1, OPERATIONS_PER_ROUND + 1), unsentOperations.size());
+                round = sendOperations(unsentOperations.subList(0, count));
+                unsentOperations = List.copyOf(unsentOperations.subList(count, unsentOperations.size()));
+            }
+        });
+    }
+
+    /** Returns the operations of a snapshot that reflects every acknowledged batch, with the dense model last. */
+    public CompletableFuture<List<RowOperation>> takeSnapshot() {
+        var request = SnapshotPartRequest.newBuilder()
+                .setMinToken(cluster.getHistory()
+                        .getEvents()
+                        .getAcknowledgedBefore(Long.MAX_VALUE)
+                        .encode());
+        CompletableFuture<List<RowOperation>> snapshot = CompletableFuture.completedFuture(List.of());
+        for (int shard = 0; shard <= cluster.getHistory().getSchema().getDenseShard(); shard++) {
+            snapshot = snapshot.thenCombine(
+                    readParts(request.setShard(shard).build(), new ArrayList<>()),
+                    (earlier, added) ->
+                            Stream.concat(earlier.stream(), added.stream()).toList());
+        }
+        return snapshot;
+    }
+
+    /** Sends the operations at the same time, and returns a token that covers all of them. */
+    public CompletableFuture<Token> sendOperations(List<RowOperation> operations) {
+        CompletableFuture<Token> token = CompletableFuture.completedFuture(Token.EMPTY);
+        for (RowOperation operation : operations) {
+            token = token.thenCombine(traffic.sendOperation(operation), Token::merge);
+        }
+        return token;
+    }
+
+    private CompletableFuture<List<RowOperation>> readParts(
+            SnapshotPartRequest request, List<RowOperation> operations) {
+        var response = new CompletableFuture<SnapshotPart>();
+        readUntilSuccess(request, response);
+        return response.thenCompose(part -> {
+            operations.add(part.getOperation());
+            return part.hasNextRequest()
+                    ? readParts(part.getNextRequest(), operations)
+                    : CompletableFuture.completedFuture(operations);
+        });
+    }
+
+    private void readUntilSuccess(SnapshotPartRequest request, CompletableFuture<SnapshotPart> response) {
+        if (!response.isDone()) {
+            var _ = cluster.getClient()
+                    .readSnapshotPart(cluster.drawNode(Role.TRAINER), request)
+                    .thenAccept(response::complete);
+            cluster.getSimulator().schedule(RETRY_INTERVAL, () -> readUntilSuccess(request, response));
+        }
+    }
+}

@@ -1,0 +1,58 @@
+package dev.tuvalu.trainer.owner;
+
+import dev.tuvalu.trainer.proto.Push;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Releases accepted pushes in their order of arrival, except that a push waits until the shard's watermarks reach its
+ * {@code after_offsets}, and the later pushes of its partition wait behind it. Not thread-safe.
+ */
+final class PushQueue {
+    record QueuedPush(int partition, Push push) {}
+
+    private final Deque<QueuedPush> arrived = new ArrayDeque<>();
+
+    /** Has no empty queue, and so is itself empty while only events are trained. */
+    private final Map<Integer, Deque<QueuedPush>> waitingByPartition = new LinkedHashMap<>();
+
+    void addPush(int partition, Push push) {
+        arrived.add(new QueuedPush(partition, push));
+    }
+
+    /** Removes the next push that may follow {@code watermarks}; returns null if there is none. */
+    @Nullable
+    QueuedPush pollPush(long[] watermarks) {
+        for (var iterator = waitingByPartition.values().iterator(); iterator.hasNext(); ) {
+            Deque<QueuedPush> waiting = iterator.next();
+            if (isReady(waiting.element().push(), watermarks)) {
+                QueuedPush queued = waiting.remove();
+                if (waiting.isEmpty()) {
+                    iterator.remove();
+                }
+                return queued;
+            }
+        }
+        for (QueuedPush queued = arrived.poll(); queued != null; queued = arrived.poll()) {
+            if (!waitingByPartition.containsKey(queued.partition()) && isReady(queued.push(), watermarks)) {
+                return queued;
+            }
+            waitingByPartition
+                    .computeIfAbsent(queued.partition(), _ -> new ArrayDeque<>())
+                    .add(queued);
+        }
+        return null;
+    }
+
+    private static boolean isReady(Push push, long[] watermarks) {
+        for (int partition = 0; partition < push.getAfterOffsetsCount(); partition++) {
+            if (watermarks[partition] < push.getAfterOffsets(partition)) {
+                return false;
+            }
+        }
+        return true;
+    }
+}
