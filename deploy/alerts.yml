@@ -168,7 +168,9 @@ groups:
           runbook: Overload and backlog
       - alert: TuvaluModelAucLow
         # An idle trainer keeps its last value, and one without events reports NaN.
-        expr: avg by (job) (tuvalu_model_auc >= 0 and rate(tuvalu_worker_events_total[5m]) > 0) < 0.55
+        expr: >-
+          avg by (job, objective) (tuvalu_model_auc >= 0 and ignoring (objective)
+          rate(tuvalu_worker_events_total[5m]) > 0) < 0.55
         for: 10m
         labels: { severity: critical }
         annotations:
@@ -177,7 +179,8 @@ groups:
       - alert: TuvaluModelMiscalibrated
         expr: |
           max by (job) (
-            abs(tuvalu_model_mean_prediction - tuvalu_model_positive_ratio) and rate(tuvalu_worker_events_total[5m]) > 0
+            abs(tuvalu_model_mean_prediction - tuvalu_model_positive_ratio)
+            and ignoring (objective) rate(tuvalu_worker_events_total[5m]) > 0
           ) > 0.05
         for: 10m
         labels: { severity: warning }

@@ -6,7 +6,8 @@ import { formatOptional } from "./format.js";
 /**
  * @typedef {{label: string, color: string, getValue: (overview: Overview) => number | undefined, isLimit?: boolean}} Series a limit
  * is dashed, does not extend the axis, and is omitted while it has no value
- * @typedef {{id: string, title: string, subtitle: string, formatValue: Formatter, isStacked?: boolean, absentLabel?: string, series: Series[]}} ChartSpec
+ * @typedef {{id: string, title: string, subtitle: string, formatValue: Formatter, isStacked?: boolean, absentLabel?: string, series: Series[], listSeries?: (overview: Overview) => Series[]}} ChartSpec
+ *   `series` is replaced by any result of `listSeries` that is not empty
  * @typedef {{timeMillis: number, values: (number | undefined)[]}} Point one value per series; undefined is a gap
  * @typedef {{getX: (timeMillis: number) => number, getY: (value: number) => number}} Scale
  */
@@ -42,6 +43,10 @@ export class Chart {
    * @param {Overview | undefined} overview undefined leaves a gap
    */
   addPoint(timeMillis, overview) {
+    const listedSeries = overview && this.#spec.listSeries?.(overview);
+    if (listedSeries?.length) {
+      this.#spec = { ...this.#spec, series: listedSeries };
+    }
     const values = this.#spec.series.map((series) => overview && series.getValue(overview));
     this.#points = this.#points.filter((point) => timeMillis - point.timeMillis <= MAX_WINDOW_SECONDS * 1000);
     this.#points.push({ timeMillis, values: this.#spec.isStacked ? stackValues(values) : values });

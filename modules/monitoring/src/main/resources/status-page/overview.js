@@ -10,6 +10,7 @@
  * @property {Partial<Record<string, Latency>>} latencies
  * @property {number} [auc]
  * @property {number} [log_loss]
+ * @property {{name: string, auc?: number, log_loss?: number}[]} objectives
  *
  * @typedef {object} Overview
  * @property {string} collector

@@ -10,6 +10,7 @@ const GREEN = "#2fa37a";
 const RED = "#d6454f";
 const BROWN = "#a67c5b";
 const GRAY = "#8f99a8";
+const OBJECTIVE_COLORS = [GREEN, ORANGE, BLUE, RED, "#9a72d6", BROWN, "#f0c83c"];
 
 /** The freshness stages in the order that an event passes them, with their colors. */
 export const STAGE_COLORS = {
@@ -121,6 +122,7 @@ export const OTHER_CHARTS = [
     subtitle: "predict-then-learn; 0.5 is chance",
     formatValue: formatNumber,
     series: [createSeries("recent events", GREEN, ({ activity }) => activity.auc)],
+    listSeries: (overview) => listObjectiveSeries(overview, "auc"),
   },
   {
     id: "log-loss",
@@ -128,8 +130,19 @@ export const OTHER_CHARTS = [
     subtitle: "predict-then-learn",
     formatValue: formatNumber,
     series: [createSeries("recent events", ORANGE, ({ activity }) => activity.log_loss)],
+    listSeries: (overview) => listObjectiveSeries(overview, "log_loss"),
   },
 ];
+
+/**
+ * @param {Overview} overview
+ * @param {"auc" | "log_loss"} measure
+ */
+function listObjectiveSeries(overview, measure) {
+  return overview.activity.objectives.map(({ name }, index) =>
+    createSeries(name, OBJECTIVE_COLORS[index] ?? GRAY, ({ activity }) => activity.objectives[index]?.[measure]),
+  );
+}
 
 /**
  * @param {string} label

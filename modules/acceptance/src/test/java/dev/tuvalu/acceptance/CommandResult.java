@@ -13,10 +13,12 @@ import java.util.stream.Collectors;
 
 /** The outcome of a finished process. */
 public record CommandResult(int exitStatus, String output, String errorOutput) {
+    static final Path LAUNCHER = Path.of(System.getProperty("tuvalu.home"), "bin", "tuvalu");
+
     /** Prepares the distribution's {@code bin/tuvalu} with the string forms of {@code arguments}. */
     public static ProcessBuilder prepareTuvalu(Object... arguments) {
         List<String> command = new ArrayList<>();
-        command.add(Path.of(System.getProperty("tuvalu.home"), "bin", "tuvalu").toString());
+        command.add(LAUNCHER.toString());
         Arrays.stream(arguments).map(String::valueOf).forEach(command::add);
         return new ProcessBuilder(command);
     }

@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.api.v1.Column;
+import dev.tuvalu.api.v1.LabelColumn;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -21,30 +23,41 @@ import java.util.List;
  *
  * <pre>
  * tag 1  batch_id
- * tag 2  one per column, by ascending feature name: int32 name length, name, int64 IDs
+ * tag 2  one per column that has IDs, by ascending feature name: int32 name length, name, int64 IDs
  * tag 3  one per action name that an event uses, ascending: the name
  * tag 4  for each event: uint8 index into the sections of tag 3
+ * tag 8  one per column of tag 2 with an ID count other than 1: int32 name length, name, int32 counts
+ * tag 9  one per objective that has a label, by ascending name: int32 name length, name, uint8 values
+ * tag 10 if a weight is not 1: float32 weights
  * tag 64 only in a row operation, which has no other section but tag 1: the serialized RowOperation
  * </pre>
  *
  * Fingerprints are stored, so that of an existing batch must never change. A new field of the request gets a new tag,
  * and has no section in a batch that does not use it.
  */
+@SuppressWarnings("ByteBufferBackingArray") // Every buffer is allocated at its exact size.
 public record Fingerprint(long high, long low) {
     private static final byte BATCH_ID_TAG = 1;
     private static final byte COLUMN_TAG = 2;
     private static final byte ACTION_NAME_TAG = 3;
     private static final byte ACTIONS_TAG = 4;
+    private static final byte ID_COUNTS_TAG = 8;
+    private static final byte LABELS_TAG = 9;
+    private static final byte WEIGHTS_TAG = 10;
     private static final byte OPERATION_TAG = 64;
 
-    /** Hashes a batch whose actions are valid indexes into action_names. */
+    /** Hashes a batch whose actions are valid indexes into action_names. A string ID counts as its hash. */
     public static Fingerprint compute(SendEventsRequest request) {
         Hasher hasher = Hashing.sha256().newHasher();
         hashSection(hasher, BATCH_ID_TAG, request.getBatchId().getBytes(UTF_8));
-        request.getColumnsList().stream()
-                .sorted(Comparator.comparing(Column::getFeature))
-                .forEachOrdered(column -> hashSection(hasher, COLUMN_TAG, encodeColumn(column)));
+        List<Column> columns = sortColumns(request);
+        columns.forEach(column -> hashSection(hasher, COLUMN_TAG, encodeColumn(column)));
         hashActions(hasher, request);
+        columns.forEach(column -> hashIdCounts(hasher, column));
+        request.getLabelsList().stream()
+                .sorted(Comparator.comparing(LabelColumn::getObjective))
+                .forEachOrdered(labels -> hashLabels(hasher, labels));
+        hashWeights(hasher, request.getWeightsList());
         return finishHash(hasher);
     }
 
@@ -61,12 +74,52 @@ public record Fingerprint(long high, long low) {
         return new Fingerprint(hash.getLong(Long.BYTES), hash.getLong(0));
     }
 
-    private static byte[] encodeColumn(Column column) {
-        byte[] name = column.getFeature().getBytes(UTF_8);
-        ByteBuffer section = ByteBuffer.allocate(Integer.BYTES + name.length + column.getIdsCount() * Long.BYTES)
+    /** Returns the columns that have IDs, by ascending feature name and without string_ids. */
+    static List<Column> sortColumns(SendEventsRequest request) {
+        return request.getColumnsList().stream()
+                .map(StringIds::hashColumn)
+                .filter(column -> column.getIdsCount() > 0)
+                .sorted(Comparator.comparing(Column::getFeature))
+                .toList();
+    }
+
+    private static void hashIdCounts(Hasher hasher, Column column) {
+        if (column.getIdCountsCount() > 0 && column.getIdCountsList().stream().anyMatch(count -> count != 1)) {
+            ByteBuffer section = startNamedSection(column.getFeature(), column.getIdCountsCount() * Integer.BYTES);
+            column.getIdCountsList().forEach(section::putInt);
+            hashSection(hasher, ID_COUNTS_TAG, section.array());
+        }
+    }
+
+    private static void hashLabels(Hasher hasher, LabelColumn labels) {
+        byte[] values = labels.getValues().toByteArray();
+        if (Bytes.contains(values, (byte) 0) || Bytes.contains(values, (byte) 1)) {
+            hashSection(
+                    hasher,
+                    LABELS_TAG,
+                    startNamedSection(labels.getObjective(), values.length)
+                            .put(values)
+                            .array());
+        }
+    }
+
+    private static void hashWeights(Hasher hasher, List<Float> weights) {
+        if (weights.stream().anyMatch(weight -> weight != 1)) {
+            hasher.putByte(WEIGHTS_TAG).putInt(weights.size() * Float.BYTES);
+            weights.forEach(hasher::putFloat);
+        }
+    }
+
+    private static ByteBuffer startNamedSection(String name, int valueBytes) {
+        byte[] bytes = name.getBytes(UTF_8);
+        return ByteBuffer.allocate(Integer.BYTES + bytes.length + valueBytes)
                 .order(ByteOrder.LITTLE_ENDIAN)
-                .putInt(name.length)
-                .put(name);
+                .putInt(bytes.length)
+                .put(bytes);
+    }
+
+    private static byte[] encodeColumn(Column column) {
+        ByteBuffer section = startNamedSection(column.getFeature(), column.getIdsCount() * Long.BYTES);
         for (int index = 0; index < column.getIdsCount(); index++) {
             section.putLong(column.getIds(index));
         }

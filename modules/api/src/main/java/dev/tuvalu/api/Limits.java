@@ -15,6 +15,7 @@ public final class Limits {
 
     public static final int MAX_STRING_ID_BYTES = 256;
     public static final int MAX_WEIGHT = 1_000_000;
+    public static final String WEIGHT_RANGE = "a number above 0 and at most " + MAX_WEIGHT;
 
     /** Applies to an HTTP body and to a gRPC message. */
     public static final int MAX_REQUEST_BYTES = 32 << 20;
@@ -31,4 +32,8 @@ public final class Limits {
     public static final int MAX_BATCHED_REQUESTS = 64;
 
     private Limits() {}
+
+    public static boolean isValidWeight(float weight) {
+        return weight > 0 && weight <= MAX_WEIGHT;
+    }
 }

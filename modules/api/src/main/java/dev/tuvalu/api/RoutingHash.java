@@ -10,7 +10,7 @@ import dev.tuvalu.api.v1.Column;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.Comparator;
+import java.util.List;
 
 /**
  * The hash of a batch that selects its partition, so that a retry meets its original. Collisions are easy to construct,
@@ -26,7 +26,8 @@ import java.util.Comparator;
  * for each event: int64, the first 8 bytes of the same hash function over the UTF-8 bytes of its action name
  * </pre>
  *
- * {@code low} is the first 8 bytes of the result and {@code high} the last 8, both little-endian.
+ * {@code low} is the first 8 bytes of the result and {@code high} the last 8, both little-endian. A column without IDs
+ * counts as absent, and a string ID as its hash.
  */
 public record RoutingHash(long high, long low) {
     private static final HashFunction HASH_FUNCTION = Hashing.murmur3_128();
@@ -35,10 +36,9 @@ public record RoutingHash(long high, long low) {
     public static RoutingHash compute(SendEventsRequest request) {
         Hasher hasher = HASH_FUNCTION.newHasher();
         hashString(hasher, request.getBatchId());
-        hasher.putInt(request.getColumnsCount());
-        request.getColumnsList().stream()
-                .sorted(Comparator.comparing(Column::getFeature))
-                .forEachOrdered(column -> hashColumn(hasher, column));
+        List<Column> columns = Fingerprint.sortColumns(request);
+        hasher.putInt(columns.size());
+        columns.forEach(column -> hashColumn(hasher, column));
         hashActions(hasher, request);
         ByteBuffer hash = ByteBuffer.wrap(hasher.hash().asBytes()).order(ByteOrder.LITTLE_ENDIAN);
         return new RoutingHash(hash.getLong(Long.BYTES), hash.getLong(0));

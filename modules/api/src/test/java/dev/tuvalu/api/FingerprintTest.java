@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.tuvalu.api.v1.Column;
+import dev.tuvalu.api.v1.LabelColumn;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import java.util.List;
 import java.util.stream.Stream;
@@ -51,6 +52,66 @@ class FingerprintTest {
                                 createBatch().setActions(ByteString.copyFrom(new byte[] {1, 0})))
                         .map(batch -> Fingerprint.compute(batch.build())))
                 .doesNotHaveDuplicates();
+    }
+
+    /** The expected values come from a separate implementation too. */
+    @Test
+    void matchesTheStoredDefinitionOfStringsListsLabelsAndWeights() {
+        assertThat(StringIds.hashId("zoë")).isEqualTo(0xa57f848686b85227L);
+        assertThat(Fingerprint.compute(createLabeledBatch().build()))
+                .isEqualTo(new Fingerprint(0xe29097719ab8c457L, 0xc44e26231e98bdbdL));
+    }
+
+    @Test
+    void distinguishesListBoundariesLabelsAndWeights() {
+        SendEventsRequest.Builder otherBoundaries = createLabeledBatch();
+        otherBoundaries.getColumnsBuilder(0).setIdCounts(0, 1).setIdCounts(1, 0);
+
+        assertThat(Stream.of(
+                                createLabeledBatch(),
+                                otherBoundaries,
+                                createLabeledBatch().clearWeights(),
+                                createLabeledBatch().setLabels(0, createLabels("like", 0, 1)),
+                                createLabeledBatch().setLabels(0, createLabels("finish", 1, 0)))
+                        .map(batch -> Fingerprint.compute(batch.build())))
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void ignoresExplicitDefaults() {
+        SendEventsRequest explicit = createBatch()
+                .setColumns(0, USERS.toBuilder().addIdCounts(1).addIdCounts(1))
+                .addColumns(
+                        Column.newBuilder().setFeature("tags").addIdCounts(0).addIdCounts(0))
+                .addLabels(createLabels("like", 2, 2))
+                .addWeights(1)
+                .addWeights(1)
+                .build();
+
+        assertThat(Fingerprint.compute(explicit))
+                .isEqualTo(Fingerprint.compute(createBatch().build()));
+        assertThat(RoutingHash.compute(explicit))
+                .isEqualTo(RoutingHash.compute(createBatch().build()));
+    }
+
+    private static SendEventsRequest.Builder createLabeledBatch() {
+        return SendEventsRequest.newBuilder()
+                .setBatchId("7f3c")
+                .addColumns(Column.newBuilder()
+                        .setFeature("tags")
+                        .addStringIds("zoë")
+                        .addIdCounts(0)
+                        .addIdCounts(1))
+                .addLabels(createLabels("like", 1, 0))
+                .addWeights(1)
+                .addWeights(2.5f);
+    }
+
+    private static LabelColumn createLabels(String objective, int first, int second) {
+        return LabelColumn.newBuilder()
+                .setObjective(objective)
+                .setValues(ByteString.copyFrom(new byte[] {(byte) first, (byte) second}))
+                .build();
     }
 
     private static SendEventsRequest.Builder createBatch() {

@@ -55,19 +55,20 @@ final class EvaluateCommand extends Subcommand {
         checkArgument(eventRate == null || eventRate > 0, "--event-rate is %s; expected a positive number", eventRate);
         Config config = MemoryLimit.resolveMemoryLimit(configOptions.loadConfig());
         Schema schema = Schema.fromConfig(config);
-        var eventSchema = new EventSchema(
-                schema.features().stream().map(Schema.Feature::name).toList(), schema.actionLabels());
+        EventSchema eventSchema =
+                EventSchema.fromTopology(schema.buildTopology().build());
         List<Path> files = input.listFiles();
         checkPredictionsFile(files);
-        Quality quality;
-        long skippedCount;
+        List<Quality> qualities;
+        SortedEvents.Summary summary;
         try (var evaluator = new Evaluator(schema, config, config.getDuration("trainer.batch_interval"));
                 SortedEvents history = input.loadEvents(files, eventSchema);
-                PredictionWriter predictions = predictionsFile == null ? null : new PredictionWriter(predictionsFile)) {
-            quality = evaluateEvents(evaluator, history, predictions);
-            skippedCount = history.getSummary().skippedCount();
+                PredictionWriter predictions =
+                        predictionsFile == null ? null : new PredictionWriter(predictionsFile, schema.objectives())) {
+            qualities = evaluateEvents(evaluator, history, predictions);
+            summary = history.getSummary();
         }
-        printResult(quality, skippedCount);
+        printResult(schema.objectives(), qualities, summary);
         return ExitCode.OK;
     }
 
@@ -82,8 +83,8 @@ final class EvaluateCommand extends Subcommand {
         }
     }
 
-    private Quality evaluateEvents(Evaluator evaluator, SortedEvents history, @Nullable PredictionWriter predictions)
-            throws IOException {
+    private List<Quality> evaluateEvents(
+            Evaluator evaluator, SortedEvents history, @Nullable PredictionWriter predictions) throws IOException {
         if (predictions != null) {
             evaluator.setRecorder(predictions);
         }
@@ -101,27 +102,39 @@ final class EvaluateCommand extends Subcommand {
             if (predictions != null) {
                 predictions.addRowNumber(event.getRowNumber());
             }
-            evaluator.addEvent(event.getIds(), history.getSchema().isPositive(event), timestampMillis);
+            event.addToBatch(evaluator.startEvent(timestampMillis));
         });
-        return evaluator.finish().getFirst();
+        return evaluator.finish();
     }
 
-    private void printResult(Quality quality, long skippedCount) {
+    private void printResult(List<String> objectives, List<Quality> qualities, SortedEvents.Summary summary) {
         if (json) {
-            ObjectNode result = JsonNodeFactory.instance
-                    .objectNode()
-                    .put("events", quality.eventCount())
-                    .put("auc", Double.isNaN(quality.auc()) ? null : quality.auc())
-                    .put("log_loss", Double.isNaN(quality.logLoss()) ? null : quality.logLoss());
-            getOutput().println(input.skipsInvalidRows() ? result.put("skipped", skippedCount) : result);
-        } else {
-            getOutput()
-                    .printf(
-                            "%d events%s: AUC %.4f, log loss %.4f%n",
-                            quality.eventCount(),
-                            input.skipsInvalidRows() ? ", %d skipped".formatted(skippedCount) : "",
-                            quality.auc(),
-                            quality.logLoss());
+            ObjectNode result = formatJson(summary.eventCount(), qualities.getFirst());
+            for (int objective = 0; objective < objectives.size(); objective++) {
+                Quality quality = qualities.get(objective);
+                result.withObjectProperty("objectives")
+                        .set(objectives.get(objective), formatJson(quality.eventCount(), quality));
+            }
+            getOutput().println(input.skipsInvalidRows() ? result.put("skipped", summary.skippedCount()) : result);
+            return;
         }
+        String skipped = input.skipsInvalidRows() ? ", %d skipped".formatted(summary.skippedCount()) : "";
+        printLine(summary.eventCount() + " events" + skipped, qualities.getFirst());
+        for (int objective = 0; objective < objectives.size(); objective++) {
+            Quality quality = qualities.get(objective);
+            printLine("  %s, %d events".formatted(objectives.get(objective), quality.eventCount()), quality);
+        }
+    }
+
+    private void printLine(String subject, Quality quality) {
+        getOutput().printf("%s: AUC %.4f, log loss %.4f%n", subject, quality.auc(), quality.logLoss());
+    }
+
+    private static ObjectNode formatJson(long eventCount, Quality quality) {
+        return JsonNodeFactory.instance
+                .objectNode()
+                .put("events", eventCount)
+                .put("auc", Double.isNaN(quality.auc()) ? null : quality.auc())
+                .put("log_loss", Double.isNaN(quality.logLoss()) ? null : quality.logLoss());
     }
 }

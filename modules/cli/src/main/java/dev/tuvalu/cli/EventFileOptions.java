@@ -31,8 +31,8 @@ final class EventFileOptions {
     @Option(
             names = "--column",
             paramLabel = "FIELD=NAME",
-            description = "The file's column for a feature, action or timestamp_ms; repeatable. \"timestamp_ms=\""
-                    + " ignores timestamps.")
+            description = "The file's column for a feature, an objective, action, weight or timestamp_ms; repeatable."
+                    + " \"timestamp_ms=\" ignores timestamps, and \"weight=\" weights.")
     private Map<String, String> columnNames = new LinkedHashMap<>();
 
     @Option(

@@ -50,7 +50,8 @@ final class ExportCommand extends Subcommand {
         try (GrpcConnection connection = cluster.resolveEndpoint().openConnection();
                 Writer output = Files.newBufferedWriter(partialFile)) {
             Topology topology = connection.getTopology();
-            var writer = new EmbeddingWriter(output, format, findFeature(topology), topology.getDimension());
+            var writer = new EmbeddingWriter(
+                    output, format, findFeature(topology), topology.getDimension(), topology.getObjectivesList());
             writeShards(connection, writer);
             rowCount = writer.getRowCount();
         }
@@ -64,7 +65,8 @@ final class ExportCommand extends Subcommand {
                 .map(Topology.Feature::getName)
                 .toList();
         checkArgument(names.contains(featureName), "--feature is \"%s\"; expected one of %s", featureName, names);
-        return names.indexOf(featureName);
+        String table = topology.getFeatures(names.indexOf(featureName)).getTable();
+        return names.indexOf(table.isEmpty() ? featureName : table);
     }
 
     private void writeShards(GrpcConnection connection, EmbeddingWriter writer) throws IOException {

@@ -9,6 +9,7 @@ import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 
 /** Writes predictions as CSV, each with the number of its row in the input. */
@@ -16,9 +17,13 @@ final class PredictionWriter implements PredictionRecorder, Closeable {
     private final Writer output;
     private final Queue<Long> pendingRowNumbers = new ArrayDeque<>();
 
-    PredictionWriter(Path file) throws IOException {
+    PredictionWriter(Path file, List<String> objectives) throws IOException {
         output = Files.newBufferedWriter(file);
-        output.write("row,label,prediction\n");
+        output.write("row,label,prediction");
+        for (int objective = 1; objective < objectives.size(); objective++) {
+            output.write(",label_%1$s,prediction_%1$s".formatted(objectives.get(objective)));
+        }
+        output.write('\n');
     }
 
     /** Announces the next event, before the evaluator receives it. */
@@ -30,8 +35,12 @@ final class PredictionWriter implements PredictionRecorder, Closeable {
     public void recordPredictions(float[][] probabilities, EventLabels labels) {
         try {
             for (int event = 0; event < labels.getSize(); event++) {
-                output.write(pendingRowNumbers.remove() + "," + labels.getLabel(event, 0) + ","
-                        + probabilities[0][event] + "\n");
+                output.write(pendingRowNumbers.remove().toString());
+                for (int objective = 0; objective < probabilities.length; objective++) {
+                    output.write("," + (labels.hasLabel(event, objective) ? labels.getLabel(event, objective) : "")
+                            + "," + probabilities[objective][event]);
+                }
+                output.write('\n');
             }
         } catch (IOException error) {
             throw new UncheckedIOException("cannot write --predictions: " + error.getMessage(), error);

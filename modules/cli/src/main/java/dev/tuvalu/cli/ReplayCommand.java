@@ -2,8 +2,6 @@ package dev.tuvalu.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.collect.ImmutableSortedMap;
-import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.dataset.EventSchema;
 import dev.tuvalu.dataset.FileReplayer;
 import dev.tuvalu.dataset.InputFiles;
@@ -53,7 +51,7 @@ final class ReplayCommand extends Subcommand {
                     file);
         }
         try (GrpcConnection connection = cluster.resolveEndpoint().openConnection();
-                SortedEvents history = input.loadEvents(files, createSchema(connection.getTopology()))) {
+                SortedEvents history = input.loadEvents(files, EventSchema.fromTopology(connection.getTopology()))) {
             new FileReplayer(history, batch -> BatchSender.sendUntilAcknowledged(connection, batch))
                     .replayEvents(replayId, eventRate);
             new Visibility(connection).waitForAcknowledgedEvents(VISIBILITY_TIMEOUT);
@@ -64,13 +62,5 @@ final class ReplayCommand extends Subcommand {
             }
         }
         return ExitCode.OK;
-    }
-
-    private static EventSchema createSchema(Topology topology) {
-        return new EventSchema(
-                topology.getFeaturesList().stream()
-                        .map(Topology.Feature::getName)
-                        .toList(),
-                ImmutableSortedMap.copyOf(topology.getActionLabelsMap()));
     }
 }

@@ -1,19 +1,14 @@
 package dev.tuvalu.client;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import com.google.protobuf.ByteString;
-import dev.tuvalu.api.Limits;
+import dev.tuvalu.api.EventOutcomes;
 import dev.tuvalu.api.v1.SendEventsRequest;
-import java.util.ArrayList;
 import java.util.List;
 
 /** Builds one columnar {@link SendEventsRequest} from single events. */
 public final class EventBatchBuilder {
     private final ColumnsBuilder columns;
-    private final List<String> actionNames = new ArrayList<>();
-    private final ByteString.Output actions = ByteString.newOutput();
+    private final EventOutcomes outcomes = new EventOutcomes();
     private String previousToken = "";
 
     /** Creates an empty batch whose events list their IDs in the order of {@code features}. */
@@ -23,18 +18,19 @@ public final class EventBatchBuilder {
 
     @CanIgnoreReturnValue
     public EventBatchBuilder addEvent(String action, long... ids) {
-        int actionIndex = actionNames.indexOf(action);
-        checkArgument(
-                actionIndex >= 0 || actionNames.size() < Limits.MAX_ACTION_NAMES,
-                "action \"%s\" exceeds the limit of %s distinct actions in a batch",
-                action,
-                Limits.MAX_ACTION_NAMES);
+        int actionIndex = outcomes.addActionName(action);
         columns.addRow(ids);
-        if (actionIndex < 0) {
-            actionIndex = actionNames.size();
-            actionNames.add(action);
-        }
-        actions.write(actionIndex);
+        outcomes.finishEvent(actionIndex, 1);
+        return this;
+    }
+
+    /** Adds an event that may have lists, missing values, string IDs, labels and a weight. */
+    @CanIgnoreReturnValue
+    public EventBatchBuilder addEvent(LabeledEvent event) {
+        int actionIndex = outcomes.addActionName(event.action());
+        columns.addRow(event.values());
+        event.labels().forEach(outcomes::addLabel);
+        outcomes.finishEvent(actionIndex, event.weight());
         return this;
     }
 
@@ -46,16 +42,14 @@ public final class EventBatchBuilder {
     }
 
     public int getEventCount() {
-        return actions.size();
+        return outcomes.getEventCount();
     }
 
     /** Builds the request. Requests with equal IDs and equal events are trained once. */
     public SendEventsRequest build(String batchId) {
-        return SendEventsRequest.newBuilder()
+        return outcomes.buildRequest()
                 .setBatchId(batchId)
                 .addAllColumns(columns.build())
-                .addAllActionNames(actionNames)
-                .setActions(actions.toByteString())
                 .setPreviousToken(previousToken)
                 .build();
     }

@@ -3,8 +3,11 @@ package dev.tuvalu.client;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.primitives.Ints;
+import dev.tuvalu.api.IdColumns;
 import dev.tuvalu.api.Limits;
 import dev.tuvalu.api.Token;
+import dev.tuvalu.api.v1.Column;
 import dev.tuvalu.api.v1.Topology;
 import java.time.Duration;
 import java.util.List;
@@ -13,6 +16,7 @@ import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Groups single events into batches. A batch is sent when it is full, or when its first event is as old as linger. */
@@ -23,6 +27,8 @@ public final class EventSender implements AutoCloseable {
     private final TuvaluClient client;
     private final List<String> features;
     private final Set<String> actions;
+    private final Topology topology;
+    private final int maxStringIdsPerEvent;
     private final int maxBatchEvents;
     private final long lingerNanos;
     private final Set<Batch> unacknowledged = ConcurrentHashMap.newKeySet();
@@ -37,7 +43,7 @@ public final class EventSender implements AutoCloseable {
                 maxBatchEvents,
                 Limits.MAX_EVENTS);
         checkArgument(!linger.isNegative(), "linger is %s; expected at least zero", linger);
-        Topology topology = client.getTopology();
+        topology = client.getTopology();
         List<String> expectedFeatures = topology.getFeaturesList().stream()
                 .map(Topology.Feature::getName)
                 .toList();
@@ -48,9 +54,17 @@ public final class EventSender implements AutoCloseable {
                 expectedFeatures);
         this.client = client;
         this.features = List.copyOf(features);
+        maxStringIdsPerEvent = topology.getFeaturesList().stream()
+                .filter(Topology.Feature::getStringIds)
+                .mapToInt(feature -> Math.max(1, feature.getMaxIds()))
+                .sum();
+        // The longest string IDs may fill half of a message.
+        int maxMessageEvents =
+                Limits.MAX_REQUEST_BYTES / 2 / Math.max(1, maxStringIdsPerEvent * Limits.MAX_STRING_ID_BYTES);
         // A cluster of release 0.1.0 lists no limit.
-        this.maxBatchEvents =
-                topology.getMaxEvents() == 0 ? maxBatchEvents : Math.min(maxBatchEvents, topology.getMaxEvents());
+        this.maxBatchEvents = topology.getMaxEvents() == 0
+                ? maxBatchEvents
+                : Ints.min(maxBatchEvents, topology.getMaxEvents(), maxMessageEvents);
         actions = new TreeSet<>(topology.getActionLabelsMap().keySet());
         lingerNanos = linger.toNanos();
     }
@@ -61,15 +75,35 @@ public final class EventSender implements AutoCloseable {
      * @throws IllegalArgumentException for an invalid event, which would otherwise fail the other callers' events too
      */
     public CompletableFuture<Token> sendEvent(String action, long... ids) {
-        checkArgument(actions.contains(action), "action is \"%s\"; expected one of %s", action, actions);
+        checkAction(action);
+        checkArgument(maxStringIdsPerEvent == 0, "A feature has string IDs; expected a LabeledEvent");
+        return addToBatch(events -> events.addEvent(action, ids));
+    }
+
+    /** Like {@link #sendEvent(String, long...)}, for an event with lists, missing values, string IDs, labels or a weight. */
+    public CompletableFuture<Token> sendEvent(LabeledEvent event) {
+        if (event.labels().isEmpty()) {
+            checkAction(event.action());
+        }
+        checkArgument(
+                topology.getObjectivesList().containsAll(event.labels().keySet()),
+                "labels is %s; expected only the objectives %s",
+                event.labels(),
+                topology.getObjectivesList());
+        topology.getFeaturesList()
+                .forEach(feature -> checkValue(feature, event.values().getColumn(feature.getName())));
+        return addToBatch(events -> events.addEvent(event));
+    }
+
+    private CompletableFuture<Token> addToBatch(Consumer<EventBatchBuilder> addEvent) {
         Batch batch;
         boolean isFull;
         synchronized (this) {
             checkState(!closed, "The sender is closed");
+            EventBatchBuilder events = openBatch == null ? new EventBatchBuilder(features) : openBatch.events();
+            addEvent.accept(events);
             if (openBatch == null) {
-                openBatch = createBatch(new EventBatchBuilder(features).addEvent(action, ids));
-            } else {
-                openBatch.events().addEvent(action, ids);
+                openBatch = createBatch(events);
             }
             batch = openBatch;
             isFull = batch.events().getEventCount() == maxBatchEvents && detachBatch(batch);
@@ -103,6 +137,28 @@ public final class EventSender implements AutoCloseable {
             closed = true;
         }
         flushEvents().exceptionally(ignored -> null).join();
+    }
+
+    private void checkAction(String action) {
+        checkArgument(actions.contains(action), "action is \"%s\"; expected one of %s", action, actions);
+    }
+
+    private static void checkValue(Topology.Feature feature, Column value) {
+        int idCount = IdColumns.countIds(value);
+        int minIdCount = feature.getOptional() || feature.getMaxIds() > 0 ? 0 : 1;
+        int maxIdCount = Math.max(1, feature.getMaxIds());
+        checkArgument(
+                idCount >= minIdCount && idCount <= maxIdCount,
+                "%s has %s IDs; expected %s to %s",
+                feature.getName(),
+                idCount,
+                minIdCount,
+                maxIdCount);
+        checkArgument(
+                value.getStringIdsCount() == (feature.getStringIds() ? idCount : 0),
+                "%s has IDs of the wrong type; expected %s",
+                feature.getName(),
+                feature.getStringIds() ? "strings" : "integers");
     }
 
     private Batch createBatch(EventBatchBuilder events) {

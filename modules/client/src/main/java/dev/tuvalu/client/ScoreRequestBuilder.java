@@ -29,6 +29,19 @@ public final class ScoreRequestBuilder {
         return this;
     }
 
+    @CanIgnoreReturnValue
+    public ScoreRequestBuilder addCandidate(FeatureValues values) {
+        candidates.addRow(values);
+        return this;
+    }
+
+    /** Adds the values of request-side features. */
+    @CanIgnoreReturnValue
+    public ScoreRequestBuilder addRequestValues(FeatureValues values) {
+        values.getFeatures().forEach(feature -> request.addColumns(values.getColumn(feature)));
+        return this;
+    }
+
     /** Makes the replica wait, for at most {@code maxWait}, until the events of {@code minToken} are reflected. */
     @CanIgnoreReturnValue
     public ScoreRequestBuilder setMinToken(String minToken, Duration maxWait) {

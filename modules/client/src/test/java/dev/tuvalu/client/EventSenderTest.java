@@ -10,6 +10,7 @@ import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -65,6 +66,22 @@ class EventSenderTest {
         var valid = sender.sendEvent("view", 1, 10);
         assertThatIllegalArgumentException().isThrownBy(() -> sender.sendEvent("yawn", 1, 10));
         assertThatIllegalArgumentException().isThrownBy(() -> sender.sendEvent("view", 1));
+        var values = new FeatureValues().setIds(FEATURES.getFirst(), 1);
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> sender.sendEvent(new LabeledEvent(values, "view")))
+                .withMessageContaining("has 0 IDs");
+        values.setStringIds(FEATURES.getLast(), "a");
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> sender.sendEvent(new LabeledEvent(values, "view")))
+                .withMessageContaining("expected integers");
+        values.setIds(FEATURES.getLast(), 10);
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> sender.sendEvent(new LabeledEvent(values, Map.of("like", true))))
+                .withMessageContaining("objectives");
+        values.setIds("unknown", 10);
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> sender.sendEvent(new LabeledEvent(values, "view")))
+                .withMessageContaining("unknown");
         sender.close();
         assertThat(valid).isCompleted();
         assertThat(ingest.batches.getFirst().getActions()).hasSize(1);

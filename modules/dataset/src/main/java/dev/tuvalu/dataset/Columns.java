@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import dev.tuvalu.api.ErrorMessages;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -16,6 +17,11 @@ final class Columns {
 
     private final List<String> names = new ArrayList<>();
     private final Map<String, String> requiredNamesByField = new LinkedHashMap<>();
+
+    /** Every file must have at least one of these, unless the list is empty. */
+    private final List<String> alternativeNames = new ArrayList<>();
+
+    private int weightColumn = -1;
 
     /** Column and action names match in any letter case, and with spaces in place of underscores. */
     static String normalizeName(String name) {
@@ -35,11 +41,25 @@ final class Columns {
         return addOptionalColumn(name);
     }
 
+    /** Makes a required column unnecessary in a file that has another column of this group. */
+    void addAlternative(int column) {
+        alternativeNames.add(names.get(column));
+    }
+
     int addOptionalColumn(String name) {
         if (findColumn(name) < 0) {
             names.add(normalizeName(name));
         }
         return findColumn(name);
+    }
+
+    void setWeightColumn(int column) {
+        weightColumn = column;
+    }
+
+    /** Returns the text of a floating-point NaN. In pandas it is a missing value, but as a weight it is an error. */
+    String formatNan(int column) {
+        return column == weightColumn ? "NaN" : "";
     }
 
     int getCount() {
@@ -59,7 +79,9 @@ final class Columns {
         List<String> normalizedHeader =
                 header.stream().map(Columns::normalizeName).toList();
         return requiredNamesByField.values().stream()
-                .filter(name -> !normalizedHeader.contains(name))
+                .filter(name -> alternativeNames.contains(name)
+                        ? Collections.disjoint(alternativeNames, normalizedHeader)
+                        : !normalizedHeader.contains(name))
                 .toList();
     }
 

@@ -147,7 +147,9 @@ final class DelimitedRecordReader implements RecordReader {
 
     private @Nullable String selectValue(List<String> lineValues, int column) {
         int position = positions[column];
-        return position >= 0 && position < lineValues.size() ? lineValues.get(position) : null;
+        return position >= 0 && position < lineValues.size()
+                ? lineValues.get(position).strip()
+                : null;
     }
 
     private String describeLine() {

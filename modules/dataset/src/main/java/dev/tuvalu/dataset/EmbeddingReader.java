@@ -55,7 +55,9 @@ public final class EmbeddingReader {
         this.consumer = consumer;
         this.dimension = schema.dimension();
         IntStream.range(0, dimension).forEach(element -> columns.add(EMBEDDING + "_" + element));
-        columns.addAll(List.of("bias", "id"));
+        columns.add("bias");
+        columns.addAll(EmbeddingWriter.listFurtherBiasColumns(schema.objectives()));
+        columns.add("id");
         this.values = new String[columns.size()];
         this.weights = new short[columns.size() - 1];
         this.rows = new RowValuesBuilder(weights.length);

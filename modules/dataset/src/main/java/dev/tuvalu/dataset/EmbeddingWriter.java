@@ -10,6 +10,7 @@ import dev.tuvalu.table.ShardTable;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
 
@@ -20,19 +21,21 @@ public final class EmbeddingWriter {
             .mapToObj(weight -> Float.toString(weight * RowBatch.WEIGHT_UNIT))
             .toArray(String[]::new);
 
-    /** The text around a line's ID, bias and embedding; {@code afterId} is a format for the shard and the version. */
+    /** The text around a line's ID, bias and embedding; {@code afterId} is a format for the shard and the version, and {@code beforeFurtherBias} one for a column name. */
     public enum Format {
-        CSV("", ",%s,%s,", ",", "\n"),
-        JSONL("{\"id\":\"", "\",\"shard\":%s,\"version\":%s,\"bias\":", ",\"embedding\":[", "]}\n");
+        CSV("", ",%s,%s,", ",", ",", "\n"),
+        JSONL("{\"id\":\"", "\",\"shard\":%s,\"version\":%s,\"bias\":", ",\"%s\":", ",\"embedding\":[", "]}\n");
 
         private final String beforeId;
         private final String afterId;
+        private final String beforeFurtherBias;
         private final String afterBias;
         private final String afterEmbedding;
 
-        Format(String beforeId, String afterId, String afterBias, String afterEmbedding) {
+        Format(String beforeId, String afterId, String beforeFurtherBias, String afterBias, String afterEmbedding) {
             this.beforeId = beforeId;
             this.afterId = afterId;
+            this.beforeFurtherBias = beforeFurtherBias;
             this.afterBias = afterBias;
             this.afterEmbedding = afterEmbedding;
         }
@@ -42,6 +45,7 @@ public final class EmbeddingWriter {
     private final Format format;
     private final int feature;
     private final int dimension;
+    private final List<String> furtherBiasPrefixes;
     private final RowReader reader = new RowReader();
     private final KeyBatch keys = new KeyBatch();
     private final RowBatch rows;
@@ -49,14 +53,22 @@ public final class EmbeddingWriter {
     private long rowCount;
 
     /** Starts the file, with a header if the format has one. */
-    public EmbeddingWriter(Writer output, Format format, int feature, int dimension) throws IOException {
+    public EmbeddingWriter(Writer output, Format format, int feature, int dimension, List<String> objectives)
+            throws IOException {
         this.output = output;
         this.format = format;
         this.feature = feature;
         this.dimension = dimension;
-        this.rows = new RowBatch(dimension);
+        List<String> biasColumns = listFurtherBiasColumns(objectives);
+        this.furtherBiasPrefixes = biasColumns.stream()
+                .map(column -> format.beforeFurtherBias.formatted(column))
+                .toList();
+        this.rows = new RowBatch(dimension + biasColumns.size());
         if (format == Format.CSV) {
             output.write("id,shard,version,bias");
+            for (String column : biasColumns) {
+                output.write("," + column);
+            }
             for (int element = 0; element < dimension; element++) {
                 output.write(",embedding_" + element);
             }
@@ -72,6 +84,11 @@ public final class EmbeddingWriter {
                 throw new IllegalArgumentException(
                         "FILE is %s; expected a name that ends in .csv or .jsonl".formatted(file));
         };
+    }
+
+    /** Returns the names of the biases of the objectives after the first. */
+    static List<String> listFurtherBiasColumns(List<String> objectives) {
+        return objectives.stream().skip(1).map(objective -> "bias_" + objective).toList();
     }
 
     public long getRowCount() {
@@ -104,6 +121,9 @@ public final class EmbeddingWriter {
         line.setLength(0);
         line.append(format.beforeId).append(Long.toUnsignedString(keys.getId(index)));
         line.append(afterId).append(formatWeight(offset + dimension));
+        for (int bias = 0; bias < furtherBiasPrefixes.size(); bias++) {
+            line.append(furtherBiasPrefixes.get(bias)).append(formatWeight(offset + dimension + 1 + bias));
+        }
         for (int element = 0; element < dimension; element++) {
             line.append(element == 0 ? format.afterBias : ",").append(formatWeight(offset + element));
         }

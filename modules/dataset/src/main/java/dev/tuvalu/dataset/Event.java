@@ -2,25 +2,47 @@ package dev.tuvalu.dataset;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
+import dev.tuvalu.core.data.EventBatch;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /** One valid row of the input. Its encoding is private to the temporary files of one process. */
 public final class Event {
     /** Sorts before every timestamp. */
     static final double NO_TIMESTAMP = Double.NEGATIVE_INFINITY;
 
-    private static final int OVERHEAD_BYTES = 64;
+    private static final int OVERHEAD_BYTES = 96;
+
+    /**
+     * The labels of an event. In a mask, bit {@code i} stands for objective {@code i}; an action labels the first.
+     *
+     * @param actionIndex an index into {@link EventSchema#getActionNames}, or -1 if the row has labels instead
+     */
+    public record Outcome(int actionIndex, int positiveMask, int omittedMask, float weight) {
+        public boolean hasLabel(int objective) {
+            return (omittedMask >> objective & 1) == 0;
+        }
+
+        public boolean isPositive(int objective) {
+            return (positiveMask >> objective & 1) == 1;
+        }
+    }
 
     private final long rowNumber;
     private final double timestamp;
     private final long[] ids;
-    private final int actionIndex;
 
-    Event(long rowNumber, double timestamp, long[] ids, int actionIndex) {
+    /** The number of IDs of each feature; null if each has one. */
+    private final int @Nullable [] idCounts;
+
+    private final Outcome outcome;
+
+    Event(long rowNumber, double timestamp, long[] ids, int @Nullable [] idCounts, Outcome outcome) {
         this.rowNumber = rowNumber;
         this.timestamp = timestamp;
         this.ids = ids;
-        this.actionIndex = actionIndex;
+        this.idCounts = idCounts;
+        this.outcome = outcome;
     }
 
     /** Returns the position among the data rows of all files, from 1. Skipped invalid rows count. */
@@ -28,14 +50,26 @@ public final class Event {
         return rowNumber;
     }
 
-    /** Returns one ID per feature. The caller must not modify the array. */
+    /** Returns the IDs, feature by feature. The caller must not modify the array. */
     public long[] getIds() {
         return ids;
     }
 
-    /** Returns an index into {@link EventSchema#getActionNames}. */
-    public int getActionIndex() {
-        return actionIndex;
+    public int getIdCount(int feature) {
+        return idCounts == null ? 1 : idCounts[feature];
+    }
+
+    public Outcome getOutcome() {
+        return outcome;
+    }
+
+    public void addToBatch(EventBatch batch) {
+        for (int feature = 0, index = 0; index < ids.length; feature++) {
+            for (int end = index + getIdCount(feature); index < end; index++) {
+                batch.addId(feature, ids[index]);
+            }
+        }
+        batch.finishEvent(outcome.positiveMask, outcome.omittedMask, outcome.weight);
     }
 
     /** Returns the sort key, in the input's unit, which is known only after the last row. */
@@ -48,7 +82,7 @@ public final class Event {
     }
 
     int estimateHeapBytes() {
-        return OVERHEAD_BYTES + Long.BYTES * ids.length;
+        return OVERHEAD_BYTES + Long.BYTES * ids.length + (idCounts == null ? 0 : Integer.BYTES * idCounts.length);
     }
 
     void writeEvent(CodedOutputStream output) throws IOException {
@@ -58,7 +92,17 @@ public final class Event {
         for (long id : ids) {
             output.writeUInt64NoTag(id);
         }
-        output.writeUInt32NoTag(actionIndex);
+        // The defaults, which most inputs have, take one byte.
+        output.writeUInt32NoTag((idCounts == null ? 0 : idCounts.length << 1) | (outcome.weight == 1 ? 0 : 1));
+        for (int feature = 0; idCounts != null && feature < idCounts.length; feature++) {
+            output.writeUInt32NoTag(idCounts[feature]);
+        }
+        output.writeSInt32NoTag(outcome.actionIndex);
+        output.writeUInt32NoTag(outcome.positiveMask);
+        output.writeUInt32NoTag(outcome.omittedMask);
+        if (outcome.weight != 1) {
+            output.writeFloatNoTag(outcome.weight);
+        }
     }
 
     static Event readEvent(CodedInputStream input) throws IOException {
@@ -68,6 +112,13 @@ public final class Event {
         for (int index = 0; index < ids.length; index++) {
             ids[index] = input.readUInt64();
         }
-        return new Event(rowNumber, timestamp, ids, input.readUInt32());
+        int header = input.readUInt32();
+        int[] idCounts = header >> 1 == 0 ? null : new int[header >> 1];
+        for (int feature = 0; idCounts != null && feature < idCounts.length; feature++) {
+            idCounts[feature] = input.readUInt32();
+        }
+        var outcome = new Outcome(
+                input.readSInt32(), input.readUInt32(), input.readUInt32(), (header & 1) == 0 ? 1 : input.readFloat());
+        return new Event(rowNumber, timestamp, ids, idCounts, outcome);
     }
 }

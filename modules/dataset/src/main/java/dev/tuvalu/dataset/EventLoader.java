@@ -26,7 +26,12 @@ final class EventLoader {
 
     private static final class Tally {
         private long count;
-        private long positiveCount;
+
+        // A bit for each objective that has had the label, and for each feature that has had an ID.
+        private int positiveMask;
+        private int negativeMask;
+        private int featureMask;
+
         private String firstLocation = "";
     }
 
@@ -84,7 +89,12 @@ final class EventLoader {
 
     private void addEvent(Event event, RecordReader records) throws IOException {
         Tally tally = event.hasTimestamp() ? timedEvents : untimedEvents;
-        tally.positiveCount += schema.isPositive(event) ? 1 : 0;
+        tally.positiveMask |= event.getOutcome().positiveMask();
+        tally.negativeMask |=
+                ~(event.getOutcome().positiveMask() | event.getOutcome().omittedMask());
+        for (int feature = 0; feature < schema.features().size(); feature++) {
+            tally.featureMask |= Math.min(1, event.getIdCount(feature)) << feature;
+        }
         if (tally.count++ == 0 && parser.readsTimestamps()) {
             tally.firstLocation = parser.describeTimestampLocation(records);
             if (!event.hasTimestamp()) {
@@ -122,13 +132,31 @@ final class EventLoader {
                             + " columns are %s, and --column timestamp_ms=NAME sorts by one of them")
                     .formatted(Columns.formatNames(untimedColumnNames)));
         }
-        if (events.count > 0 && (events.positiveCount == 0 || events.positiveCount == events.count)) {
-            notices.addStatement(("every action is %s, but training and the AUC need both labels; add events with the"
-                            + " other label, or change the labels, which are %s")
-                    .formatted(events.positiveCount == 0 ? "negative" : "positive", schema.actionLabels()));
+        if (events.count > 0) {
+            describeConstantColumns(events);
         }
         return new SortedEvents.Summary(
                 events.count, rowCount - events.count, hasTimestamps ? unit : null, notices.formatLines());
+    }
+
+    private void describeConstantColumns(Tally events) {
+        if (schema.objectives().isEmpty() && (events.positiveMask & events.negativeMask) == 0) {
+            notices.addStatement(("every action is %s, but training and the AUC need both labels; add events with the"
+                            + " other label, or change the labels, which are %s")
+                    .formatted(events.positiveMask == 0 ? "negative" : "positive", schema.actionLabels()));
+        }
+        for (int objective = 0; objective < schema.objectives().size(); objective++) {
+            if (((events.positiveMask & events.negativeMask) >> objective & 1) == 0) {
+                notices.addStatement("the objective %s does not have both labels, which training and the AUC need"
+                        .formatted(schema.objectives().get(objective)));
+            }
+        }
+        for (int feature = 0; feature < schema.features().size(); feature++) {
+            if ((events.featureMask >> feature & 1) == 0) {
+                notices.addStatement("no event has an ID of %1$s; --column %1$s=NAME selects its column"
+                        .formatted(schema.features().get(feature).getName()));
+            }
+        }
     }
 
     private void describeTimestamps() {

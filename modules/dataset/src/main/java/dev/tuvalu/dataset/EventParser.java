@@ -5,7 +5,12 @@ import static dev.tuvalu.api.ErrorMessages.quoteValue;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Lists;
+import com.google.common.primitives.ImmutableLongArray;
+import dev.tuvalu.api.Limits;
+import dev.tuvalu.api.v1.Topology;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
@@ -14,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** Selects the columns of an event, and converts their text to values. Every format's values are parsed here. */
 final class EventParser {
     static final String ACTION = "action";
+    static final String WEIGHT = "weight";
     static final String TIMESTAMP = "timestamp_ms";
     static final String IGNORE_TIMESTAMPS_REMEDY = "--column timestamp_ms= ignores all timestamps";
 
@@ -25,8 +31,15 @@ final class EventParser {
     private final TimestampParser timestamps;
     private final Notices notices;
     private final Columns columns = new Columns();
-    private final int[] featureColumns;
+    private final List<IdParser> idParsers;
+    private final boolean hasVariableIdCounts;
     private final int actionColumn;
+
+    /** By objective, in the schema's order. */
+    private final Map<String, Integer> labelColumns = new LinkedHashMap<>();
+
+    /** -1 if weights are not read. */
+    private final int weightColumn;
     /** The first of these that a record has is its timestamp. */
     private final int[] timestampColumns;
 
@@ -34,15 +47,29 @@ final class EventParser {
     /** By exact and by normalized name. */
     private final Map<String, Integer> actionIndexes = new HashMap<>();
 
+    /** The column that is being parsed, for the error message. */
+    private int currentColumn;
+
     EventParser(EventSchema schema, Map<String, String> columnNames, TimestampParser timestamps, Notices notices) {
         this.schema = schema;
         this.timestamps = timestamps;
         this.notices = notices;
         checkColumnNames(schema, columnNames);
-        featureColumns = schema.features().stream()
-                .mapToInt(feature -> columns.addRequiredColumn(feature, columnNames.getOrDefault(feature, feature)))
-                .toArray();
-        actionColumn = columns.addRequiredColumn(ACTION, columnNames.getOrDefault(ACTION, ACTION));
+        idParsers = schema.features().stream()
+                .map(feature -> new IdParser(feature, addColumn(feature.getName(), feature.getOptional(), columnNames)))
+                .toList();
+        hasVariableIdCounts = idParsers.stream().anyMatch(IdParser::hasVariableIdCount);
+        for (String objective : schema.objectives()) {
+            labelColumns.put(objective, addOutcomeColumn(objective, columnNames));
+        }
+        actionColumn = addOutcomeColumn(ACTION, columnNames);
+        boolean readsWeights = schema.features().stream()
+                        .noneMatch(feature -> feature.getName().equals(WEIGHT))
+                && (columnNames.containsKey(WEIGHT)
+                        ? !columnNames.get(WEIGHT).isEmpty()
+                        : columns.findColumn(WEIGHT) < 0);
+        weightColumn = readsWeights ? addColumn(WEIGHT, /* optional= */ true, columnNames) : -1;
+        columns.setWeightColumn(weightColumn);
         String timestampName = columnNames.get(TIMESTAMP);
         timestampRequired = timestampName != null && !timestampName.isEmpty();
         timestampColumns = addTimestampColumns(timestampName);
@@ -57,36 +84,46 @@ final class EventParser {
         return columns;
     }
 
+    Map<String, Integer> getLabelColumns() {
+        return labelColumns;
+    }
+
     boolean readsTimestamps() {
         return timestampColumns.length > 0;
     }
 
     Event parseEvent(RecordReader record, long rowNumber) throws InvalidRowException {
-        // The column that is being parsed, for the error message.
-        int column = 0;
         try {
-            long[] ids = new long[featureColumns.length];
-            for (int feature = 0; feature < ids.length; feature++) {
-                column = featureColumns[feature];
-                ids[feature] = parseId(record.getValue(column));
+            var ids = ImmutableLongArray.builder(idParsers.size());
+            int[] idCounts = hasVariableIdCounts ? new int[idParsers.size()] : null;
+            for (int feature = 0; feature < idParsers.size(); feature++) {
+                currentColumn = idParsers.get(feature).column();
+                int idCount = idParsers
+                        .get(feature)
+                        .parseIds(record.getValue(currentColumn), record.getElements(currentColumn), ids);
+                if (idCounts != null) {
+                    idCounts[feature] = idCount;
+                }
             }
-            column = actionColumn;
-            int actionIndex = parseAction(record);
-            column = findTimestampColumn(record);
-            double timestamp = column < 0 ? Event.NO_TIMESTAMP : parseTimestamp(record, column);
-            return new Event(rowNumber, timestamp, ids, actionIndex);
+            Event.Outcome outcome = parseOutcome(record);
+            currentColumn = findTimestampColumn(record);
+            double timestamp = currentColumn < 0 ? Event.NO_TIMESTAMP : parseTimestamp(record, currentColumn);
+            return new Event(rowNumber, timestamp, ids.build().toArray(), idCounts, outcome);
         } catch (IllegalArgumentException error) {
-            throw new InvalidRowException(describeError(record, column, error));
+            throw new InvalidRowException(describeError(record, currentColumn, error));
         }
     }
 
-    /** Tests whether text that a reader would pass over has the IDs and the action of an event. */
+    /** Tests whether text that a reader would pass over has the IDs and the action or a label of an event. */
     boolean isEvent(IntFunction<@Nullable String> values) {
         try {
-            findAction(getRequiredText(values.apply(actionColumn)));
-            for (int column : featureColumns) {
-                parseId(values.apply(column));
+            if (labelColumns.values().stream()
+                    .map(values::apply)
+                    .noneMatch(value -> value != null && BINARY_LABELS.containsKey(Columns.normalizeName(value)))) {
+                findAction(getRequiredText(values.apply(actionColumn)));
             }
+            idParsers.forEach(
+                    parser -> parser.parseIds(values.apply(parser.column()), null, ImmutableLongArray.builder()));
             return true;
         } catch (IllegalArgumentException error) {
             return false;
@@ -100,13 +137,35 @@ final class EventParser {
 
     private static void checkColumnNames(EventSchema schema, Map<String, String> columnNames) {
         List<String> fields = ImmutableList.<String>builder()
-                .addAll(schema.features())
-                .add(ACTION, TIMESTAMP)
+                .addAll(Lists.transform(schema.features(), Topology.Feature::getName))
+                .addAll(schema.objectives())
+                .add(ACTION, TIMESTAMP, WEIGHT)
                 .build();
         columnNames.forEach((field, name) -> {
             checkArgument(fields.contains(field), "--column names %s; expected one of %s", quoteValue(field), fields);
-            checkArgument(field.equals(TIMESTAMP) || !name.isBlank(), "--column %s= lacks the column's name", field);
+            checkArgument(
+                    field.equals(TIMESTAMP) || field.equals(WEIGHT) || !name.isBlank(),
+                    "--column %s= lacks the column's name",
+                    field);
         });
+    }
+
+    /** A column that the options name is always required. */
+    private int addColumn(String field, boolean optional, Map<String, String> columnNames) {
+        return optional && !columnNames.containsKey(field)
+                ? columns.addOptionalColumn(field)
+                : columns.addRequiredColumn(field, columnNames.getOrDefault(field, field));
+    }
+
+    /** A file needs the action or one objective. */
+    private int addOutcomeColumn(String field, Map<String, String> columnNames) {
+        boolean isAnyNamed =
+                columnNames.containsKey(ACTION) || schema.objectives().stream().anyMatch(columnNames::containsKey);
+        int column = addColumn(field, isAnyNamed, columnNames);
+        if (!isAnyNamed) {
+            columns.addAlternative(column);
+        }
+        return column;
     }
 
     private int[] addTimestampColumns(@Nullable String name) {
@@ -118,8 +177,55 @@ final class EventParser {
                 : new int[] {columns.addOptionalColumn(TIMESTAMP), columns.addOptionalColumn(TIMESTAMP_ALIAS)};
     }
 
-    private static long parseId(@Nullable String value) {
-        return DecimalNumbers.parseId(getRequiredText(value));
+    /** The action of a row that also has labels is ignored. */
+    private Event.Outcome parseOutcome(RecordReader record) throws InvalidRowException {
+        currentColumn = weightColumn;
+        float weight = weightColumn < 0 ? 1 : parseWeight(record);
+        int allObjectives = (1 << Math.max(1, labelColumns.size())) - 1;
+        int positiveMask = 0;
+        int omittedMask = allObjectives;
+        int objectiveBit = 1;
+        for (int column : labelColumns.values()) {
+            currentColumn = column;
+            if (!isMissing(record.getValue(column))) {
+                Boolean positive = BINARY_LABELS.get(Columns.normalizeName(getRequiredText(record.getValue(column))));
+                if (positive == null) {
+                    throw new IllegalArgumentException("is not 0, 1, false or true");
+                }
+                positiveMask |= positive ? objectiveBit : 0;
+                omittedMask &= ~objectiveBit;
+            }
+            objectiveBit <<= 1;
+        }
+        if (omittedMask != allObjectives) {
+            return new Event.Outcome(-1, positiveMask, omittedMask, weight);
+        }
+        if (!labelColumns.isEmpty() && isMissing(record.getValue(actionColumn))) {
+            throw new InvalidRowException("%s: the row has neither an action nor a label of %s"
+                    .formatted(record.describeLocation(actionColumn), schema.objectives()));
+        }
+        currentColumn = actionColumn;
+        int actionIndex = parseAction(record);
+        return new Event.Outcome(
+                actionIndex,
+                schema.actionLabels().values().asList().get(actionIndex) ? 1 : 0,
+                allObjectives - 1,
+                weight);
+    }
+
+    private float parseWeight(RecordReader record) {
+        if (isMissing(record.getValue(weightColumn))) {
+            return 1;
+        }
+        String text = getRequiredText(record.getValue(weightColumn));
+        float weight =
+                DecimalNumbers.isNumber(text.startsWith(".") ? "0" + text : text) ? Float.parseFloat(text) : Float.NaN;
+        checkArgument(
+                Limits.isValidWeight(weight), "is not %s; --column weight= ignores all weights", Limits.WEIGHT_RANGE);
+        if (weight != 1) {
+            notices.recordOccurrence("events with a weight other than 1", () -> record.describeLocation(weightColumn));
+        }
+        return weight;
     }
 
     private int parseAction(RecordReader record) {

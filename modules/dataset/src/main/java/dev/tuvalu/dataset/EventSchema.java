@@ -2,21 +2,34 @@ package dev.tuvalu.dataset;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSortedMap;
+import dev.tuvalu.api.Limits;
+import dev.tuvalu.api.v1.Topology;
 import java.util.List;
 
 /**
- * The names that an event file must use.
+ * What an event file must contain.
  *
  * @param features the ID columns, in the order of {@link Event#getIds}
  * @param actionLabels the permitted values of the action column, and whether each is positive
+ * @param objectives the label columns
+ * @param maxEvents the most events of a batch
  */
-public record EventSchema(List<String> features, ImmutableSortedMap<String, Boolean> actionLabels) {
-    /** Returns the action names in the order to which {@link Event#getActionIndex} refers. */
-    public ImmutableList<String> getActionNames() {
-        return actionLabels.keySet().asList();
+public record EventSchema(
+        List<Topology.Feature> features,
+        ImmutableSortedMap<String, Boolean> actionLabels,
+        List<String> objectives,
+        int maxEvents) {
+    public static EventSchema fromTopology(Topology topology) {
+        return new EventSchema(
+                topology.getFeaturesList(),
+                ImmutableSortedMap.copyOf(topology.getActionLabelsMap()),
+                List.copyOf(topology.getObjectivesList()),
+                // A cluster of release 0.1.0 lists no limit.
+                topology.getMaxEvents() == 0 ? Limits.MAX_EVENTS : topology.getMaxEvents());
     }
 
-    public boolean isPositive(Event event) {
-        return actionLabels.values().asList().get(event.getActionIndex());
+    /** Returns the action names in the order to which {@link Event.Outcome#actionIndex} refers. */
+    public ImmutableList<String> getActionNames() {
+        return actionLabels.keySet().asList();
     }
 }

@@ -3,7 +3,7 @@ package dev.tuvalu.dataset;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.common.util.concurrent.RateLimiter;
-import com.google.protobuf.ByteString;
+import dev.tuvalu.api.EventOutcomes;
 import dev.tuvalu.api.v1.Column;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import java.io.IOException;
@@ -57,26 +57,58 @@ public final class FileReplayer {
             for (long id : event.getIds()) {
                 hasher.putLong(id);
             }
-            hasher.putUnencodedChars(actionNames.get(event.getActionIndex()));
+            // An event without lists, missing values, labels and a weight keeps the hash that release 0.1.0 gave it.
+            for (int feature = 0; feature < schema.features().size(); feature++) {
+                if (event.getIdCount(feature) != 1) {
+                    hasher.putInt(feature).putInt(event.getIdCount(feature));
+                }
+            }
+            Event.Outcome outcome = event.getOutcome();
+            if (outcome.actionIndex() >= 0) {
+                hasher.putUnencodedChars(actionNames.get(outcome.actionIndex()));
+            } else {
+                hasher.putInt(outcome.positiveMask()).putInt(outcome.omittedMask());
+            }
+            if (outcome.weight() != 1) {
+                hasher.putFloat(outcome.weight());
+            }
         });
         return hasher.hash().toString();
     }
 
     private SendEventsRequest encodeBatch(String batchId, List<Event> events) {
-        var batch = SendEventsRequest.newBuilder().setBatchId(batchId).addAllActionNames(schema.getActionNames());
+        var outcomes = new EventOutcomes();
+        events.forEach(event -> addOutcome(outcomes, event.getOutcome()));
+        SendEventsRequest.Builder batch = outcomes.buildRequest().setBatchId(batchId);
+        var nextIdIndexes = new int[events.size()];
         for (int feature = 0; feature < schema.features().size(); feature++) {
-            Column.Builder column =
-                    Column.newBuilder().setFeature(schema.features().get(feature));
-            for (Event event : events) {
-                column.addIds(event.getIds()[feature]);
+            Column.Builder column = Column.newBuilder()
+                    .setFeature(schema.features().get(feature).getName());
+            for (int index = 0; index < events.size(); index++) {
+                Event event = events.get(index);
+                column.addIdCounts(event.getIdCount(feature));
+                for (int count = 0; count < event.getIdCount(feature); count++) {
+                    column.addIds(event.getIds()[nextIdIndexes[index]++]);
+                }
             }
-            batch.addColumns(column);
+            batch.addColumns(
+                    column.getIdCountsList().stream().allMatch(count -> count == 1) ? column.clearIdCounts() : column);
         }
-        byte[] actions = new byte[events.size()];
-        for (int index = 0; index < actions.length; index++) {
-            actions[index] = (byte) events.get(index).getActionIndex();
+        return batch.build();
+    }
+
+    private void addOutcome(EventOutcomes outcomes, Event.Outcome outcome) {
+        for (int objective = 0;
+                outcome.actionIndex() < 0 && objective < schema.objectives().size();
+                objective++) {
+            if (outcome.hasLabel(objective)) {
+                outcomes.addLabel(schema.objectives().get(objective), outcome.isPositive(objective));
+            }
         }
-        return batch.setActions(ByteString.copyFrom(actions)).build();
+        String action = outcome.actionIndex() < 0
+                ? EventOutcomes.NO_ACTION
+                : schema.getActionNames().get(outcome.actionIndex());
+        outcomes.finishEvent(outcomes.addActionName(action), outcome.weight());
     }
 
     private final class Batcher {
@@ -93,7 +125,7 @@ public final class FileReplayer {
 
         void addEvent(Event event) {
             events.add(event);
-            if (events.size() == BATCH_SIZE) {
+            if (events.size() == Math.min(BATCH_SIZE, schema.maxEvents())) {
                 sendBatch();
             }
         }

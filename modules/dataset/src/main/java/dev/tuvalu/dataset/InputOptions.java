@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The user's description of the input.
  *
- * @param columnNames the input's column for a feature, {@code action} or {@code timestamp_ms}; an empty name for the
- *     last keeps the input order
+ * @param columnNames the input's column for a feature, an objective, {@code action}, {@code weight} or {@code
+ *     timestamp_ms}; an empty name for one of the last two ignores it
  * @param header the columns of delimited files that have no header; empty if they have one
  * @param quoting whether a double quote in a delimited file can enclose a value
  * @param skipInvalid whether an invalid row is counted instead of refused

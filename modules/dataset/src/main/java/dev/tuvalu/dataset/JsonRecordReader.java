@@ -10,7 +10,9 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +31,8 @@ final class JsonRecordReader implements RecordReader {
     private final boolean parsesEachLine;
     private final @Nullable String[] values;
     private final @Nullable JsonLocation[] locations;
+    private final Map<Integer, List<String>> elementsByColumn = new HashMap<>();
+    private final Map<String, Integer> labelColumns;
     private final List<String> keys = new ArrayList<>();
     /** The column of each key, which is kept for the next object because its keys are usually the same. */
     private final List<Integer> keyColumns = new ArrayList<>();
@@ -36,14 +40,19 @@ final class JsonRecordReader implements RecordReader {
     private JsonParser parser;
     private JsonLocation recordLocation = JsonLocation.NA;
     private int keyCount;
+
+    /** Why the current object is invalid. It is read to its end first, so that the next one can be read. */
+    private @Nullable String objectError;
     /** The line that {@link #parser} holds, if {@link #parsesEachLine}. */
     private long lineNumber;
 
     /** @param parsesEachLine confines a syntax error to its line, but requires that no object spans lines */
-    JsonRecordReader(String fileName, BufferedReader text, Columns columns, boolean parsesEachLine) throws IOException {
+    JsonRecordReader(String fileName, BufferedReader text, EventParser eventParser, boolean parsesEachLine)
+            throws IOException {
         this.fileName = fileName;
         this.text = text;
-        this.columns = columns;
+        this.columns = eventParser.getColumns();
+        this.labelColumns = eventParser.getLabelColumns();
         this.parsesEachLine = parsesEachLine;
         this.values = new String[columns.getCount()];
         this.locations = new JsonLocation[columns.getCount()];
@@ -84,6 +93,11 @@ final class JsonRecordReader implements RecordReader {
     }
 
     @Override
+    public @Nullable List<String> getElements(int column) {
+        return elementsByColumn.get(column);
+    }
+
+    @Override
     public String describeLocation(int column) {
         JsonLocation location = locations[column];
         return formatLocation(location == null ? recordLocation : location);
@@ -121,21 +135,62 @@ final class JsonRecordReader implements RecordReader {
     private void readObject() throws IOException {
         Arrays.fill(values, null);
         Arrays.fill(locations, null);
-        int duplicateColumn = -1;
+        elementsByColumn.clear();
+        objectError = null;
         for (keyCount = 0; parser.nextToken() == JsonToken.FIELD_NAME; keyCount++) {
-            int column = findColumn(parser.currentName());
-            JsonToken token = parser.nextToken();
-            if (column >= 0) {
-                duplicateColumn = locations[column] == null ? duplicateColumn : column;
-                locations[column] = parser.currentTokenLocation();
-                values[column] = token == JsonToken.VALUE_NULL ? "" : parser.getText();
+            String key = parser.currentName();
+            int column = findColumn(key);
+            if (parser.nextToken() == JsonToken.START_OBJECT && !labelColumns.isEmpty() && key.equals("labels")) {
+                readLabels();
+            } else if (column >= 0) {
+                readValue(column);
             }
             parser.skipChildren();
         }
-        if (duplicateColumn >= 0) {
-            throw new InvalidRowException("%s: the object has the key \"%s\" more than once"
-                    .formatted(describeLocation(duplicateColumn), columns.getName(duplicateColumn)));
+        if (objectError != null) {
+            throw new InvalidRowException(objectError);
         }
+    }
+
+    private void readLabels() throws IOException {
+        for (String objective = parser.nextFieldName(); objective != null; objective = parser.nextFieldName()) {
+            parser.nextToken();
+            Integer column = labelColumns.get(objective);
+            // Like a column, a label that the schema does not name is ignored.
+            if (column != null) {
+                readValue(column);
+            }
+            parser.skipChildren();
+        }
+    }
+
+    private void readValue(int column) throws IOException {
+        boolean isDuplicate = locations[column] != null;
+        locations[column] = parser.currentTokenLocation();
+        if (isDuplicate) {
+            objectError = "%s: the object has the key \"%s\" more than once"
+                    .formatted(describeLocation(column), columns.getName(column));
+        }
+        values[column] = parser.currentToken().isNumeric() && parser.getText().equals("NaN")
+                ? columns.formatNan(column)
+                : getTokenText();
+        if (parser.isExpectedStartArrayToken()) {
+            var elements = new ArrayList<String>();
+            while (parser.nextToken() != JsonToken.END_ARRAY) {
+                elements.add(getTokenText());
+                parser.skipChildren();
+            }
+            elementsByColumn.put(column, elements);
+        }
+    }
+
+    private String getTokenText() throws IOException {
+        return switch (parser.currentToken()) {
+            case START_ARRAY, START_OBJECT -> NESTED_VALUE;
+            case VALUE_NULL -> "";
+
+            default -> parser.getText();
+        };
     }
 
     private int findColumn(String key) {

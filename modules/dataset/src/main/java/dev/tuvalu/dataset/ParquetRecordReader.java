@@ -16,7 +16,9 @@ import java.math.BigDecimal;
 import java.math.MathContext;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the selected columns of a Parquet file, and formats each value as the text that a CSV file would have. */
@@ -25,6 +27,7 @@ final class ParquetRecordReader implements RecordReader {
     private static final float MAX_EXACT_FLOAT = (1 << 24) - 1;
 
     private final Path path;
+    private final Columns columns;
     private final ParquetFileReader file;
     private final List<String> columnNames;
     /** Null for an absent optional column. */
@@ -32,10 +35,12 @@ final class ParquetRecordReader implements RecordReader {
 
     private final RowReader rows;
     private final @Nullable String[] values;
+    private final Map<Integer, List<String>> elementsByColumn = new HashMap<>();
     private long rowNumber;
 
     private ParquetRecordReader(Path path, ParquetFileReader file, Columns columns) throws IOException {
         this.path = path;
+        this.columns = columns;
         this.file = file;
         List<SchemaNode> fileNodes = file.getFileSchema().getRootNode().children();
         columnNames = fileNodes.stream().map(SchemaNode::name).toList();
@@ -83,9 +88,20 @@ final class ParquetRecordReader implements RecordReader {
             }
             rows.next();
             rowNumber++;
+            elementsByColumn.clear();
             for (int column = 0; column < nodes.length; column++) {
                 SchemaNode node = nodes[column];
-                values[column] = node == null ? null : formatValue(node);
+                values[column] = node == null ? null : formatValue(node, column);
+                if (node instanceof SchemaNode.GroupNode group
+                        && group.isList()
+                        && group.getListElement() instanceof SchemaNode.PrimitiveNode element
+                        && !rows.isNull(node.name())) {
+                    elementsByColumn.put(
+                            column,
+                            rows.getList(node.name()).values().stream()
+                                    .map(value -> value == null ? "" : formatPrimitive(element, value))
+                                    .toList());
+                }
             }
             return true;
         } catch (RuntimeException error) {
@@ -96,6 +112,11 @@ final class ParquetRecordReader implements RecordReader {
     @Override
     public @Nullable String getValue(int column) {
         return values[column];
+    }
+
+    @Override
+    public @Nullable List<String> getElements(int column) {
+        return elementsByColumn.get(column);
     }
 
     @Override
@@ -115,18 +136,25 @@ final class ParquetRecordReader implements RecordReader {
         }
     }
 
-    private String formatValue(SchemaNode node) {
+    private String formatValue(SchemaNode node, int column) {
         if (rows.isNull(node.name())) {
             return "";
         }
         if (!(node instanceof SchemaNode.PrimitiveNode primitive)) {
-            return "<list, map or struct>";
+            return NESTED_VALUE;
         }
         if (primitive.type() == PhysicalType.INT96) {
             return rows.getTimestamp(node.name()).toString();
         }
+        Object value = rows.getValue(node.name());
+        return value instanceof Number number && Double.isNaN(number.doubleValue())
+                ? columns.formatNan(column)
+                : formatPrimitive(primitive, value);
+    }
+
+    private static String formatPrimitive(SchemaNode.PrimitiveNode primitive, Object decoded) {
         boolean unsigned = primitive.logicalType() instanceof LogicalType.IntType type && !type.isSigned();
-        return switch (rows.getValue(node.name())) {
+        return switch (decoded) {
             case Integer value when unsigned -> Integer.toUnsignedString(value);
             case Long value when unsigned -> Long.toUnsignedString(value);
             case Float value

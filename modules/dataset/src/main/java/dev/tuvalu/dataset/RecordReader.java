@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Extracts the text of the {@link Columns} from the records of one file. It interprets no value. */
 interface RecordReader extends Closeable {
+    /** The text of a value that is neither a number nor a string. */
+    String NESTED_VALUE = "<list, map or struct>";
+
     /**
      * Advances to the next record that is not empty; returns false at the end of the file.
      *
@@ -17,6 +20,11 @@ interface RecordReader extends Closeable {
     /** Returns the text of a column in the current record, or null when the record does not have it. */
     @Nullable
     String getValue(int column);
+
+    /** Returns the text of each element if the column's value is an array of the file's format, and otherwise null. */
+    default @Nullable List<String> getElements(int column) {
+        return null;
+    }
 
     /** Returns the file and the position of a column in the current record, for a message. */
     String describeLocation(int column);

@@ -59,7 +59,7 @@ record RecordReaderFactory(EventParser eventParser, InputOptions options, Notice
             checkNoHeaderOption(fileName, "JSON");
             boolean parsesEachLine =
                     options.skipInvalid() && preview.stripLeading().startsWith("{");
-            return new JsonRecordReader(fileName, text, eventParser.getColumns(), parsesEachLine);
+            return new JsonRecordReader(fileName, text, eventParser, parsesEachLine);
         }
         var header = DelimitedHeader.findHeader(fileName, preview.lines().toList(), eventParser.getColumns(), options);
         return new DelimitedRecordReader(fileName, text, header, eventParser, notices);

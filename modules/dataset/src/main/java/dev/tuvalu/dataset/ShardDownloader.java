@@ -18,8 +18,11 @@ public record ShardDownloader(Topology topology, TableMemory memory) {
     public ShardTable downloadShard(int shard, Function<ExportShardRequest, ExportShardResponse> exportShard) {
         var request = ExportShardRequest.newBuilder().setShard(shard);
         ExportShardResponse part = exportShard.apply(request.build());
-        var layout =
-                new TableLayout(topology.getDimension(), topology.getFeaturesCount(), part.getSegmentCount(), false);
+        var layout = new TableLayout(
+                topology.getDimension() + Math.max(0, topology.getObjectivesCount() - 1),
+                topology.getFeaturesCount(),
+                part.getSegmentCount(),
+                false);
         ShardTable table = ShardTable.createUnloaded(layout, memory);
         try {
             while (true) {

@@ -31,7 +31,12 @@ class EventSorterTest {
         try (var sorter = new EventSorter(directory, BUFFER_BYTES, MERGE_FAN_IN)) {
             for (int row = 1; row <= eventCount; row++) {
                 double timestamp = timestampSlope * row + random.nextInt(timestampJitter);
-                events.add(new Event(row, timestamp, random.longs(2).toArray(), random.nextInt(256)));
+                events.add(new Event(
+                        row,
+                        timestamp,
+                        random.longs(2).toArray(),
+                        row % 2 == 0 ? null : new int[] {0, 2},
+                        new Event.Outcome(random.nextInt(256) - 1, 129, 2, row % 3 == 0 ? 0.5f : 1)));
                 sorter.addEvent(events.getLast());
             }
             sorter.finishInput();
@@ -51,18 +56,19 @@ class EventSorterTest {
     @Test
     void namesUnusableTemporaryDirectory() throws IOException {
         try (var sorter = new EventSorter(directory.resolve("absent"), 1, MERGE_FAN_IN)) {
-            sorter.addEvent(new Event(1, 0, new long[1], 0));
+            sorter.addEvent(new Event(1, 0, new long[1], null, new Event.Outcome(0, 0, 0, 1)));
 
             assertThatIOException().isThrownBy(sorter::finishInput).withMessageContainingAll("absent", "TMPDIR");
         }
     }
 
     private static String formatEvent(Event event) {
-        return "%d %s %s %d"
+        return "%d %s %s %d %s"
                 .formatted(
                         event.getRowNumber(),
                         event.getTimestamp(),
                         Arrays.toString(event.getIds()),
-                        event.getActionIndex());
+                        event.getIdCount(1),
+                        event.getOutcome());
     }
 }

@@ -93,7 +93,7 @@ class FileReplayerTest {
 
     private long replayText(String text, String replayId) throws IOException {
         Path path = Files.writeString(directory.resolve("events.csv"), text);
-        var schema = new EventSchema(List.of("user"), ImmutableSortedMap.of("skip", false));
+        var schema = TestSchemas.createSchema(List.of("user"), ImmutableSortedMap.of("skip", false));
         try (SortedEvents history = SortedEvents.loadFiles(List.of(path), schema, InputOptions.DEFAULTS)) {
             new FileReplayer(history, this::saveBatch).replayEvents(replayId, Double.POSITIVE_INFINITY);
             return history.getSummary().eventCount();

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.StringJoiner;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -46,6 +47,20 @@ class ParquetRecordReaderTest {
         assertThatIOException()
                 .isThrownBy(() -> readEvents(FEATURES, locateFixture(fixture)))
                 .withMessageContainingAll(expectedSubject, expectedDetail);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {"list-id | max_ids = 2 | [8, -1] [7, 8]", "null-id | optional = true | [-1] [7, 8]"})
+    void readsListsAndMissingValues(String fixture, String userSetting, String expectedIds) throws IOException {
+        EventSchema schema = TestSchemas.parseSchema("model.features = [user, clip], features.user." + userSetting);
+        var ids = new StringJoiner(" ");
+        try (var history = SortedEvents.loadFiles(List.of(locateFixture(fixture)), schema, InputOptions.DEFAULTS)) {
+            history.forEachEvent("", event -> ids.add(Arrays.toString(event.getIds())));
+        }
+
+        assertThat(ids).hasToString(expectedIds);
     }
 
     @Test
@@ -104,7 +119,7 @@ class ParquetRecordReaderTest {
     }
 
     private static List<String> readEvents(List<String> features, Path... files) throws IOException {
-        var schema = new EventSchema(features, ImmutableSortedMap.of("like", true, "skip", false));
+        var schema = TestSchemas.createSchema(features, ImmutableSortedMap.of("like", true, "skip", false));
         List<String> events = new ArrayList<>();
         try (SortedEvents history = SortedEvents.loadFiles(List.of(files), schema, InputOptions.DEFAULTS)) {
             history.forEachEvent(
@@ -113,7 +128,7 @@ class ParquetRecordReaderTest {
                             .formatted(
                                     history.getTimestampMillis(event),
                                     Arrays.toString(event.getIds()),
-                                    schema.isPositive(event))));
+                                    event.getOutcome().isPositive(0))));
         }
         return events;
     }

@@ -32,7 +32,7 @@ class SortedEventsTest {
     private static final String PLAIN_CSV = "user,clip,action\n0,18446744073709551615,skip\n7,8,like\n";
     private static final List<String> EXPECTED_EVENTS = List.of("[0, -1] skip", "[7, 8] like");
     private static final EventSchema SCHEMA =
-            new EventSchema(List.of("user", "clip"), ImmutableSortedMap.of("like", true, "skip", false));
+            TestSchemas.createSchema(List.of("user", "clip"), ImmutableSortedMap.of("like", true, "skip", false));
     private static final InputOptions SKIP_INVALID = new InputOptions(Map.of(), List.of(), true, true, null);
 
     private SortedEvents.Summary summary;
@@ -207,7 +207,7 @@ class SortedEventsTest {
 
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> readEvents(selectColumns(Map.of("usr", "user")), file))
-                .withMessageContainingAll("\"usr\"", "[user, clip, action, timestamp_ms]");
+                .withMessageContainingAll("\"usr\"", "[user, clip, action, timestamp_ms, weight]");
         assertThatIOException()
                 .isThrownBy(() -> readEvents(selectColumns(Map.of("timestamp_ms", "at")), file))
                 .withMessageContaining("lacks the columns [at]");
@@ -314,7 +314,7 @@ class SortedEventsTest {
             history.forEachEvent(
                     "test",
                     event -> events.add(Arrays.toString(event.getIds()) + " "
-                            + SCHEMA.getActionNames().get(event.getActionIndex())));
+                            + SCHEMA.getActionNames().get(event.getOutcome().actionIndex())));
         }
         return events;
     }

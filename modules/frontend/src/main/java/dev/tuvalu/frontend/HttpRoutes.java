@@ -61,7 +61,14 @@ final class HttpRoutes {
                         "/v1/rows/delete",
                         new Call<>(POST, operations.deletion, requests::readDeletion, JsonResponses::writeMessage)),
                 entry("/v1/score", new Call<>(POST, operations.score, requests::readScore, JsonResponses::writeScores)),
-                entry("/v1/rows", new Call<>(POST, operations.rows, requests::readRows, JsonResponses::writeRows)),
+                entry(
+                        "/v1/rows",
+                        new Call<>(
+                                POST,
+                                operations.rows,
+                                requests::readRows,
+                                JsonResponses.createRowsEncoder(
+                                        requests.getSchema().objectives()))),
                 entry(
                         "/v1/status",
                         new Call<>(

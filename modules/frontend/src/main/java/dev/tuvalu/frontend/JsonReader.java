@@ -11,12 +11,15 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonStreamContext;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
+import dev.tuvalu.api.Limits;
+import dev.tuvalu.api.StringIds;
 import dev.tuvalu.api.TuvaluException;
 import java.io.CharConversionException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /**
  * A strict streaming reader of one request body. Each read method consumes the value at the current token. Every error
@@ -44,16 +47,24 @@ final class JsonReader {
         void readValue(int index) throws IOException;
     }
 
-    /** The fields of one kind of object: the first {@code requiredCount} names are required. Not thread-safe. */
+    /** The fields of one kind of object. Not thread-safe. */
     static final class Fields {
         private final List<String> names;
-        private final int requiredCount;
+        private final boolean[] isRequired;
         private final boolean[] isPresent;
 
+        /** The first {@code requiredCount} names are required. */
         Fields(List<String> names, int requiredCount) {
+            this(names, field -> field < requiredCount);
+        }
+
+        Fields(List<String> names, IntPredicate requiredFields) {
             this.names = names;
-            this.requiredCount = requiredCount;
+            isRequired = new boolean[names.size()];
             isPresent = new boolean[names.size()];
+            for (int field = 0; field < isRequired.length; field++) {
+                isRequired[field] = requiredFields.test(field);
+            }
         }
     }
 
@@ -98,12 +109,12 @@ final class JsonReader {
                 throw createInvalidArgument(getPath(), "the field is repeated");
             }
             fields.isPresent[field] = true;
-            if (parser.nextToken() != JsonToken.VALUE_NULL || field < fields.requiredCount) {
+            if (parser.nextToken() != JsonToken.VALUE_NULL || fields.isRequired[field]) {
                 fieldReader.readValue(field);
             }
         }
-        for (int field = 0; field < fields.requiredCount; field++) {
-            if (!fields.isPresent[field]) {
+        for (int field = 0; field < fields.isRequired.length; field++) {
+            if (fields.isRequired[field] && !fields.isPresent[field]) {
                 throw createInvalidArgument(
                         appendField(formatPath(parser.getParsingContext()), fields.names.get(field)),
                         "the field is required");
@@ -111,8 +122,8 @@ final class JsonReader {
         }
     }
 
-    /** Reads an array of 1 to {@code limit} elements, and stops at the first element beyond the limit. */
-    void readArray(int limit, ValueReader elementReader) throws IOException {
+    /** Reads an array of 1 to {@code limit} elements, and returns their number. It stops at the first beyond the limit. */
+    int readArray(int limit, ValueReader elementReader) throws IOException {
         requireToken(JsonToken.START_ARRAY, "an array");
         String path = getPath();
         int count = 0;
@@ -121,6 +132,52 @@ final class JsonReader {
             elementReader.readValue(count++);
         }
         RequestValidator.validateCount(path, count, limit);
+        return count;
+    }
+
+    /** Reads an array of 0 to {@code maxIds} IDs, and returns their number. */
+    int readIdList(int maxIds, ValueReader idReader) throws IOException {
+        requireToken(JsonToken.START_ARRAY, "an array of IDs");
+        JsonStreamContext parent = parser.getParsingContext().getParent();
+        int count = 0;
+        while (parser.nextToken() != JsonToken.END_ARRAY) {
+            if (count == maxIds) {
+                throw createInvalidArgument(formatPath(parent), "has more IDs than the feature's max_ids of " + maxIds);
+            }
+            idReader.readValue(count++);
+        }
+        return count;
+    }
+
+    /** An integer stands for its decimal digits. */
+    String readStringId() throws IOException {
+        if (parser.currentToken() != JsonToken.VALUE_NUMBER_INT) {
+            requireToken(JsonToken.VALUE_STRING, "a string or an integer");
+        }
+        String id = parser.getText();
+        StringIds.findProblem(id).ifPresent(problem -> {
+            throw createInvalidArgument(getPath(), problem);
+        });
+        return id;
+    }
+
+    boolean readLabel() throws IOException {
+        if (parser.currentToken().isBoolean()) {
+            return parser.getBooleanValue();
+        }
+        double label = parser.currentToken().isNumeric() ? parser.getDoubleValue() : Double.NaN;
+        if (label != 0 && label != 1) {
+            throw createTypeError("0, 1, false or true");
+        }
+        return label == 1;
+    }
+
+    float readWeight() throws IOException {
+        float weight = parser.currentToken().isNumeric() ? parser.getFloatValue() : Float.NaN;
+        if (!Limits.isValidWeight(weight)) {
+            throw createTypeError(Limits.WEIGHT_RANGE);
+        }
+        return weight;
     }
 
     String readString() throws IOException {

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.util.ByteArrayBuilder;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.MapEntry;
 import com.google.protobuf.Message;
+import dev.tuvalu.api.v1.ObjectiveScores;
 import dev.tuvalu.api.v1.RowsRequest;
 import dev.tuvalu.api.v1.RowsResponse;
 import dev.tuvalu.api.v1.ScoreRequest;
@@ -52,6 +53,17 @@ final class JsonResponses {
             json.writeNumber(response.getScores(index));
         }
         json.writeEndArray();
+        if (response.getObjectiveScoresCount() > 0) {
+            json.writeObjectFieldStart("objective_scores");
+            for (ObjectiveScores objective : response.getObjectiveScoresList()) {
+                json.writeArrayFieldStart(objective.getObjective());
+                for (int index = 0; index < objective.getScoresCount(); index++) {
+                    json.writeNumber(objective.getScores(index));
+                }
+                json.writeEndArray();
+            }
+            json.writeEndObject();
+        }
         writeVersions(json, response.getVersions());
         json.writeNumberField("dense_version", response.getDenseVersion());
         json.writeFieldName("age_ms");
@@ -61,12 +73,23 @@ final class JsonResponses {
         json.writeStringField("replica", response.getReplica());
     }
 
-    static void writeRows(JsonGenerator json, RowsRequest request, RowsResponse response) throws IOException {
-        int dimension = response.getEmbeddingsCount() / request.getIdsCount();
+    static Encoder<RowsRequest, RowsResponse> createRowsEncoder(List<String> objectives) {
+        return (json, request, response) -> writeRows(json, objectives, request, response);
+    }
+
+    private static void writeRows(
+            JsonGenerator json, List<String> objectives, RowsRequest request, RowsResponse response)
+            throws IOException {
+        int rowCount = response.getPresentCount();
+        int dimension = response.getEmbeddingsCount() / rowCount;
         json.writeArrayFieldStart("rows");
-        for (int row = 0; row < request.getIdsCount(); row++) {
+        for (int row = 0; row < rowCount; row++) {
             json.writeStartObject();
-            json.writeStringField("id", Long.toUnsignedString(request.getIds(row)));
+            json.writeStringField(
+                    "id",
+                    request.getStringIdsCount() > 0
+                            ? request.getStringIds(row)
+                            : Long.toUnsignedString(request.getIds(row)));
             json.writeNumberField("shard", response.getShards(row));
             json.writeBooleanField("present", response.getPresent(row));
             json.writeArrayFieldStart("embedding");
@@ -74,7 +97,11 @@ final class JsonResponses {
                 json.writeNumber(response.getEmbeddings(index));
             }
             json.writeEndArray();
-            json.writeNumberField("bias", response.getBiases(row));
+            json.writeNumberField("bias", response.getBiases(row * Math.max(1, objectives.size())));
+            for (int objective = 1; objective < objectives.size(); objective++) {
+                json.writeNumberField(
+                        "bias_" + objectives.get(objective), response.getBiases(row * objectives.size() + objective));
+            }
             if (response.getEventCountsCount() > 0) {
                 json.writeNumberField("event_count", response.getEventCounts(row));
             }

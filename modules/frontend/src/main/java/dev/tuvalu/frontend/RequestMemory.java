@@ -1,12 +1,15 @@
 package dev.tuvalu.frontend;
 
 import com.google.protobuf.Message;
+import dev.tuvalu.api.IdColumns;
+import dev.tuvalu.api.Limits;
 import dev.tuvalu.api.v1.Column;
 import dev.tuvalu.api.v1.RowsRequest;
 import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.core.data.RequestLimits;
 import dev.tuvalu.core.data.Schema;
+import java.util.List;
 
 /** Estimates the memory that a valid request takes beside its body, from its decoding until its response is sent. */
 record RequestMemory(Schema schema) {
@@ -16,19 +19,36 @@ record RequestMemory(Schema schema) {
     /** The floats of a response are in a list that grows by half, and then in the serialized message. */
     private static final int RESPONSE_WEIGHT_BYTES = 14;
 
+    /** The objects of a decoded string ID, without its characters. */
+    private static final int STRING_OVERHEAD_BYTES = 56;
+
     /** Above the batch_id, token and names of any valid request. */
     private static final int MAX_TEXT_BYTES = 1 << 20;
 
     /** Returns a size that no valid gRPC message exceeds, even with unpacked IDs. */
     int computeMaxMessageBytes() {
         RequestLimits limits = RequestLimits.fromSchema(schema);
-        int maxIdCount = Math.max(limits.maxEvents() * schema.getFeatureCount(), limits.maxRowIds());
-        return maxIdCount * (Byte.BYTES + Long.BYTES) + MAX_TEXT_BYTES;
+        long maxIdCount = Math.max(limits.maxEvents() * schema.getMaxIdsPerEvent(), limits.maxRowIds());
+        maxIdCount = Math.max(
+                maxIdCount,
+                schema.features().stream()
+                        .mapToLong(feature -> feature.getMaxIdCount()
+                                * (feature.side() == Schema.Side.REQUEST ? 1L : limits.maxCandidates()))
+                        .sum());
+        long idBytes = schema.hasStringIds() ? 3 + Limits.MAX_STRING_ID_BYTES : Byte.BYTES + Long.BYTES;
+        // An unpacked element of id_counts has up to 3 bytes, and a weight 5.
+        long valueBytes =
+                3L * schema.getFeatureCount() + 5 + schema.objectives().size();
+        return (int) Math.min(
+                Limits.MAX_REQUEST_BYTES,
+                maxIdCount * idBytes
+                        + Math.max(limits.maxEvents(), limits.maxCandidates()) * valueBytes
+                        + MAX_TEXT_BYTES);
     }
 
     /** The stored form of the batch is not included, because ingest.max_pending bounds it. */
     static long estimateEvents(SendEventsRequest request) {
-        return request.getSerializedSize();
+        return request.getSerializedSize() + estimateStringColumns(request.getColumnsList());
     }
 
     /** The decoded request and its stored form, which waits for a barrier before ingest.max_pending counts it. */
@@ -39,19 +59,39 @@ record RequestMemory(Schema schema) {
     long estimateScore(ScoreRequest request) {
         long idCount = 0;
         for (Column column : request.getColumnsList()) {
-            idCount += column.getIdsCount();
+            idCount += Math.max(IdColumns.countIds(column), column.getIdCountsCount());
         }
-        return idCount * computeReadBytes();
+        long scoreCount = (long) schema.objectives().size() * schema.countCandidates(request);
+        return idCount * computeReadBytes()
+                + scoreCount * RESPONSE_WEIGHT_BYTES
+                + estimateStringColumns(request.getColumnsList());
     }
 
     /** JSON is encoded into chunks, which are then joined. */
     long estimateRows(RowsRequest request, boolean isJson) {
-        long responseBytes = (schema.dimension() + 1L) * RESPONSE_WEIGHT_BYTES
+        long responseBytes = (schema.getTableDimension() + 1L) * RESPONSE_WEIGHT_BYTES
                 + (isJson ? 2 * RequestLimits.computeMaxJsonRowBytes(schema) : 0);
-        return request.getIdsCount() * (computeReadBytes() + responseBytes);
+        return (request.getIdsCount() + request.getStringIdsCount()) * (computeReadBytes() + responseBytes)
+                + estimateStrings(request.getStringIdsList());
+    }
+
+    private static long estimateStringColumns(List<Column> columns) {
+        long bytes = 0;
+        for (Column column : columns) {
+            bytes += estimateStrings(column.getStringIdsList());
+        }
+        return bytes;
+    }
+
+    private static long estimateStrings(List<String> ids) {
+        return ids.isEmpty()
+                ? 0
+                : ids.stream()
+                        .mapToLong(id -> STRING_OVERHEAD_BYTES + (long) id.length() * Character.BYTES)
+                        .sum();
     }
 
     private int computeReadBytes() {
-        return KEY_BYTES + (schema.dimension() + 1) * Short.BYTES;
+        return KEY_BYTES + (schema.getTableDimension() + 1) * Short.BYTES;
     }
 }

@@ -1,11 +1,9 @@
 package dev.tuvalu.frontend;
 
-import static dev.tuvalu.api.ErrorMessages.createActionIndexError;
 import static dev.tuvalu.api.ErrorMessages.createInvalidArgument;
 import static dev.tuvalu.api.ErrorMessages.createTooLarge;
-import static dev.tuvalu.api.ErrorMessages.quoteValue;
 
-import com.google.protobuf.ByteString;
+import dev.tuvalu.api.EventOutcomes;
 import dev.tuvalu.api.Limits;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.api.v1.Column;
@@ -18,7 +16,6 @@ import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.SnapshotPartRequest;
 import dev.tuvalu.core.data.RequestLimits;
 import dev.tuvalu.core.data.Schema;
-import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 
@@ -26,53 +23,54 @@ import java.util.function.Supplier;
 final class RequestValidator {
     private final Schema schema;
     private final RequestLimits limits;
-    private final List<String> featureNames;
-    private final Supplier<Set<String>> actionNames;
+    private final ColumnValidator columnValidator;
+    private final OutcomeValidator outcomeValidator;
 
     RequestValidator(Schema schema, Supplier<Set<String>> actionNames) {
-        this.actionNames = actionNames;
+
         this.schema = schema;
         limits = RequestLimits.fromSchema(schema);
-        featureNames = schema.features().stream().map(Schema.Feature::name).toList();
+        columnValidator = new ColumnValidator(schema);
+        outcomeValidator = new OutcomeValidator(schema.objectives(), actionNames);
     }
 
     void validateEvents(SendEventsRequest request) {
         validateBatchId(request.getBatchId());
-        int eventCount = request.getActions().size();
+        int eventCount = EventOutcomes.countEvents(request);
         validateCount("events", eventCount, limits.maxEvents());
-        for (Column column : sortColumns(request.getColumnsList())) {
-            validateIdCount(column, eventCount, "one per event");
+        Column[] columns = columnValidator.sortColumns(request.getColumnsList());
+        for (int feature = 0; feature < columns.length; feature++) {
+            ColumnValidator.validateValues(schema.getFeature(feature), columns[feature], eventCount, "event");
         }
-        validateActions(request.getActionNamesList(), request.getActions());
+        outcomeValidator.validateOutcomes(request, eventCount);
         validateToken(request.getPreviousToken(), "previous_token");
     }
 
     void validateScore(ScoreRequest request) {
-        Column[] columns = sortColumns(request.getColumnsList());
-        int candidateCount = 0;
+        Column[] columns = columnValidator.sortColumns(request.getColumnsList());
+        int candidateCount = schema.countCandidates(request);
+        validateCount("candidates", candidateCount, limits.maxCandidates());
         for (int feature = 0; feature < columns.length; feature++) {
-            if (schema.features().get(feature).side() == Schema.Side.REQUEST) {
-                validateIdCount(columns[feature], 1, "as it is a request-side feature");
-            } else if (candidateCount == 0) {
-                candidateCount = columns[feature].getIdsCount();
-                validateCount("candidates", candidateCount, limits.maxCandidates());
+            if (schema.getFeature(feature).side() == Schema.Side.REQUEST) {
+                ColumnValidator.validateRequestValue(schema.getFeature(feature), columns[feature]);
             } else {
-                validateIdCount(columns[feature], candidateCount, "one per candidate");
+                ColumnValidator.validateValues(
+                        schema.getFeature(feature), columns[feature], candidateCount, "candidate");
             }
         }
         validateWait(request.getMinToken(), request.getMaxWaitMs());
     }
 
     void validateRows(RowsRequest request) {
-        resolveFeature(request.getFeature(), "feature");
-        validateCount("ids", request.getIdsCount(), limits.maxRowIds());
+        columnValidator.validateRowIds(
+                request.getFeature(), request.getIdsCount(), request.getStringIdsList(), limits.maxRowIds());
         validateWait(request.getMinToken(), request.getMaxWaitMs());
     }
 
     void validateDeletion(DeleteRowsRequest request) {
         validateBatchId(request.getBatchId());
-        resolveFeature(request.getFeature(), "feature");
-        validateCount("ids", request.getIdsCount(), limits.maxRowIds());
+        columnValidator.validateRowIds(
+                request.getFeature(), request.getIdsCount(), request.getStringIdsList(), limits.maxRowIds());
     }
 
     void validateSnapshotPart(SnapshotPartRequest request) {
@@ -93,9 +91,7 @@ final class RequestValidator {
     }
 
     void validateAction(String action, String fieldName) {
-        if (!actionNames.get().contains(action)) {
-            throw createInvalidArgument(fieldName, quoteValue(action) + " is not one of " + actionNames.get());
-        }
+        outcomeValidator.validateAction(action, fieldName);
     }
 
     static void validateCount(String fieldName, int count, int limit) {
@@ -119,62 +115,6 @@ final class RequestValidator {
             throw createInvalidArgument(
                     "batch_id",
                     "has %d characters; expected 1 to %d".formatted(batchId.length(), Limits.MAX_BATCH_ID_LENGTH));
-        }
-    }
-
-    /** Returns the columns in schema order, having checked that each feature has exactly one. */
-    private Column[] sortColumns(List<Column> columns) {
-        var sorted = new Column[featureNames.size()];
-        for (Column column : columns) {
-            int feature = resolveFeature(column.getFeature(), "columns");
-            if (sorted[feature] != null) {
-                throw createInvalidArgument("columns", "feature " + quoteValue(column.getFeature()) + " is repeated");
-            }
-            sorted[feature] = column;
-        }
-        for (int feature = 0; feature < sorted.length; feature++) {
-            if (sorted[feature] == null) {
-                throw createInvalidArgument(
-                        "columns", "feature " + quoteValue(featureNames.get(feature)) + " is missing");
-            }
-        }
-        return sorted;
-    }
-
-    private int resolveFeature(String name, String fieldName) {
-        int feature = schema.findFeature(name);
-        if (feature < 0) {
-            throw createInvalidArgument(fieldName, quoteValue(name) + " is not one of " + featureNames);
-        }
-        return feature;
-    }
-
-    private static void validateIdCount(Column column, int expectedCount, String reason) {
-        if (column.getIdsCount() != expectedCount) {
-            throw createInvalidArgument(
-                    "columns",
-                    "feature %s has %d IDs; expected %d, %s"
-                            .formatted(quoteValue(column.getFeature()), column.getIdsCount(), expectedCount, reason));
-        }
-    }
-
-    private void validateActions(List<String> names, ByteString actions) {
-        validateCount("action_names", names.size(), Limits.MAX_ACTION_NAMES);
-        var isValidated = new boolean[names.size()];
-        for (int event = 0; event < actions.size(); event++) {
-            int nameIndex = Byte.toUnsignedInt(actions.byteAt(event));
-            if (nameIndex >= isValidated.length) {
-                throw createActionIndexError(event, nameIndex, names.size());
-            }
-            if (!isValidated[nameIndex]) {
-                validateAction(names.get(nameIndex), "events[" + event + "].action");
-                isValidated[nameIndex] = true;
-            }
-        }
-        for (int nameIndex = 0; nameIndex < isValidated.length; nameIndex++) {
-            if (!isValidated[nameIndex]) {
-                validateAction(names.get(nameIndex), "action_names[" + nameIndex + "]");
-            }
         }
     }
 

@@ -3,66 +3,140 @@ package dev.tuvalu.ingest;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.EventOutcomes;
 import dev.tuvalu.api.Fingerprint;
+import dev.tuvalu.api.IdColumns;
 import dev.tuvalu.api.RoutingHash;
+import dev.tuvalu.api.StringIds;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.Column;
+import dev.tuvalu.api.v1.LabelColumn;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.proto.StoredBatch;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** Converts a validated request to the form in which the event log stores it. */
 final class BatchEncoder {
     private BatchEncoder() {}
 
     static StoredBatch encodeBatch(Schema schema, SendEventsRequest request) {
-        Fingerprint fingerprint = Fingerprint.compute(request);
-        RoutingHash routingHash = RoutingHash.compute(request);
-        return StoredBatch.newBuilder()
+        Column[] columns = sortColumns(schema, request);
+        SendEventsRequest hashed = request.toBuilder()
+                .clearColumns()
+                .addAllColumns(Arrays.asList(columns))
+                .build();
+        Fingerprint fingerprint = Fingerprint.compute(hashed);
+        RoutingHash routingHash = RoutingHash.compute(hashed);
+        var batch = StoredBatch.newBuilder()
                 .setRoutingHashHigh(routingHash.high())
                 .setRoutingHashLow(routingHash.low())
                 .setFingerprintHigh(fingerprint.high())
                 .setFingerprintLow(fingerprint.low())
-                .setIds(encodeIds(schema, request))
-                .setLabels(encodeLabels(schema, request))
-                .build();
+                .setIds(encodeIds(columns))
+                .setIdCounts(encodeIdCounts(schema, columns, EventOutcomes.countEvents(request)))
+                .setWeights(encodeWeights(request));
+        setLabels(schema, request, batch);
+        return batch.build();
     }
 
     static Fingerprint getFingerprint(StoredBatch batch) {
         return new Fingerprint(batch.getFingerprintHigh(), batch.getFingerprintLow());
     }
 
-    private static ByteString encodeIds(Schema schema, SendEventsRequest request) {
-        int eventCount = request.getActions().size();
-        var ids = ByteBuffer.allocate(eventCount * schema.getFeatureCount() * Long.BYTES)
-                .order(ByteOrder.LITTLE_ENDIAN);
-        for (Column column : request.getColumnsList()) {
-            int firstIndex = schema.findFeature(column.getFeature()) * eventCount;
-            for (int event = 0; event < eventCount; event++) {
-                ids.putLong((firstIndex + event) * Long.BYTES, column.getIds(event));
-            }
-        }
-        return UnsafeByteOperations.unsafeWrap(ids.array());
+    /** Returns the columns by feature ID, without string_ids, and with an empty one for an omitted feature. */
+    private static Column[] sortColumns(Schema schema, SendEventsRequest request) {
+        var columns = new Column[schema.getFeatureCount()];
+        Arrays.fill(columns, Column.getDefaultInstance());
+        request.getColumnsList()
+                .forEach(column -> columns[schema.findFeature(column.getFeature())] = StringIds.hashColumn(column));
+        return columns;
     }
 
-    private static ByteString encodeLabels(Schema schema, SendEventsRequest request) {
+    private static ByteString encodeIds(Column[] columns) {
+        return encodeBytes(Arrays.stream(columns).mapToInt(Column::getIdsCount).sum() * Long.BYTES, ids -> {
+            for (Column column : columns) {
+                for (int index = 0; index < column.getIdsCount(); index++) {
+                    ids.putLong(column.getIds(index));
+                }
+            }
+        });
+    }
+
+    private static ByteString encodeIdCounts(Schema schema, Column[] columns, int eventCount) {
+        int[] features = IntStream.range(0, columns.length)
+                .filter(feature -> schema.getFeature(feature).hasVariableIdCount())
+                .toArray();
+        return encodeBytes(features.length * eventCount * Short.BYTES, counts -> {
+            for (int feature : features) {
+                for (int event = 0; event < eventCount; event++) {
+                    counts.putShort((short) IdColumns.getIdCount(columns[feature], event));
+                }
+            }
+        });
+    }
+
+    private static ByteString encodeWeights(SendEventsRequest request) {
+        return encodeBytes(
+                request.getWeightsCount() * Float.BYTES,
+                weights -> request.getWeightsList().forEach(weights::putFloat));
+    }
+
+    private static ByteString encodeBytes(int sizeBytes, Consumer<ByteBuffer> writeValues) {
+        var bytes = new byte[sizeBytes];
+        writeValues.accept(ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN));
+        return UnsafeByteOperations.unsafeWrap(bytes);
+    }
+
+    /** An action is the label of the first objective. */
+    private static void setLabels(Schema schema, SendEventsRequest request, StoredBatch.Builder batch) {
+        var positiveMasks = new byte[EventOutcomes.countEvents(request)];
+        var omittedMasks = new byte[positiveMasks.length];
+        Arrays.fill(omittedMasks, (byte) ((1 << schema.getObjectiveCount()) - 1));
+        addLabels(0, convertActions(schema, request), positiveMasks, omittedMasks);
+        for (LabelColumn labels : request.getLabelsList()) {
+            addLabels(
+                    schema.objectives().indexOf(labels.getObjective()),
+                    labels.getValues().toByteArray(),
+                    positiveMasks,
+                    omittedMasks);
+        }
+        batch.setLabels(UnsafeByteOperations.unsafeWrap(positiveMasks));
+        if (!Arrays.equals(omittedMasks, new byte[omittedMasks.length])) {
+            batch.setOmittedLabels(UnsafeByteOperations.unsafeWrap(omittedMasks));
+        }
+    }
+
+    private static void addLabels(int objective, byte[] labels, byte[] positiveMasks, byte[] omittedMasks) {
+        for (int event = 0; event < labels.length; event++) {
+            if (labels[event] != EventOutcomes.OMITTED_LABEL) {
+                positiveMasks[event] |= (byte) (labels[event] << objective);
+                omittedMasks[event] &= (byte) ~(1 << objective);
+            }
+        }
+    }
+
+    /** Returns the actions as the values of a {@link LabelColumn}. */
+    private static byte[] convertActions(Schema schema, SendEventsRequest request) {
         var labelsByAction = new byte[request.getActionNamesCount()];
         for (int action = 0; action < labelsByAction.length; action++) {
             String name = request.getActionNames(action);
             Boolean positive = schema.actionLabels().get(name);
-            if (positive == null) {
+            if (positive == null && !name.equals(EventOutcomes.NO_ACTION)) {
                 throw new TuvaluException(
                         ErrorCode.INVALID_ARGUMENT,
                         "action_names[%d]: the action has just been removed".formatted(action));
             }
-            labelsByAction[action] = (byte) (positive ? 1 : 0);
+            labelsByAction[action] = positive == null ? EventOutcomes.OMITTED_LABEL : (byte) (positive ? 1 : 0);
         }
         byte[] labels = request.getActions().toByteArray();
         for (int event = 0; event < labels.length; event++) {
             labels[event] = labelsByAction[Byte.toUnsignedInt(labels[event])];
         }
-        return UnsafeByteOperations.unsafeWrap(labels);
+        return labels;
     }
 }

@@ -15,9 +15,13 @@ final class ActivityAccumulator {
 
     private final Map<String, Double> rates = new TreeMap<>();
     private final Map<String, LatencyAccumulator> latencies = new TreeMap<>();
-    private double predictedEventCount;
-    private double weightedAucSum;
-    private double weightedLogLossSum;
+    private final Map<String, QualitySum> qualityByObjective = new TreeMap<>();
+
+    private static final class QualitySum {
+        double eventCount;
+        double weightedAuc;
+        double weightedLogLoss;
+    }
 
     void addInterval(NodeSample previous, NodeSample current, long elapsedNanos) {
         for (String key : current.getCountersMap().keySet()) {
@@ -27,20 +31,31 @@ final class ActivityAccumulator {
                 .forEach((key, histogram) -> latencies
                         .computeIfAbsent(key, _ -> new LatencyAccumulator())
                         .addGrowth(previous.getHistogramsOrDefault(key, histogram), histogram));
-        if (!Double.isNaN(current.getAuc())) {
-            double eventCount = IDLE_TRAINER_WEIGHT + computeGrowth(previous, current, NodeSampler.TRAINED_EVENTS);
-            predictedEventCount += eventCount;
-            weightedAucSum += eventCount * current.getAuc();
-            weightedLogLossSum += eventCount * current.getLogLoss();
-        }
+        double eventCount = IDLE_TRAINER_WEIGHT + computeGrowth(previous, current, NodeSampler.TRAINED_EVENTS);
+        current.getAucsMap().forEach((objective, auc) -> {
+            QualitySum sum = qualityByObjective.computeIfAbsent(objective, _ -> new QualitySum());
+            if (!auc.isNaN()) {
+                sum.eventCount += eventCount;
+                sum.weightedAuc += eventCount * auc;
+                sum.weightedLogLoss += eventCount * current.getLogLossesOrDefault(objective, Double.NaN);
+            }
+        });
     }
 
     Overview.Activity buildActivity() {
         var activity = Overview.Activity.newBuilder().putAllRates(rates);
         latencies.forEach((key, sum) -> sum.computeLatency().ifPresent(latency -> activity.putLatencies(key, latency)));
-        if (predictedEventCount > 0) {
-            activity.setAuc(weightedAucSum / predictedEventCount).setLogLoss(weightedLogLossSum / predictedEventCount);
-        }
+        qualityByObjective.forEach((name, sum) -> {
+            var objective = Overview.Objective.newBuilder().setName(name);
+            if (sum.eventCount > 0) {
+                objective.setAuc(sum.weightedAuc / sum.eventCount).setLogLoss(sum.weightedLogLoss / sum.eventCount);
+            }
+            if (!name.isEmpty()) {
+                activity.addObjectives(objective);
+            } else if (objective.hasAuc()) {
+                activity.setAuc(objective.getAuc()).setLogLoss(objective.getLogLoss());
+            }
+        });
         return activity.build();
     }
 

@@ -17,9 +17,12 @@ import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.distribution.CountAtBucket;
 import io.micrometer.core.instrument.distribution.HistogramSnapshot;
 import io.micrometer.core.instrument.search.Search;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** Responds to a collector with this node's status and the meters that the status page plots. */
 public final class NodeSampler {
@@ -52,8 +55,8 @@ public final class NodeSampler {
                         "requests",
                         scoring.timers().stream().mapToDouble(Timer::count).sum())
                 .putCounters("errors", sumCounters(errors))
-                .setAuc(readGauge(registry.find("tuvalu.model.auc")))
-                .setLogLoss(readGauge(registry.find("tuvalu.model.log.loss")))
+                .putAllAucs(readObjectiveGauges(registry.find("tuvalu.model.auc")))
+                .putAllLogLosses(readObjectiveGauges(registry.find("tuvalu.model.log.loss")))
                 .setResidentBytes((long) readGauge(registry.find("process.resident.memory")));
         addHistogram(sample, "score", scoring);
         for (FreshnessStage stage : FreshnessStage.values()) {
@@ -83,6 +86,12 @@ public final class NodeSampler {
 
     static double sumCounters(Search search) {
         return search.counters().stream().mapToDouble(Counter::count).sum();
+    }
+
+    private static Map<String, Double> readObjectiveGauges(Search search) {
+        return search.gauges().stream()
+                .collect(Collectors.toMap(
+                        gauge -> Objects.requireNonNullElse(gauge.getId().getTag("objective"), ""), Gauge::value));
     }
 
     /** Returns NaN, which is 0 as an integer, when this node has no such gauge. */

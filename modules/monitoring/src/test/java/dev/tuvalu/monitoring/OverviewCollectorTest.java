@@ -174,6 +174,23 @@ class OverviewCollectorTest {
         return simulator.startProcess(name, config, 1, main);
     }
 
+    @Test
+    void reportsTheAucOfEachNamedObjective() {
+        SimulatedProcess trainer = addNode("trainer-0", Role.TRAINER, 0);
+        collectOverview();
+        Map.of("like", Double.NaN, "finish", 0.75)
+                .forEach((objective, auc) -> Gauge.builder("tuvalu.model.auc", () -> auc)
+                        .tag("objective", objective)
+                        .register(trainer.getContext().metrics()));
+
+        List<Overview.Objective> objectives =
+                collectNextOverview().getActivity().getObjectivesList();
+
+        assertThat(objectives).extracting(Overview.Objective::getName).containsExactly("finish", "like");
+        assertThat(objectives.getFirst().getAuc()).isCloseTo(0.75, within(1e-9));
+        assertThat(objectives.getLast().hasAuc()).isFalse();
+    }
+
     private static void recordTraining(SimulatedProcess trainer, int eventCount, double auc) {
         trainer.getContext().metrics().counter("tuvalu.worker.events").increment(eventCount);
         Gauge.builder("tuvalu.model.auc", () -> auc)

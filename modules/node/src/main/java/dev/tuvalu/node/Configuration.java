@@ -80,13 +80,7 @@ public final class Configuration {
                     entry.getValue().origin().description());
         }
         validateSharedTables(config, schema);
-        checkArgument(
-                schema.objectives().isEmpty()
-                        && schema.features().stream()
-                                .noneMatch(feature -> feature.hasVariableIdCount()
-                                        || feature.idType() == Schema.IdType.STRING
-                                        || feature.table() != schema.findFeature(feature.name())),
-                "The public interface does not support model.objectives, nor a feature's optional, max_ids, table or id_type");
+
         return config;
     }
 

@@ -20,7 +20,6 @@ import dev.tuvalu.controller.MembershipClient;
 import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.core.cluster.ClusterView;
 import dev.tuvalu.core.data.EnumNames;
-import dev.tuvalu.core.data.RequestLimits;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.Overview;
@@ -71,14 +70,7 @@ record NodeAdmin(
     public Topology getTopology() {
         ClusterView view = cluster.getView();
         Schema schema = context.schema();
-        RequestLimits limits = RequestLimits.fromSchema(schema);
-        var topology = Topology.newBuilder()
-                .setMaxEvents(limits.maxEvents())
-                .setMaxCandidates(limits.maxCandidates())
-                .setMaxRowIds(limits.maxRowIds())
-                .setShardCount(schema.shardCount())
-                .setDimension(schema.dimension())
-                .putAllActionLabels(schema.actionLabels());
+        Topology.Builder topology = schema.buildTopology();
         for (Member member : view.getPlacement().getMembersList()) {
             topology.addNodes(Topology.Node.newBuilder()
                     .setName(member.getName())
@@ -92,11 +84,7 @@ record NodeAdmin(
         for (int partition = 0; partition < schema.partitionCount(); partition++) {
             topology.addPartitionLeaders(view.getPartition(partition).getLeader());
         }
-        for (Schema.Feature feature : schema.features()) {
-            topology.addFeatures(Topology.Feature.newBuilder()
-                    .setName(feature.name())
-                    .setRequestSide(feature.side() == Schema.Side.REQUEST));
-        }
+
         return topology.build();
     }
 

@@ -1,6 +1,9 @@
 package dev.tuvalu.serving;
 
+import dev.tuvalu.api.IdColumns;
+import dev.tuvalu.api.StringIds;
 import dev.tuvalu.api.v1.Column;
+import dev.tuvalu.api.v1.ObjectiveScores;
 import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.api.v1.ScoreResponse;
 import dev.tuvalu.core.data.KeyBatch;
@@ -59,10 +62,11 @@ public final class ReplicaService implements ScoringService {
         RowRead read = pool.acquireRead();
         int idCount = 0;
         for (Column column : request.getColumnsList()) {
-            idCount += column.getIdsCount();
+            idCount += IdColumns.countIds(column);
         }
         var rowIndexes = new RowIndexes(schema.getFeatureCount(), idCount);
-        int candidateCount = addKeys(request, read.getKeys(), rowIndexes);
+        int candidateCount = schema.countCandidates(request);
+        addKeys(request, candidateCount, read.getKeys(), rowIndexes);
         read.begin(options, true, context.getNanos());
         return reader.readRows(read, () -> {
             ScoreResponse response = buildScores(read, rowIndexes, candidateCount);
@@ -71,21 +75,44 @@ public final class ReplicaService implements ScoringService {
         });
     }
 
-    /** Adds the request's keys, lists the key index of each ID in schema order, and returns the candidate count. */
-    private int addKeys(ScoreRequest request, KeyBatch keys, RowIndexes rowIndexes) {
+    /** Adds the request's keys, and lists the key index of each ID in schema order. */
+    private void addKeys(ScoreRequest request, int candidateCount, KeyBatch keys, RowIndexes rowIndexes) {
         ColumnDeduplicator deduplicator = scratches.get().deduplicator;
-        int candidateCount = 0;
         for (int feature = 0; feature < schema.getFeatureCount(); feature++) {
-            Schema.Feature definition = schema.features().get(feature);
-            for (Column column : request.getColumnsList()) {
-                if (column.getFeature().equals(definition.name())) {
-                    int offset = rowIndexes.addFeature(feature, column.getIdsCount(), null);
-                    deduplicator.addKeys(definition.table(), column, keys, rowIndexes.getIndexes(), offset);
-                    candidateCount = definition.side() == Schema.Side.CANDIDATE ? column.getIdsCount() : candidateCount;
-                }
+            Schema.Feature definition = schema.getFeature(feature);
+            Column column = StringIds.hashColumn(findColumn(request, definition));
+            int offset = rowIndexes.addFeature(
+                    feature,
+                    column.getIdsCount(),
+                    definition.hasVariableIdCount()
+                            ? computeIdStarts(column, definition.side(), candidateCount)
+                            : null);
+            if (column.getIdsCount() > 0) {
+                deduplicator.addKeys(definition.table(), column, keys, rowIndexes.getIndexes(), offset);
             }
         }
-        return candidateCount;
+    }
+
+    /** Returns an empty column for an omitted feature. */
+    private static Column findColumn(ScoreRequest request, Schema.Feature feature) {
+        for (Column column : request.getColumnsList()) {
+            if (column.getFeature().equals(feature.name())) {
+                return column;
+            }
+        }
+        return Column.getDefaultInstance();
+    }
+
+    /** Returns the {@code starts} of {@link RowIndexes#addFeature}. */
+    private static int[] computeIdStarts(Column column, Schema.Side side, int candidateCount) {
+        if (side == Schema.Side.REQUEST) {
+            return new int[] {0, column.getIdsCount()};
+        }
+        var starts = new int[candidateCount + 1];
+        for (int candidate = 0; candidate < candidateCount; candidate++) {
+            starts[candidate + 1] = starts[candidate] + IdColumns.getIdCount(column, candidate);
+        }
+        return starts;
     }
 
     private ScoreResponse buildScores(RowRead read, RowIndexes rowIndexes, int candidateCount) {
@@ -106,6 +133,14 @@ public final class ReplicaService implements ScoringService {
                 .setReplica(context.name());
         for (int index = 0; index < candidateCount; index++) {
             response.addScores(scores[0][index]);
+        }
+        for (int objective = 0; objective < schema.objectives().size(); objective++) {
+            var objectiveScores = ObjectiveScores.newBuilder()
+                    .setObjective(schema.objectives().get(objective));
+            for (int index = 0; index < candidateCount; index++) {
+                objectiveScores.addScores(scores[objective][index]);
+            }
+            response.addObjectiveScores(objectiveScores);
         }
         return response.build();
     }

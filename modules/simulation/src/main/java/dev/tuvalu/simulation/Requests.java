@@ -1,19 +1,23 @@
 package dev.tuvalu.simulation;
 
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import dev.tuvalu.api.EventOutcomes;
 import dev.tuvalu.api.v1.Column;
 import dev.tuvalu.api.v1.RowsRequest;
 import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.core.data.Schema;
+import java.util.Arrays;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
-/** Builds valid requests for the default features. Random IDs are skewed: low ones are hot, high ones stay idle. */
+/** Builds valid requests for a schema. Random IDs are skewed: low ones are hot, high ones stay idle. */
 public final class Requests {
     private static final int ID_COUNT = 48;
     private static final int CANDIDATE_COUNT = 4;
@@ -29,21 +33,21 @@ public final class Requests {
 
     /** Creates a new batch with one event per ID, in which every feature has that ID. */
     public SendEventsRequest.Builder createBatch(long... ids) {
-        return createBatch(ids.length, () -> Longs.asList(ids));
+        return createBatch(ids.length, feature -> createColumn(feature, Longs.asList(ids)));
     }
 
     public SendEventsRequest.Builder drawBatch(int eventCount) {
-        return createBatch(eventCount, () -> drawIds(eventCount));
+        return createBatch(eventCount, feature -> drawColumn(feature, eventCount));
     }
 
     public ScoreRequest.Builder drawScoreRequest() {
-        return createScoreRequest(() -> drawIds(CANDIDATE_COUNT));
+        return createScoreRequest(feature -> drawColumn(feature, CANDIDATE_COUNT));
     }
 
     /** Creates a request with enough candidates to include each shard. */
     public ScoreRequest.Builder createFullScoreRequest() {
-        return createScoreRequest(
-                () -> LongStream.range(0, 3L * schema.shardCount()).boxed().toList());
+        return createScoreRequest(feature -> createColumn(
+                feature, LongStream.range(0, 3L * schema.shardCount()).boxed().toList()));
     }
 
     public RowsRequest.Builder drawRowsRequest() {
@@ -61,7 +65,8 @@ public final class Requests {
                         .toList());
     }
 
-    private SendEventsRequest.Builder createBatch(int eventCount, Supplier<List<Long>> createColumn) {
+    private SendEventsRequest.Builder createBatch(
+            int eventCount, Function<Schema.Feature, Column.Builder> createColumn) {
         var actions = new byte[eventCount];
         for (int event = 0; event < eventCount; event++) {
             actions[event] = (byte) random.nextInt(2);
@@ -71,18 +76,50 @@ public final class Requests {
                 .addAllActionNames(List.of("skip", "like"))
                 .setActions(ByteString.copyFrom(actions));
         for (Schema.Feature feature : schema.features()) {
-            request.addColumns(Column.newBuilder().setFeature(feature.name()).addAllIds(createColumn.get()));
+            request.addColumns(createColumn.apply(feature));
+        }
+        if (!schema.objectives().isEmpty()) {
+            request.clearActions().clearActionNames().mergeFrom(drawOutcomes(eventCount));
         }
         return request;
     }
 
-    private ScoreRequest.Builder createScoreRequest(Supplier<List<Long>> createColumn) {
+    private ScoreRequest.Builder createScoreRequest(Function<Schema.Feature, Column.Builder> createColumn) {
         var request = ScoreRequest.newBuilder();
         for (Schema.Feature feature : schema.features()) {
-            List<Long> ids = feature.side() == Schema.Side.REQUEST ? drawIds(1) : createColumn.get();
-            request.addColumns(Column.newBuilder().setFeature(feature.name()).addAllIds(ids));
+            request.addColumns(
+                    feature.side() == Schema.Side.REQUEST ? drawColumn(feature, 1) : createColumn.apply(feature));
         }
         return request;
+    }
+
+    private SendEventsRequest drawOutcomes(int eventCount) {
+        var outcomes = new EventOutcomes();
+        for (int event = 0; event < eventCount; event++) {
+            List<String> objectives = schema.objectives().stream()
+                    .filter(_ -> random.nextBoolean())
+                    .toList();
+            objectives.forEach(objective -> outcomes.addLabel(objective, random.nextBoolean()));
+            outcomes.finishEvent(
+                    outcomes.addActionName(objectives.isEmpty() ? "skip" : EventOutcomes.NO_ACTION),
+                    random.nextInt(1, 4));
+        }
+        return outcomes.buildRequest().build();
+    }
+
+    private Column.Builder drawColumn(Schema.Feature feature, int valueCount) {
+        if (!feature.hasVariableIdCount()) {
+            return createColumn(feature, drawIds(valueCount));
+        }
+        int[] idCounts = random.ints(valueCount, 0, feature.getMaxIdCount() + 1).toArray();
+        return createColumn(feature, drawIds(Arrays.stream(idCounts).sum())).addAllIdCounts(Ints.asList(idCounts));
+    }
+
+    private static Column.Builder createColumn(Schema.Feature feature, List<Long> ids) {
+        Column.Builder column = Column.newBuilder().setFeature(feature.name());
+        return feature.hasStringIds()
+                ? column.addAllStringIds(Lists.transform(ids, id -> "id-" + id))
+                : column.addAllIds(ids);
     }
 
     private List<Long> drawIds(int count) {

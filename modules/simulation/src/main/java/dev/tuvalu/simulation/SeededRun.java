@@ -17,9 +17,9 @@ public final class SeededRun {
     private SeededRun() {}
 
     /** Runs one seed. A failure states the seed and the drawn configuration. */
-    public static Result runSeed(long seed) {
+    public static Result runSeed(long seed, String... overrides) {
         RandomGenerator random = new SplittableRandom(seed).split();
-        ClusterSpec spec = ClusterSpec.drawSpec(random);
+        ClusterSpec spec = ClusterSpec.drawSpec(random).withOverrides(overrides);
         try {
             return runCluster(new SimulatedCluster(seed, spec), seed % 2 != 0);
         } catch (RuntimeException | AssertionError error) {

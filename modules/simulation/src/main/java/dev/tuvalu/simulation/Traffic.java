@@ -1,5 +1,6 @@
 package dev.tuvalu.simulation;
 
+import dev.tuvalu.api.EventOutcomes;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.api.v1.DeleteRowsRequest;
 import dev.tuvalu.api.v1.RowOperation;
@@ -83,10 +84,10 @@ public final class Traffic {
 
     /** Sends a batch through random ingest nodes until one acknowledges it, and sometimes once more afterwards. */
     public CompletableFuture<Token> sendBatch(SendEventsRequest request) {
-        sentEventCount += request.getActions().size();
+        sentEventCount += EventOutcomes.countEvents(request);
         return repeatCall(
                 node -> client.sendEvents(node, request),
-                () -> acknowledgedEventCount += request.getActions().size());
+                () -> acknowledgedEventCount += EventOutcomes.countEvents(request));
     }
 
     /** The same for a deletion. */

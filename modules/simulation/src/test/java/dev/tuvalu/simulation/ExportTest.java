@@ -42,7 +42,8 @@ class ExportTest {
             parts.add(exportPart(scenario, request));
             return parts.getLast();
         })) {
-            new EmbeddingWriter(output, EmbeddingWriter.Format.CSV, CLIP_FEATURE, DIMENSION).writeShard(0, table);
+            new EmbeddingWriter(output, EmbeddingWriter.Format.CSV, CLIP_FEATURE, DIMENSION, List.of())
+                    .writeShard(0, table);
         }
 
         assertThat(parts.stream().map(ExportShardResponse::getVersion).distinct())

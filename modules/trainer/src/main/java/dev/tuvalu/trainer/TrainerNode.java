@@ -28,6 +28,7 @@ import dev.tuvalu.trainer.owner.Ownership;
 import dev.tuvalu.trainer.owner.TrainerShard;
 import dev.tuvalu.trainer.worker.Worker;
 import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.Tags;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -142,9 +143,12 @@ public final class TrainerNode {
     }
 
     private void registerQualityGauge(String name, String measure, ToDoubleFunction<Quality> getValue) {
-        Gauge.builder(name, () -> getValue.applyAsDouble(quality.getQuality(0)))
-                .description(measure + " of this node's recent events, each predicted before it was trained")
-                .register(node.metrics());
+        List<String> objectives = node.schema().objectives();
+        IntStream.range(0, node.schema().getObjectiveCount())
+                .forEach(objective -> Gauge.builder(name, () -> getValue.applyAsDouble(quality.getQuality(objective)))
+                        .tags(objectives.isEmpty() ? Tags.empty() : Tags.of("objective", objectives.get(objective)))
+                        .description(measure + " of this node's recent events, each predicted before it was trained")
+                        .register(node.metrics()));
     }
 
     private static String getState(TrainerShard shard) {

@@ -23,8 +23,8 @@ public record RequestLimits(int maxEvents, int maxCandidates, int maxRowIds) {
     /** The longest decimal form of a weight, such as -1.2207031E-4, and a comma. */
     private static final int JSON_WEIGHT_BYTES = 14;
 
-    /** An objective's bias, the punctuation of its name, and a share of the enclosing field. */
-    private static final int JSON_OBJECTIVE_BYTES = 40;
+    /** An objective's bias, and the prefix and punctuation of its name. */
+    private static final int JSON_OBJECTIVE_BYTES = JSON_WEIGHT_BYTES + 8;
 
     /** A control character is escaped as six bytes. */
     private static final int JSON_STRING_ID_BYTES = 6 * Limits.MAX_STRING_ID_BYTES;
@@ -35,8 +35,7 @@ public record RequestLimits(int maxEvents, int maxCandidates, int maxRowIds) {
         int maxEvents = (int) (MAX_ENTRY_STEP_BYTES / computeMaxStepBytes(schema, 1));
         return new RequestLimits(
                 Math.min(Limits.MAX_EVENTS, maxEvents),
-                // A candidate names no more rows than an event does.
-                Math.min(Limits.MAX_CANDIDATES, maxEvents),
+                Math.min(Limits.MAX_CANDIDATES, computeMaxCandidates(schema)),
                 Math.min(Limits.MAX_ROW_IDS, Limits.MAX_REQUEST_BYTES / computeMaxJsonRowBytes(schema)));
     }
 
@@ -52,12 +51,22 @@ public record RequestLimits(int maxEvents, int maxCandidates, int maxRowIds) {
 
     /** Returns an upper bound of the size of one row in a JSON response. */
     public static int computeMaxJsonRowBytes(Schema schema) {
-        boolean hasStringIds = schema.features().stream().anyMatch(feature -> feature.idType() == Schema.IdType.STRING);
+
         return schema.dimension() * JSON_WEIGHT_BYTES
                 + schema.objectives().stream()
                         .mapToInt(name -> name.length() + JSON_OBJECTIVE_BYTES)
                         .sum()
-                + (hasStringIds ? JSON_STRING_ID_BYTES : 0)
+                + (schema.hasStringIds() ? JSON_STRING_ID_BYTES : 0)
                 + JSON_ROW_OVERHEAD_BYTES;
+    }
+
+    /** A request reads no more rows than a batch does. A request-side list is read once for all candidates. */
+    private static int computeMaxCandidates(Schema schema) {
+        int sharedIdCount = schema.features().stream()
+                .filter(feature -> feature.side() == Schema.Side.REQUEST)
+                .mapToInt(feature -> feature.getMaxIdCount() - 1)
+                .sum();
+        return (MAX_ENTRY_STEP_BYTES / computeMaxStepRowBytes(schema) - sharedIdCount)
+                / (schema.getMaxIdsPerEvent() - sharedIdCount);
     }
 }

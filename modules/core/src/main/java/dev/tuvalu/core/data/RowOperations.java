@@ -1,6 +1,7 @@
 package dev.tuvalu.core.data;
 
 import com.google.protobuf.UnsafeByteOperations;
+import dev.tuvalu.api.StringIds;
 import dev.tuvalu.api.v1.DeleteRowsRequest;
 import dev.tuvalu.api.v1.RowKeys;
 import dev.tuvalu.api.v1.RowOperation;
@@ -29,6 +30,7 @@ public final class RowOperations {
                 schema.getFeature(schema.findFeature(request.getFeature())).table();
         var keys = new KeyBatch();
         request.getIdsList().forEach(id -> keys.add(feature, id));
+        request.getStringIdsList().forEach(id -> keys.add(feature, StringIds.hashId(id)));
         return RowOperation.newBuilder().setDeletedKeys(encodeKeys(keys)).build();
     }
 

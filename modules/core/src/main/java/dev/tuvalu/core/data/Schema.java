@@ -3,6 +3,10 @@ package dev.tuvalu.core.data;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSortedMap;
 import com.typesafe.config.Config;
+import dev.tuvalu.api.IdColumns;
+import dev.tuvalu.api.v1.Column;
+import dev.tuvalu.api.v1.ScoreRequest;
+import dev.tuvalu.api.v1.Topology;
 import java.time.Duration;
 
 /**
@@ -46,6 +50,10 @@ public record Schema(
             return optional || isList();
         }
 
+        public boolean hasStringIds() {
+            return idType == IdType.STRING;
+        }
+
         public int getMaxIdCount() {
             return Math.max(1, maxIds);
         }
@@ -74,6 +82,11 @@ public record Schema(
         return -1;
     }
 
+    /** Returns the ID in the row keys of the named feature, which must exist. */
+    public int findTable(String featureName) {
+        return getFeature(findFeature(featureName)).table();
+    }
+
     /** Returns whether a feature uses the rows of another one. */
     public boolean usesOtherTable(int feature) {
         return features.get(feature).table() != feature;
@@ -86,6 +99,45 @@ public record Schema(
     /** Returns the number of a row's weights minus one. A row is its embedding followed by one bias per objective. */
     public int getTableDimension() {
         return dimension + getObjectiveCount() - 1;
+    }
+
+    public boolean hasStringIds() {
+        return features.stream().anyMatch(Feature::hasStringIds);
+    }
+
+    /** Returns the fields of the public topology that follow from this schema. */
+    public Topology.Builder buildTopology() {
+        RequestLimits limits = RequestLimits.fromSchema(this);
+        var topology = Topology.newBuilder()
+                .setMaxEvents(limits.maxEvents())
+                .setMaxCandidates(limits.maxCandidates())
+                .setMaxRowIds(limits.maxRowIds())
+                .setShardCount(shardCount)
+                .setDimension(dimension)
+                .putAllActionLabels(actionLabels)
+                .addAllObjectives(objectives);
+        for (Feature feature : features) {
+            String table = getFeature(feature.table()).name();
+            topology.addFeatures(Topology.Feature.newBuilder()
+                    .setName(feature.name())
+                    .setRequestSide(feature.side() == Side.REQUEST)
+                    .setOptional(feature.optional())
+                    .setMaxIds(feature.maxIds())
+                    .setStringIds(feature.hasStringIds())
+                    .setTable(table.equals(feature.name()) ? "" : table));
+        }
+        return topology;
+    }
+
+    /** Returns the length of the first candidate-side column that is not empty, or 0. Every column must name a feature. */
+    public int countCandidates(ScoreRequest request) {
+        for (Column column : request.getColumnsList()) {
+            if (getFeature(findFeature(column.getFeature())).side() == Side.CANDIDATE
+                    && IdColumns.countValues(column) > 0) {
+                return IdColumns.countValues(column);
+            }
+        }
+        return 0;
     }
 
     public int getMaxIdsPerEvent() {

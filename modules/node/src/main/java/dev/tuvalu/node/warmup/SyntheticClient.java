@@ -9,6 +9,7 @@ import dev.tuvalu.api.Token;
 import dev.tuvalu.api.v1.Column;
 import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.api.v1.ScoringGrpc;
+import dev.tuvalu.core.data.RequestLimits;
 import dev.tuvalu.core.data.Schema;
 import io.grpc.Channel;
 import io.grpc.ClientInterceptors;
@@ -107,6 +108,8 @@ final class SyntheticClient implements AutoCloseable {
     private ScoreRequest createRequest() {
         int candidateCount =
                 random.nextBoolean() ? TYPICAL_CANDIDATE_COUNT : random.nextInt(1, ReplicaWorkload.MAX_CANDIDATES);
+        candidateCount =
+                Math.min(candidateCount, RequestLimits.fromSchema(schema).maxCandidates());
         var request = ScoreRequest.newBuilder().setAllowStale(random.nextInt(8) == 0);
         if (random.nextBoolean()) {
             request.setMinToken(Token.of(0, random.nextInt(1, 1 << 20)).encode())
@@ -145,9 +148,12 @@ final class SyntheticClient implements AutoCloseable {
     }
 
     /** Writes IDs above 2^53 as strings, as a JavaScript client must. */
-    private static String formatField(Column column, int index) {
+    private String formatField(Column column, int index) {
         long id = column.getIds(index);
         String quote = id >>> 53 == 0 ? "" : "\"";
-        return '"' + column.getFeature() + "\": " + quote + Long.toUnsignedString(id) + quote;
+        String value = quote + Long.toUnsignedString(id) + quote;
+        boolean isList =
+                schema.getFeature(schema.findFeature(column.getFeature())).isList();
+        return '"' + column.getFeature() + "\": " + (isList ? "[" + value + "]" : value);
     }
 }

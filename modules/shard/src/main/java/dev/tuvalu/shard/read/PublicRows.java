@@ -1,5 +1,6 @@
 package dev.tuvalu.shard.read;
 
+import dev.tuvalu.api.StringIds;
 import dev.tuvalu.api.v1.RowsRequest;
 import dev.tuvalu.api.v1.RowsResponse;
 import dev.tuvalu.api.v1.VersionVector;
@@ -14,10 +15,11 @@ public final class PublicRows {
 
     /** Starts {@code read} for the IDs of a validated request. */
     public static void beginRead(RowRead read, RowsRequest request, NodeContext context, boolean withEventCounts) {
-        int feature = context.schema().findFeature(request.getFeature());
+        int feature = context.schema().findTable(request.getFeature());
         for (int index = 0; index < request.getIdsCount(); index++) {
             read.getKeys().add(feature, request.getIds(index));
         }
+        request.getStringIdsList().forEach(id -> read.getKeys().add(feature, StringIds.hashId(id)));
         ReadOptions options = ReadOptions.parseOptions(
                 context.schema(),
                 request.getMinToken(),
@@ -37,9 +39,10 @@ public final class PublicRows {
             for (int element = 0; element < schema.dimension(); element++) {
                 response.addEmbeddings(rows.getWeights()[offset + element] * RowBatch.WEIGHT_UNIT);
             }
-            response.addBiases(rows.getWeights()[offset + schema.dimension()] * RowBatch.WEIGHT_UNIT)
-                    .addShards(read.getKeyShard(index))
-                    .addPresent(rows.getPresence()[index]);
+            for (int element = schema.dimension(); element < rows.getRowLength(); element++) {
+                response.addBiases(rows.getWeights()[offset + element] * RowBatch.WEIGHT_UNIT);
+            }
+            response.addShards(read.getKeyShard(index)).addPresent(rows.getPresence()[index]);
             if (read.getOptions().withEventCounts()) {
                 response.addEventCounts(rows.getEventCounts()[index]);
             }

@@ -3,7 +3,28 @@ package dev.tuvalu.simulation.history;
 import dev.tuvalu.api.Fingerprint;
 import dev.tuvalu.api.v1.RowOperation;
 import dev.tuvalu.core.data.EventBatch;
+import dev.tuvalu.core.data.Schema;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
 
 /** A batch in a partition's event log; {@code endOffset} is one past the offset of its entry. Its events or its operation, or both, are empty. */
 public record CommittedBatch(
-        Fingerprint fingerprint, int partition, long endOffset, EventBatch events, RowOperation operation) {}
+        Fingerprint fingerprint, int partition, long endOffset, EventBatch events, RowOperation operation) {
+    /** Returns the distinct rows of each event, one event after the other. */
+    public List<RowKey> listEventKeys(Schema schema) {
+        var keys = new ArrayList<RowKey>();
+        for (int event = 0; event < events.getSize(); event++) {
+            var eventKeys = new LinkedHashSet<RowKey>();
+            for (int feature = 0; feature < schema.getFeatureCount(); feature++) {
+                for (int index = events.getIdStart(feature, event);
+                        index < events.getIdStart(feature, event + 1);
+                        index++) {
+                    eventKeys.add(new RowKey(schema.getFeature(feature).table(), events.getColumn(feature)[index]));
+                }
+            }
+            keys.addAll(eventKeys);
+        }
+        return keys;
+    }
+}

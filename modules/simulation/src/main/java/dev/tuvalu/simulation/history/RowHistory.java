@@ -100,12 +100,9 @@ final class RowHistory {
     private Map<RowKey, Integer> countEvents(List<CommittedBatch> batches) {
         var eventCounts = new LinkedHashMap<RowKey, Integer>();
         for (CommittedBatch batch : batches) {
-            for (int feature = 0; feature < schema.getFeatureCount(); feature++) {
-                for (int event = 0; event < batch.events().getSize(); event++) {
-                    var key = new RowKey(feature, batch.events().getColumn(feature)[event]);
-                    if (key.selectShard(schema) == shard) {
-                        eventCounts.merge(key, 1, Integer::sum);
-                    }
+            for (RowKey key : batch.listEventKeys(schema)) {
+                if (key.selectShard(schema) == shard) {
+                    eventCounts.merge(key, 1, Integer::sum);
                 }
             }
         }

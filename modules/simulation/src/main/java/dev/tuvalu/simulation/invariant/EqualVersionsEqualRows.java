@@ -3,7 +3,10 @@ package dev.tuvalu.simulation.invariant;
 import static com.google.common.base.Verify.verify;
 
 import com.google.common.primitives.Floats;
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
+import dev.tuvalu.api.IdColumns;
+import dev.tuvalu.api.StringIds;
 import dev.tuvalu.api.v1.Column;
 import dev.tuvalu.api.v1.RowsRequest;
 import dev.tuvalu.api.v1.RowsResponse;
@@ -42,14 +45,17 @@ final class EqualVersionsEqualRows implements Invariant {
     public void checkRows(ObservedRead read, RowsRequest request, RowsResponse response) {
         int dimension = schema.dimension();
         for (int index = 0; index < request.getIdsCount(); index++) {
-            var key = new RowKey(schema.findFeature(request.getFeature()), request.getIds(index));
+            var key = new RowKey(schema.findTable(request.getFeature()), request.getIds(index));
             RowValue expected = getExpectedRow(read, key);
             boolean isEqual = response.getPresent(index) == expected.isPresent()
-                    && response.getBiases(index) == expected.getWeight(dimension) * RowBatch.WEIGHT_UNIT
                     && (read.node().startsWith("replica") || response.getEventCounts(index) == expected.eventCount());
             for (int element = 0; element < dimension; element++) {
                 isEqual &= response.getEmbeddings(index * dimension + element)
                         == expected.getWeight(element) * RowBatch.WEIGHT_UNIT;
+            }
+            for (int objective = 0; objective < schema.getObjectiveCount(); objective++) {
+                isEqual &= response.getBiases(index * schema.getObjectiveCount() + objective)
+                        == expected.getWeight(dimension + objective) * RowBatch.WEIGHT_UNIT;
             }
             verify(isEqual, "Wrong row at index=%s: key=%s, expected=%s, read=%s", index, key, expected, read);
         }
@@ -60,13 +66,17 @@ final class EqualVersionsEqualRows implements Invariant {
     public void checkScores(ObservedRead read, ScoreRequest request, ScoreResponse response) {
         var rows = new RowBatch(schema);
         rows.reserveRows(
-                request.getColumnsList().stream().mapToInt(Column::getIdsCount).sum());
+                request.getColumnsList().stream().mapToInt(IdColumns::countIds).sum());
         int rowIndex = 0;
         var rowIndexes = new RowIndexes(schema.getFeatureCount(), 0);
         for (int feature = 0; feature < schema.getFeatureCount(); feature++) {
-            rowIndexes.addFeature(feature, request.getColumns(feature).getIdsCount(), null);
-            for (long id : request.getColumns(feature).getIdsList()) {
-                RowValue row = getExpectedRow(read, new RowKey(feature, id));
+            Column column = StringIds.hashColumn(request.getColumns(feature));
+            int[] starts = Ints.concat(new int[1], Ints.toArray(column.getIdCountsList()));
+            Arrays.parallelPrefix(starts, Integer::sum);
+            rowIndexes.addFeature(feature, column.getIdsCount(), starts.length > 1 ? starts : null);
+            for (long id : column.getIdsList()) {
+                RowValue row = getExpectedRow(
+                        read, new RowKey(schema.getFeature(feature).table(), id));
                 for (int element = 0; element < rows.getRowLength(); element++) {
                     rows.getWeights()[rowIndex * rows.getRowLength() + element] = row.getWeight(element);
                 }
@@ -74,10 +84,23 @@ final class EqualVersionsEqualRows implements Invariant {
             }
         }
         ByteString network = history.getEncodedNetwork(response.getDenseVersion());
-        int candidateCount = request.getColumnsList().getLast().getIdsCount();
+        int candidateCount = schema.countCandidates(request);
         Arrays.setAll(rowIndexes.getIndexes(), index -> index);
         float[][] scores = scorer.scoreCandidates(
                 DenseNetwork.decode(schema, modelSettings, network), rows, rowIndexes, candidateCount);
+        verify(
+                response.getObjectiveScoresCount() == schema.objectives().size(),
+                "Missing objective_scores: read=%s",
+                read);
+        for (int objective = 0; objective < schema.objectives().size(); objective++) {
+            verify(
+                    response.getObjectiveScores(objective)
+                            .getScoresList()
+                            .equals(Floats.asList(scores[objective]).subList(0, candidateCount)),
+                    "Wrong scores of objective=%s: read=%s",
+                    objective,
+                    read);
+        }
         List<Float> expected = Floats.asList(scores[0]).subList(0, candidateCount);
         verify(
                 response.getScoresList().equals(expected),

@@ -60,11 +60,8 @@ final class NoEarlyExpiry implements Invariant {
             IntStream.range(0, history.getSchema().shardCount())
                     .forEach(shard -> pendingOperationsByShard.put(shard, batch));
         }
-        for (int feature = 0; feature < history.getSchema().getFeatureCount(); feature++) {
-            for (int event = 0; event < batch.events().getSize(); event++) {
-                var key = new RowKey(feature, batch.events().getColumn(feature)[event]);
-                loggedNanosByKey.computeIfAbsent(key, _ -> new ArrayList<>()).add(history.getNanos());
-            }
+        for (RowKey key : batch.listEventKeys(history.getSchema())) {
+            loggedNanosByKey.computeIfAbsent(key, _ -> new ArrayList<>()).add(history.getNanos());
         }
     }
 

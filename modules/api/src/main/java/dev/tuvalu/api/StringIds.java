@@ -1,0 +1,47 @@
+package dev.tuvalu.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Utf8;
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Longs;
+import dev.tuvalu.api.v1.Column;
+import java.util.List;
+import java.util.Optional;
+
+/** Maps string IDs to the 64-bit IDs of their rows. Stored data depends on this mapping, so it must never change. */
+public final class StringIds {
+    private StringIds() {}
+
+    /** Returns the first 8 bytes of the SHA-256 of the ID's UTF-8 bytes, little-endian. */
+    public static long hashId(String id) {
+        return Hashing.sha256().hashBytes(id.getBytes(UTF_8)).asLong();
+    }
+
+    public static List<Long> hashIds(List<String> ids) {
+        return Longs.asList(ids.stream().mapToLong(StringIds::hashId).toArray());
+    }
+
+    /** Returns an equivalent column without string_ids. */
+    public static Column hashColumn(Column column) {
+        return column.getStringIdsCount() == 0
+                ? column
+                : column.toBuilder()
+                        .clearStringIds()
+                        .addAllIds(hashIds(column.getStringIdsList()))
+                        .build();
+    }
+
+    /** Returns why {@code id} is invalid, as the predicate of a sentence about it. */
+    public static Optional<String> findProblem(String id) {
+        try {
+            int byteCount = Utf8.encodedLength(id);
+            return byteCount >= 1 && byteCount <= Limits.MAX_STRING_ID_BYTES
+                    ? Optional.empty()
+                    : Optional.of("has %d bytes; expected a string of 1 to %d"
+                            .formatted(byteCount, Limits.MAX_STRING_ID_BYTES));
+        } catch (IllegalArgumentException error) {
+            return Optional.of("has an unpaired surrogate, which UTF-8 cannot encode");
+        }
+    }
+}
