@@ -10,12 +10,10 @@ import dev.tuvalu.model.ModelSettings;
 import dev.tuvalu.model.RowIndexes;
 import dev.tuvalu.model.Scorer;
 import dev.tuvalu.model.learning.TrainingBatch;
-import dev.tuvalu.workload.Population;
-import dev.tuvalu.workload.TrafficGenerator;
-import dev.tuvalu.workload.TrafficMix;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.openjdk.jmh.annotations.Benchmark;
 import org.openjdk.jmh.annotations.BenchmarkMode;
 import org.openjdk.jmh.annotations.Fork;
@@ -45,17 +43,28 @@ public class ModelBenchmark {
     private final Scorer scorer = new Scorer(schema, settings);
     private final RowBatch candidateRows = new RowBatch(schema);
     private final RowIndexes rowIndexes = new RowIndexes(schema.getFeatureCount(), 0);
-    private final EventBatch events = new EventBatch(schema.getFeatureCount());
+    private final EventBatch events = new EventBatch(schema);
     private final TrainingBatch batch = new TrainingBatch(schema, settings);
 
     public ModelBenchmark() {
-        candidateRows.reserveRows(schema.getFeatureCount() * CANDIDATE_COUNT);
-        fillRows(candidateRows);
+
         for (int feature = 0; feature < schema.getFeatureCount(); feature++) {
-            rowIndexes.addFeature(feature, CANDIDATE_COUNT, null);
+            int idCount = schema.getFeature(feature).getMaxIdCount();
+            int[] starts = IntStream.rangeClosed(0, CANDIDATE_COUNT)
+                    .map(candidate -> candidate * idCount)
+                    .toArray();
+            rowIndexes.addFeature(
+                    feature,
+                    CANDIDATE_COUNT * idCount,
+                    schema.getFeature(feature).hasVariableIdCount() ? starts : null);
         }
+        candidateRows.reserveRows(rowIndexes.getSize());
+        fillRows(candidateRows);
         Arrays.setAll(rowIndexes.getIndexes(), index -> index);
-        new TrafficGenerator(new Population(200_000_000, 1), TrafficMix.PEAK, 2).addEvents(events, BATCH_EVENTS);
+        var source = new SyntheticEvents(200_000_000, BATCH_EVENTS * schema.getMaxIdsPerEvent());
+        for (int event = 0; event < BATCH_EVENTS; event++) {
+            source.addEvent(schema, event, events);
+        }
         batch.prepareEvents(events);
         fillRows(batch.getRows());
     }

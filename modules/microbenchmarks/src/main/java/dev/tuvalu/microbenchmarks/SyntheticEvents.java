@@ -1,6 +1,7 @@
 package dev.tuvalu.microbenchmarks;
 
 import dev.tuvalu.core.data.EventBatch;
+import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.workload.Population;
 import dev.tuvalu.workload.TrafficGenerator;
 import dev.tuvalu.workload.TrafficMix;
@@ -19,6 +20,31 @@ final class SyntheticEvents {
 
     SyntheticEvents(long rowCount, int eventCount) {
         new TrafficGenerator(new Population(rowCount, 1), TrafficMix.PEAK, 2).addEvents(events, eventCount);
+    }
+
+    int getEventCount() {
+        return events.getSize();
+    }
+
+    /** Adds one event. A further feature lists the clips of other events, and a further objective has another's label. */
+    void addEvent(Schema schema, int event, EventBatch target) {
+        for (int feature = 0; feature < schema.getFeatureCount(); feature++) {
+            if (feature < Population.FEATURES.size()) {
+                target.addId(feature, events.getColumn(feature)[event]);
+                continue;
+            }
+            int idCount = schema.getFeature(feature).getMaxIdCount();
+            for (int index = 0; index < idCount; index++) {
+                target.addId(
+                        feature,
+                        events.getColumn(Population.CLIP)[(int) (((long) event * idCount + index) % getEventCount())]);
+            }
+        }
+        int positiveMask = events.getLabels()[event];
+        for (int objective = 1; objective < schema.getObjectiveCount(); objective++) {
+            positiveMask |= events.getLabels()[(event + objective) % getEventCount()] << objective;
+        }
+        target.finishEvent(positiveMask, 0, 1);
     }
 
     void replayEvents(long eventsPerSecond, EventConsumer consumer) {

@@ -32,7 +32,9 @@ public final class TrainingBenchmark {
         for (int round = 0; round < ROUND_COUNT; round++) {
             Duration startCpuTime = getCpuTime();
             try (var evaluator = new Evaluator(schema, config, SyntheticEvents.TICK)) {
-                events.replayEvents(eventsPerSecond, evaluator::addEvent);
+                for (int event = 0; event < events.getEventCount(); event++) {
+                    events.addEvent(schema, event, evaluator.startEvent(1000L * event / eventsPerSecond));
+                }
                 Quality quality = evaluator.finish().getFirst();
                 System.out.printf(
                         "Tuvalu%s: %d events per CPU second, log loss %.4f%n",
