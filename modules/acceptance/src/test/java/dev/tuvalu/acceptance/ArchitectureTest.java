@@ -91,6 +91,11 @@ class ArchitectureTest {
     }
 
     @Test
+    void storagePackagesHaveNoCycles() {
+        slices().matching("dev.tuvalu.storage.(*)..").should().beFreeOfCycles().check(CLASSES);
+    }
+
+    @Test
     void protocolsDoNoInputOrOutput() {
         noClasses()
                 .that()

@@ -1,6 +1,10 @@
 package dev.tuvalu.storage;
 
 import com.typesafe.config.Config;
+import dev.tuvalu.storage.common.ServerSettings;
+import dev.tuvalu.storage.common.StorageSettings;
+import dev.tuvalu.storage.zookeeper.QuorumMember;
+import dev.tuvalu.storage.zookeeper.ZooKeeperSecurity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Optional;

@@ -1,12 +1,26 @@
 package dev.tuvalu.storage;
 
-import static dev.tuvalu.storage.BlockingCalls.await;
+import static dev.tuvalu.storage.common.BlockingCalls.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.net.HostAndPort;
 import com.typesafe.config.Config;
 import dev.tuvalu.api.Backoff;
 import dev.tuvalu.core.storage.Storage;
+import dev.tuvalu.storage.bookkeeper.BookKeeperConfigurations;
+import dev.tuvalu.storage.bookkeeper.BookKeeperConnection;
+import dev.tuvalu.storage.bookkeeper.BookKeeperLedgerStore;
+import dev.tuvalu.storage.bookkeeper.BookieAuthentication;
+import dev.tuvalu.storage.bookkeeper.DrainRequests;
+import dev.tuvalu.storage.bookkeeper.LedgerSalvage;
+import dev.tuvalu.storage.bookkeeper.StorageDrain;
+import dev.tuvalu.storage.bookkeeper.StorageMembership;
+import dev.tuvalu.storage.bookkeeper.StorageMonitor;
+import dev.tuvalu.storage.common.BlockingCalls;
+import dev.tuvalu.storage.common.StorageSettings;
+import dev.tuvalu.storage.zookeeper.FailoverZooKeeper;
+import dev.tuvalu.storage.zookeeper.ZooKeeperMetadataStore;
+import dev.tuvalu.storage.zookeeper.ZooKeeperSecurity;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;

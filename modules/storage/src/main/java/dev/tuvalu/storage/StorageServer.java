@@ -6,6 +6,23 @@ import com.typesafe.config.Config;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.runtime.FatalErrors;
 import dev.tuvalu.core.runtime.Timing;
+import dev.tuvalu.storage.bookkeeper.BookKeeperConfigurations;
+import dev.tuvalu.storage.bookkeeper.BookieDisk;
+import dev.tuvalu.storage.bookkeeper.BookieMaintenance;
+import dev.tuvalu.storage.bookkeeper.BookieRegistry;
+import dev.tuvalu.storage.bookkeeper.CurrentLedgerListing;
+import dev.tuvalu.storage.bookkeeper.DrainRequests;
+import dev.tuvalu.storage.bookkeeper.StorageMembership;
+import dev.tuvalu.storage.common.PeriodicTask;
+import dev.tuvalu.storage.common.ServerSettings;
+import dev.tuvalu.storage.common.StorageSettings;
+import dev.tuvalu.storage.disk.DiskCounter;
+import dev.tuvalu.storage.disk.DurableFiles;
+import dev.tuvalu.storage.disk.GuardedLedgerStorage;
+import dev.tuvalu.storage.disk.ProcessRestart;
+import dev.tuvalu.storage.zookeeper.FailoverZooKeeper;
+import dev.tuvalu.storage.zookeeper.ZooKeeperMetadataStore;
+import dev.tuvalu.storage.zookeeper.ZooKeeperSecurity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -44,7 +61,7 @@ public final class StorageServer implements AutoCloseable {
     private final ServerSettings settings;
     private final ServerConfiguration configuration;
     private final FileChannel directoryLock;
-    /** Taken after the lock, so the previous process had ended by then. */
+    /** Read after the data directory is locked, so the previous process had exited by then. */
     private final long lockedAtNanos;
 
     private final CompletableFuture<Void> ready = new CompletableFuture<>();
@@ -85,7 +102,7 @@ public final class StorageServer implements AutoCloseable {
         return server;
     }
 
-    /** Returns a future that completes when the bookie is registered and answers requests. */
+    /** Returns a future that completes when the bookie is registered and serves requests. */
     public CompletableFuture<Void> getReadiness() {
         return ready.copy();
     }

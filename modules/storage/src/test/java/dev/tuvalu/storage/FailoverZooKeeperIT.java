@@ -3,6 +3,8 @@ package dev.tuvalu.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tuvalu.storage.common.StorageSettings;
+import dev.tuvalu.storage.zookeeper.FailoverZooKeeper;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -14,7 +16,7 @@ class FailoverZooKeeperIT {
     @Test
     void slowCallbackDoesNotReplaceTheSession(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
             throws Exception {
-        // With one coordinator, no other server can legitimately answer sooner than the session's own.
+        // With one coordinator, no other server can legitimately respond sooner than the session's own.
         try (var cluster = new TestCluster(directory, 1, 0)) {
             cluster.startAll().connect().metadata().readLinearizable("/any").get();
             try (var zooKeeper = FailoverZooKeeper.open(StorageSettings.fromConfig(cluster.getConfig()))) {

@@ -1,12 +1,13 @@
 package dev.tuvalu.storage;
 
-import static dev.tuvalu.storage.StorageSettings.ELECTION_PORT_OFFSET;
-import static dev.tuvalu.storage.StorageSettings.QUORUM_PORT_OFFSET;
 import static dev.tuvalu.storage.TestCluster.HOST;
 import static dev.tuvalu.storage.TestLedgers.assertRecoversEntries;
 import static dev.tuvalu.storage.TestLedgers.createLedger;
+import static dev.tuvalu.storage.common.StorageSettings.ELECTION_PORT_OFFSET;
+import static dev.tuvalu.storage.common.StorageSettings.QUORUM_PORT_OFFSET;
 
 import dev.tuvalu.core.storage.LedgerStore;
+import dev.tuvalu.storage.disk.DiskCounter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tuvalu.core.storage.LedgerStore;
 import dev.tuvalu.core.storage.LedgerStore.LabeledLedger;
+import dev.tuvalu.storage.common.StorageSettings;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

@@ -7,6 +7,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import com.typesafe.config.Config;
 import com.typesafe.config.ConfigFactory;
 import com.typesafe.config.ConfigRenderOptions;
+import dev.tuvalu.storage.disk.DiskRecord;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -8,6 +8,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tuvalu.core.security.SecretFiles;
 import dev.tuvalu.core.storage.LedgerStore;
+import dev.tuvalu.storage.bookkeeper.BookKeeperConfigurations;
+import dev.tuvalu.storage.bookkeeper.BookieAuthentication;
+import dev.tuvalu.storage.common.StorageSettings;
 import dev.tuvalu.testkit.TestCertificate;
 import java.io.IOException;
 import java.net.ConnectException;

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tuvalu.core.runtime.FatalErrors;
 import dev.tuvalu.core.storage.LedgerStore.LedgerWriter;
+import dev.tuvalu.storage.bookkeeper.BookieMaintenance;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -19,6 +19,7 @@ import dev.tuvalu.core.storage.LedgerStore.LabeledLedger;
 import dev.tuvalu.core.storage.LedgerStore.LedgerWriter;
 import dev.tuvalu.core.storage.MetadataStore.VersionedValue;
 import dev.tuvalu.core.storage.Storage;
+import dev.tuvalu.storage.zookeeper.ZooKeeperMetadataStore;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

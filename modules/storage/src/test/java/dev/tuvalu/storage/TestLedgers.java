@@ -12,12 +12,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /** Writes and verifies ledgers whose entries are a function of their number. */
-final class TestLedgers {
+public final class TestLedgers {
     static final LedgerLabel LABEL = new LedgerLabel("/logs/test", 7);
 
     private TestLedgers() {}
 
-    static ByteString createEntry(int entryNumber) {
+    public static ByteString createEntry(int entryNumber) {
         return ByteString.copyFromUtf8("entry %05d".formatted(entryNumber));
     }
 

@@ -84,7 +84,7 @@ class TornFilesIT extends StorageNodeFixture {
     }
 
     @Test
-    void reorderedWritesAreDiscardedOnceEveryNodeHasAnswered() throws Exception {
+    void reorderedWritesAreDiscardedOnceEveryNodeHasResponded() throws Exception {
         zeroJournal(ensemble.get(0), firstEntry, BLOCK_BYTES, BLOCK_BYTES);
         zeroJournal(ensemble.get(1), firstEntry, -RECORD_HEADER_BYTES, BLOCK_BYTES);
         zeroJournal(ensemble.get(2), firstEntry, BLOCK_BYTES, BLOCK_BYTES);

@@ -5,6 +5,7 @@ import static dev.tuvalu.storage.TestLedgers.createLedger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tuvalu.core.storage.LedgerStore;
+import dev.tuvalu.storage.common.StorageSettings;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;

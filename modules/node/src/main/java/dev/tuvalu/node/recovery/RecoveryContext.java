@@ -5,7 +5,7 @@ import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.core.storage.Storage;
 import dev.tuvalu.log.CheckpointStore;
 import dev.tuvalu.log.LogEditor;
-import dev.tuvalu.storage.LedgerSalvage;
+import dev.tuvalu.storage.bookkeeper.LedgerSalvage;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;

@@ -1,0 +1,249 @@
+package dev.tuvalu.storage.bookkeeper;
+
+import static dev.tuvalu.storage.common.BlockingCalls.await;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.RemovalListener;
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import dev.tuvalu.api.Backoff;
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.api.v1.StorageStatus;
+import dev.tuvalu.core.storage.LedgerStore;
+import dev.tuvalu.storage.common.BlockingCalls;
+import dev.tuvalu.storage.zookeeper.ZooKeeperMetadataStore;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
+import org.apache.bookkeeper.client.BKException;
+import org.apache.bookkeeper.client.LedgerHandle;
+import org.apache.bookkeeper.client.api.DigestType;
+import org.apache.bookkeeper.client.api.LedgerMetadata;
+import org.apache.bookkeeper.client.api.OpenBuilder;
+import org.apache.bookkeeper.client.api.ReadHandle;
+import org.apache.zookeeper.ZooKeeper;
+
+/** Ledgers in BookKeeper: every entry is sent to three bookies, and is committed once two have fsynced it. */
+public final class BookKeeperLedgerStore implements LedgerStore {
+    private static final int ACK_QUORUM = 2;
+    /** Connections are authenticated, and BookKeeper would store a password beside the ledger in clear text. */
+    private static final byte[] NO_PASSWORD = {};
+
+    private static final int MAX_ATTEMPTS = 4;
+
+    private final CompletableFuture<BookKeeperConnection> connection;
+    private final ZooKeeper zooKeeper;
+    private final String cluster;
+    private final Supplier<StorageStatus> status;
+    /** Each handle follows its ledger's metadata, so it finds the copies that move. */
+    private final Cache<Long, ReadHandle> readHandles = CacheBuilder.newBuilder()
+            .expireAfterWrite(Duration.ofSeconds(30))
+            .removalListener((RemovalListener<Long, ReadHandle>) removal -> releaseHandle(removal.getValue()))
+            .build();
+
+    private interface Operation<T> {
+        T run(BookKeeperConnection bookKeeper) throws Exception;
+    }
+
+    public BookKeeperLedgerStore(
+            CompletableFuture<BookKeeperConnection> connection,
+            ZooKeeper zooKeeper,
+            String cluster,
+            Supplier<StorageStatus> status) {
+        this.status = status;
+        this.connection = connection;
+        this.zooKeeper = zooKeeper;
+        this.cluster = cluster;
+    }
+
+    @Override
+    public CompletableFuture<LedgerWriter> create(LedgerLabel label) {
+        return startOperation("create a ledger for " + label.path(), bookKeeper -> {
+            LedgerHandle handle;
+            try {
+                handle = (LedgerHandle) await(bookKeeper
+                        .client()
+                        .newCreateLedgerOp()
+                        .withEnsembleSize(COPY_COUNT)
+                        .withWriteQuorumSize(COPY_COUNT)
+                        .withAckQuorumSize(ACK_QUORUM)
+                        .withDigestType(DigestType.CRC32C)
+                        .withPassword(NO_PASSWORD)
+                        .withCustomMetadata(LedgerLabels.encodeLabel(cluster, label))
+                        .execute());
+            } catch (BKException.BKNotEnoughBookiesException e) {
+                throw createPlacementFailure(bookKeeper.placement(), e);
+            }
+            bookKeeper.reloadBookieAddresses();
+            return new BookKeeperLedgerWriter(handle, bookKeeper);
+        });
+    }
+
+    @Override
+    public CompletableFuture<Long> recover(long ledgerId) {
+        return startOperation("recover ledger " + ledgerId, bookKeeper -> {
+            ReadHandle handle;
+            try {
+                handle = openLedger(bookKeeper, ledgerId, /* fence= */ true);
+            } catch (BKException.BKLedgerRecoveryException
+                    | BKException.BKUnauthorizedAccessException
+                    | BKException.BKTimeoutException _) {
+                bookKeeper.reloadBookieAddresses();
+                ExhaustiveRecovery.closeLedger(bookKeeper, ledgerId);
+                handle = openLedger(bookKeeper, ledgerId, /* fence= */ true);
+            } catch (BKException.BKNoSuchLedgerExistsOnMetadataServerException e) {
+                throw new TuvaluException(
+                        ErrorCode.UNAVAILABLE,
+                        "Cannot recover ledger %d: %s. %s".formatted(ledgerId, e.getMessage(), RECOVERY_ADVICE),
+                        e);
+            }
+            releaseHandle(handle);
+            // When recoveries race, only the metadata tells which result was committed.
+            return handle.getLedgerMetadata().getLastEntryId() + 1;
+        });
+    }
+
+    @Override
+    public CompletableFuture<Boolean> isEndUnproven(long ledgerId) {
+        return startOperation(
+                "read the state of ledger " + ledgerId,
+                bookKeeper -> bookKeeper
+                        .readMetadata(ledgerId)
+                        .filter(metadata -> LedgerLabels.isEndUnproven(metadata.getCustomMetadata()))
+                        .isPresent());
+    }
+
+    @Override
+    public CompletableFuture<Boolean> isOpen(long ledgerId) {
+        return startOperation("read the state of ledger " + ledgerId, bookKeeper -> {
+            ZooKeeperMetadataStore.awaitCompletedWrites(zooKeeper);
+            return bookKeeper
+                    .readMetadata(ledgerId)
+                    .filter(metadata -> metadata.getState() == LedgerMetadata.State.OPEN)
+                    .isPresent();
+        });
+    }
+
+    @Override
+    public CompletableFuture<List<ByteString>> read(long ledgerId, long firstEntry, int maxCount, int maxBytes) {
+        CompletableFuture<List<ByteString>> entries =
+                startOperation("read entry %d of ledger %d".formatted(firstEntry, ledgerId), bookKeeper -> {
+                    ReadHandle handle = readHandles.getIfPresent(ledgerId);
+                    if (handle == null) {
+                        handle = openLedger(bookKeeper, ledgerId, /* fence= */ false);
+                        readHandles.put(ledgerId, handle);
+                    }
+                    try {
+                        LedgerReader reader = new LedgerReader((LedgerHandle) handle, firstEntry, maxCount, maxBytes);
+                        return bookKeeper.supportsBatchReads() ? reader.readBatch() : reader.readSingly();
+                    } catch (BKException e) {
+                        readHandles.invalidate(ledgerId);
+                        // GuardedLedgerStorage explains why that code means a missing entry.
+                        throw e instanceof BKException.BKUnauthorizedAccessException
+                                ? new BKException.BKNoSuchEntryException()
+                                : e;
+                    }
+                });
+        return entries.exceptionally(error -> {
+            throw new TuvaluException(ErrorCode.UNAVAILABLE, error.getMessage() + ". " + RECOVERY_ADVICE, error);
+        });
+    }
+
+    @Override
+    public CompletableFuture<Void> delete(long ledgerId) {
+        return startOperation("delete ledger " + ledgerId, bookKeeper -> {
+            readHandles.invalidate(ledgerId);
+            return await(bookKeeper
+                    .client()
+                    .newDeleteLedgerOp()
+                    .withLedgerId(ledgerId)
+                    .execute());
+        });
+    }
+
+    @Override
+    public CompletableFuture<List<LabeledLedger>> listLedgers() {
+        return startOperation("list the ledgers", BookKeeperConnection::listLedgerIds)
+                .thenCompose(ledgerIds -> {
+                    List<LabeledLedger> ledgers = new ArrayList<>();
+                    CompletableFuture<?> lastPage = CompletableFuture.completedFuture(true);
+                    for (List<Long> page : Lists.partition(ledgerIds, BookKeeperConnection.MAX_CONCURRENT_READS)) {
+                        lastPage = lastPage.thenCompose(_ -> readLabels(page)).thenApply(ledgers::addAll);
+                    }
+                    return lastPage.thenApply(_ -> ledgers);
+                });
+    }
+
+    @Override
+    public StorageStatus getStatus() {
+        return status.get();
+    }
+
+    /** Each page has a timeout of its own, so that a listing of any length can complete. */
+    private CompletableFuture<List<LabeledLedger>> readLabels(List<Long> ledgerIds) {
+        return startOperation("read the labels from ledger " + ledgerIds.getFirst(), bookKeeper -> {
+            List<LabeledLedger> ledgers = new ArrayList<>();
+            for (LedgerMetadata metadata : bookKeeper.readExistingMetadata(ledgerIds)) {
+                LedgerLabels.decodeLabel(cluster, metadata.getCustomMetadata())
+                        .ifPresent(label -> ledgers.add(new LabeledLedger(metadata.getLedgerId(), label)));
+            }
+            return ledgers;
+        });
+    }
+
+    /** Every operation is safe to repeat: a repeated creation only leaves a labeled ledger for garbage collection. */
+    private <T> CompletableFuture<T> startOperation(String description, Operation<T> operation) {
+        return BlockingCalls.startCall(description, () -> {
+            BookKeeperConnection bookKeeper = await(connection);
+            var backoff = new Backoff(Duration.ofMillis(50), Duration.ofMillis(200), ThreadLocalRandom.current());
+            for (int attempt = 1; ; attempt++) {
+                try {
+                    return operation.run(bookKeeper);
+                } catch (BKException e) {
+                    if (attempt == MAX_ATTEMPTS
+                            || e instanceof BKException.BKNoSuchLedgerExistsOnMetadataServerException) {
+                        throw e;
+                    }
+                    bookKeeper.reloadBookieAddresses();
+                    Thread.sleep(backoff.nextDelay());
+                }
+            }
+        });
+    }
+
+    private ReadHandle openLedger(BookKeeperConnection bookKeeper, long ledgerId, boolean fence) throws Exception {
+        OpenBuilder operation = bookKeeper
+                .client()
+                .newOpenLedgerOp()
+                .withLedgerId(ledgerId)
+                .withRecovery(fence)
+                .withDigestType(DigestType.CRC32C)
+                .withPassword(NO_PASSWORD);
+        try {
+            return await(operation.execute());
+        } catch (BKException.BKNoSuchLedgerExistsOnMetadataServerException _) {
+            // The ID may have come from a node whose ZooKeeper server is ahead of this client's.
+            ZooKeeperMetadataStore.awaitCompletedWrites(zooKeeper);
+            return await(operation.execute());
+        }
+    }
+
+    /** Closing a read handle only removes its metadata listener; reads in flight continue. */
+    private static void releaseHandle(ReadHandle handle) {
+        var _ = handle.closeAsync();
+    }
+
+    private static TuvaluException createPlacementFailure(MachineAwarePlacement placement, BKException cause) {
+        return new TuvaluException(
+                ErrorCode.UNAVAILABLE,
+                ("Cannot create a ledger: it needs %d writable storage nodes with different values of node.machine."
+                                + " Writable: %s. Read-only, below storage.min_free_space: %s")
+                        .formatted(COPY_COUNT, placement.getWritableBookies(), placement.getReadOnlyBookies()),
+                cause);
+    }
+}

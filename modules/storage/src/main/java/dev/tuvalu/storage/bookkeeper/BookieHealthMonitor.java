@@ -1,0 +1,112 @@
+package dev.tuvalu.storage.bookkeeper;
+
+import com.google.common.collect.Sets;
+import dev.tuvalu.core.storage.LedgerStore;
+import dev.tuvalu.storage.common.PeriodicTask;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.bookkeeper.client.BKException.Code;
+import org.apache.bookkeeper.net.BookieId;
+import org.apache.bookkeeper.proto.BookieClient;
+import org.apache.bookkeeper.proto.BookieProtocol;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds the bookies that fail, stall or are slow for this client, long before any registration expires. It counts failed
+ * requests, and probes every bookie with a read, which also keeps connections authenticated and ready for a takeover.
+ */
+final class BookieHealthMonitor implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(BookieHealthMonitor.class);
+    private static final Duration PROBE_INTERVAL = Duration.ofMillis(250);
+    private static final long STALL_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final long SUSPICION_NANOS = Duration.ofSeconds(5).toNanos();
+    private static final long ABSENT_LEDGER_ID = Long.MAX_VALUE;
+
+    private final BookieClient client;
+    private final MachineAwarePlacement placement;
+    private final Map<BookieId, Long> probeStartNanos = new ConcurrentHashMap<>();
+    private final Map<BookieId, Long> lastFailureNanos = new ConcurrentHashMap<>();
+    private final SlowBookieDetector detector;
+    private final PeriodicTask task;
+    private volatile Set<BookieId> slowBookies = Set.of();
+
+    BookieHealthMonitor(BookieClient client, MachineAwarePlacement placement, SlowBookieDetector detector) {
+        this.detector = detector;
+        this.client = client;
+        this.placement = placement;
+        task = PeriodicTask.start("bookie-health-monitor", PROBE_INTERVAL, this::updateHealth);
+    }
+
+    /**
+     * Returns whether any member of {@code ensemble} refuses writes now, has failed since {@code sinceNanos}, or is slow
+     * while enough other bookies are healthy.
+     */
+    boolean isDegraded(Collection<BookieId> ensemble, long sinceNanos) {
+        return ensemble.stream()
+                .anyMatch(bookie -> !placement.getWritableBookies().contains(bookie)
+                        || lastFailureNanos.getOrDefault(bookie, sinceNanos) - sinceNanos > 0
+                        || (slowBookies.contains(bookie) && countHealthyMachines() >= LedgerStore.COPY_COUNT));
+    }
+
+    @Override
+    public void close() {
+        task.close();
+    }
+
+    private long countHealthyMachines() {
+        return Sets.difference(placement.getWritableBookies(), placement.getSuspectedBookies()).stream()
+                .map(placement::getMachine)
+                .distinct()
+                .count();
+    }
+
+    private void updateHealth() {
+        placement.reloadMachines();
+        long nowNanos = System.nanoTime();
+        client.getFaultyBookies().forEach(bookie -> lastFailureNanos.put(bookie, nowNanos));
+        Set<BookieId> registered = Sets.union(placement.getWritableBookies(), placement.getReadOnlyBookies());
+        for (BookieId bookie : registered) {
+            Long startNanos = probeStartNanos.putIfAbsent(bookie, nowNanos);
+            if (startNanos == null) {
+                sendProbe(bookie);
+            } else {
+                detector.recordProbe(bookie, nowNanos - startNanos);
+                if (nowNanos - startNanos > STALL_NANOS) {
+                    lastFailureNanos.put(bookie, nowNanos);
+                }
+            }
+        }
+        Set<BookieId> slow = Set.copyOf(detector.updateSlowBookies(List.copyOf(registered)));
+        if (!slow.equals(slowBookies)) {
+            LOGGER.info("Storage nodes that are much slower than their peers, and that ledgers avoid: {}", slow);
+        }
+        Set<BookieId> failed = Sets.filter(
+                lastFailureNanos.keySet(),
+                bookie -> !registered.contains(bookie)
+                        || nowNanos - lastFailureNanos.getOrDefault(bookie, nowNanos) < SUSPICION_NANOS);
+        placement.setSuspectedBookies(failed, slow);
+        slowBookies = slow;
+    }
+
+    private void sendProbe(BookieId bookie) {
+        long startNanos = System.nanoTime();
+        client.readEntry(
+                bookie,
+                ABSENT_LEDGER_ID,
+                0,
+                (code, _, _, _, _) -> {
+                    if (code != Code.NoSuchLedgerExistsException && code != Code.NoSuchEntryException) {
+                        lastFailureNanos.put(bookie, System.nanoTime());
+                    }
+                    detector.recordProbe(bookie, System.nanoTime() - startNanos);
+                    probeStartNanos.remove(bookie);
+                },
+                null,
+                BookieProtocol.FLAG_NONE);
+    }
+}

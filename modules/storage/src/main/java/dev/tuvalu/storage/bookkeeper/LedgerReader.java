@@ -1,0 +1,59 @@
+package dev.tuvalu.storage.bookkeeper;
+
+import static dev.tuvalu.storage.common.BlockingCalls.await;
+
+import com.google.protobuf.ByteString;
+import dev.tuvalu.core.storage.LedgerStore;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.bookkeeper.client.LedgerHandle;
+import org.apache.bookkeeper.client.api.LedgerEntries;
+import org.apache.bookkeeper.client.api.LedgerEntry;
+
+/** One blocking read of committed entries, limited by count and bytes. It returns at least one entry. */
+final class LedgerReader {
+    private static final int MAX_BATCH_ENTRIES = 1024;
+    private static final int MAX_CONCURRENT_REQUESTS = 32;
+
+    private final LedgerHandle handle;
+    private final long firstEntry;
+    private final int maxCount;
+    private final int maxBytes;
+    private final List<ByteString> result = new ArrayList<>();
+    private long receivedBytes;
+
+    LedgerReader(LedgerHandle handle, long firstEntry, int maxCount, int maxBytes) {
+        this.handle = handle;
+        this.firstEntry = firstEntry;
+        this.maxCount = Math.min(maxCount, MAX_BATCH_ENTRIES);
+        this.maxBytes = Math.clamp(maxBytes, 1, LedgerStore.MAX_ENTRY_BYTES);
+    }
+
+    /** Reads with one request, which only version 2 of the bookie protocol supports. */
+    List<ByteString> readBatch() throws Exception {
+        collectEntries(await(handle.batchReadUnconfirmedAsync(firstEntry, maxCount, maxBytes)));
+        return result;
+    }
+
+    /** Reads with one request per entry, in rounds whose size follows from the mean size of the entries so far. */
+    List<ByteString> readSingly() throws Exception {
+        while (result.size() < maxCount && receivedBytes < maxBytes) {
+            long fittingCount = (maxBytes - receivedBytes) * result.size() / (receivedBytes + 1);
+            int count = Math.clamp(fittingCount, 1, Math.min(MAX_CONCURRENT_REQUESTS, maxCount - result.size()));
+            long nextEntry = firstEntry + result.size();
+            collectEntries(await(handle.readUnconfirmedAsync(nextEntry, nextEntry + count - 1)));
+        }
+        return result;
+    }
+
+    private void collectEntries(LedgerEntries entries) {
+        try (entries) {
+            for (LedgerEntry entry : entries) {
+                receivedBytes += entry.getEntryBuffer().readableBytes();
+                if (result.isEmpty() || receivedBytes <= maxBytes) {
+                    result.add(ByteString.copyFrom(entry.getEntryNioBuffer()));
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,156 @@
+package dev.tuvalu.storage.bookkeeper;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static dev.tuvalu.core.storage.LedgerStore.COPY_COUNT;
+import static dev.tuvalu.storage.common.BlockingCalls.await;
+
+import com.google.common.collect.Sets;
+import com.google.common.net.HostAndPort;
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.core.storage.MetadataStore.VersionedValue;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.apache.bookkeeper.client.BKException;
+import org.apache.bookkeeper.client.BookKeeperAdmin;
+import org.apache.bookkeeper.conf.ClientConfiguration;
+import org.apache.bookkeeper.discover.RegistrationClient;
+import org.apache.bookkeeper.net.BookieId;
+import org.apache.zookeeper.KeeperException;
+
+/**
+ * Empties one storage node: makes it read-only, which also makes writers leave its open ledgers, and copies its ledgers
+ * to other nodes. A ledger's metadata changes only after the new copy is complete, so an interrupted drain loses
+ * nothing and can be repeated. Methods block.
+ */
+public final class StorageDrain {
+    private static final Duration ROUND_DELAY = Duration.ofMillis(500);
+
+    /** A ledger that is still open after this long has no working writer, and is fenced. */
+    private static final Duration OPEN_LEDGER_GRACE = Duration.ofSeconds(30);
+
+    private final BookKeeperConnection bookKeeper;
+    private final BookKeeperAdmin administrator;
+    private final RegistrationClient registry;
+    private final DrainRequests requests;
+    private final HostAndPort address;
+    private final BookieId bookie;
+    private final long startNanos = System.nanoTime();
+
+    public StorageDrain(
+            BookKeeperConnection bookKeeper,
+            ClientConfiguration configuration,
+            DrainRequests requests,
+            StorageMembership membership,
+            HostAndPort address)
+            throws Exception {
+        this.bookKeeper = bookKeeper;
+        // It needs no closing, because it does not own the client.
+        this.administrator = new BookKeeperAdmin(bookKeeper.client(), configuration);
+        this.registry = bookKeeper.client().getMetadataClientDriver().getRegistrationClient();
+        this.requests = requests;
+        this.address = address;
+        this.bookie = findBookie(membership);
+    }
+
+    /** Returns when no ledger refers to the node. */
+    public void drainNode(Duration timeout) throws Exception {
+        String obstacle = "";
+        while (getRemainingNanos(timeout) > 0) {
+            try {
+                obstacle = runRound(timeout);
+            } catch (BKException | KeeperException | TuvaluException e) {
+                obstacle = e.getMessage();
+            } catch (TimeoutException _) {
+                obstacle = "its ledgers are still being copied";
+            }
+            if ("".equals(obstacle)) {
+                return;
+            }
+            Thread.sleep(ROUND_DELAY);
+        }
+        throw new TuvaluException(
+                ErrorCode.UNAVAILABLE,
+                "%s is not drained after %d s: %s. Repeat the drain, or restart the node to make it writable"
+                        .formatted(address, timeout.toSeconds(), obstacle));
+    }
+
+    /** Returns what is left to wait for, or the empty string. */
+    private String runRound(Duration timeout) throws Exception {
+        VersionedValue request = requests.readRequest();
+        Set<BookieId> writable = await(registry.getWritableBookies()).getValue();
+        String requestedId = request.value().toStringUtf8();
+        if (writable.stream().anyMatch(other -> other.getId().equals(requestedId))) {
+            return "bookie %s has not yet become read-only".formatted(requestedId);
+        }
+        checkRemainingMachines(writable);
+        if (writable.contains(bookie)) {
+            requests.replaceRequest(request, bookie.getId());
+            return "it has not yet become read-only";
+        }
+        Set<Long> ledgerIds = bookKeeper.readHeldLedgers().get(bookie);
+        String obstacle = ledgerIds.isEmpty() ? "" : "%d ledgers had a copy on it".formatted(ledgerIds.size());
+        for (long ledgerId : ledgerIds) {
+            int code = copyLedger(ledgerId).get(getRemainingNanos(timeout), TimeUnit.NANOSECONDS);
+            if (code != BKException.Code.OK) {
+                obstacle = "ledger %d cannot be copied: %s".formatted(ledgerId, BKException.getMessage(code));
+            }
+        }
+        return obstacle;
+    }
+
+    private CompletableFuture<Integer> copyLedger(long ledgerId) {
+        var result = new CompletableFuture<Integer>();
+        administrator.asyncRecoverBookieData(
+                ledgerId,
+                Set.of(bookie),
+                /* dryrun= */ false,
+                /* skipOpenLedgers= */ getRemainingNanos(OPEN_LEDGER_GRACE) > 0,
+                (code, _) -> result.complete(code),
+                null);
+        return result;
+    }
+
+    private void checkRemainingMachines(Set<BookieId> writable) {
+        List<String> machines = Sets.difference(writable, Set.of(bookie)).stream()
+                .map(bookKeeper.placement()::getMachine)
+                .distinct()
+                .sorted()
+                .toList();
+        checkArgument(
+                machines.size() >= COPY_COUNT,
+                "Cannot drain %s: each ledger needs %s copies on different machines, but only %s other machines have a"
+                        + " writable storage node: %s. Add a storage node first",
+                address,
+                COPY_COUNT,
+                machines.size(),
+                machines);
+    }
+
+    private BookieId findBookie(StorageMembership membership) throws Exception {
+        Set<BookieId> registered = Sets.union(
+                await(registry.getWritableBookies()).getValue(),
+                await(registry.getReadOnlyBookies()).getValue());
+        Optional<BookieId> found = registered.stream()
+                .filter(candidate -> bookKeeper.resolveAddress(candidate).equals(address))
+                .findAny();
+        if (found.isEmpty()) {
+            found = membership.findMember(address).map(member -> BookieId.parse(member.getBookieId()));
+        }
+        checkArgument(
+                found.isPresent(),
+                "No storage node runs at %s; expected one of %s",
+                address,
+                registered.stream().map(bookKeeper::resolveAddress).toList());
+        return found.orElseThrow();
+    }
+
+    private long getRemainingNanos(Duration sinceStart) {
+        return sinceStart.toNanos() - (System.nanoTime() - startNanos);
+    }
+}

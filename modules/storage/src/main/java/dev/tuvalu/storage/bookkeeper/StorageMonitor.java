@@ -1,0 +1,221 @@
+package dev.tuvalu.storage.bookkeeper;
+
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import dev.tuvalu.api.v1.StorageStatus;
+import dev.tuvalu.storage.common.PeriodicTask;
+import dev.tuvalu.storage.proto.StorageMember;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.MultiGauge;
+import io.micrometer.core.instrument.Tags;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import org.apache.bookkeeper.client.BKException.Code;
+import org.apache.bookkeeper.client.BookieInfoReader.BookieInfo;
+import org.apache.bookkeeper.meta.ZkLedgerUnderreplicationManager;
+import org.apache.bookkeeper.net.BookieId;
+import org.apache.bookkeeper.proto.GetBookieInfoRequest.Flags;
+import org.apache.bookkeeper.util.BookKeeperConstants;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.ZooKeeper;
+import org.jspecify.annotations.Nullable;
+
+/** Polls the storage nodes' membership, free space and pending repairs, for a node's status and meters. Thread-safe. */
+public final class StorageMonitor implements AutoCloseable {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+    private static final long DISK_FLAGS = Flags.FREE_DISK_SPACE_VALUE | Flags.TOTAL_DISK_CAPACITY_VALUE;
+
+    /** BookKeeper's default {@code diskUsageThreshold} leaves this fraction of an external bookie's disk. */
+    private static final double EXTERNAL_MIN_FREE_FRACTION = 0.05;
+
+    /** BookKeeper marks an under-replicated ledger by a znode below this many directories; the last is its own. */
+    private static final int MARK_DIRECTORY_DEPTH = 4;
+
+    private static final int MAX_OPENED_MARK_DIRECTORIES = 16;
+
+    private record Metadata(List<StorageMember> members, long markCount, long readAtNanos) {}
+
+    private final CompletableFuture<BookKeeperConnection> connection;
+    private final ZooKeeper zooKeeper;
+    private final String markRoot;
+    private final StorageMembership membership;
+    private final Map<BookieId, BookieInfo> disks = new ConcurrentHashMap<>();
+    private final Set<BookieId> pendingDiskRequests = ConcurrentHashMap.newKeySet();
+    private final List<PeriodicTask> tasks;
+    private volatile @Nullable Metadata metadata;
+    private volatile @Nullable List<StorageStatus.Node> nodes;
+    private volatile @Nullable MultiGauge freeSpaceGauges;
+
+    public StorageMonitor(
+            CompletableFuture<BookKeeperConnection> connection,
+            ZooKeeper zooKeeper,
+            String ledgerRoot,
+            StorageMembership membership) {
+        this.connection = connection;
+        this.zooKeeper = zooKeeper;
+        this.markRoot = ZkLedgerUnderreplicationManager.getBasePath(ledgerRoot)
+                + BookKeeperConstants.DEFAULT_ZK_LEDGERS_ROOT_PATH;
+        this.membership = membership;
+        // Open ledgers keep filling the disks while ZooKeeper is down, so the two polls are independent.
+        this.tasks = List.of(
+                PeriodicTask.start("storage-metadata-monitor", POLL_INTERVAL, this::readMetadata),
+                PeriodicTask.start("storage-node-monitor", POLL_INTERVAL.dividedBy(2), this::updateNodes));
+    }
+
+    public StorageStatus getStatus() {
+        Metadata latest = metadata;
+        List<StorageStatus.Node> latestNodes = nodes;
+        return latest == null || latestNodes == null
+                ? StorageStatus.getDefaultInstance()
+                : StorageStatus.newBuilder()
+                        .addAllNodes(latestNodes)
+                        .setUnderReplicatedLedgerCount(latest.markCount())
+                        .setAgeMs(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - latest.readAtNanos()))
+                        .build();
+    }
+
+    public void registerMeters(MeterRegistry registry) {
+        for (String state : List.of("writable", "read_only", "missing")) {
+            createGauge(
+                            "tuvalu.storage.nodes",
+                            status -> countNodes(status, node -> node.getState().equals(state)))
+                    .description("Storage nodes that are registered, or expected but missing")
+                    .tag("state", state)
+                    .register(registry);
+        }
+        createGauge("tuvalu.storage.slow.nodes", status -> countNodes(status, StorageStatus.Node::getSlow))
+                .description("Registered storage nodes that new ledgers avoid")
+                .register(registry);
+        createGauge("tuvalu.storage.under.replicated.ledgers", StorageStatus::getUnderReplicatedLedgerCount)
+                .description("Ledgers that wait for a new copy")
+                .register(registry);
+        freeSpaceGauges = MultiGauge.builder("tuvalu.storage.free")
+                .description("Free space of a storage node's file system above its storage.min_free_space")
+                .baseUnit("bytes")
+                .register(registry);
+    }
+
+    @Override
+    public void close() {
+        tasks.forEach(PeriodicTask::close);
+    }
+
+    private Gauge.Builder<?> createGauge(String name, ToLongFunction<StorageStatus> getValue) {
+        return Gauge.builder(name, () -> nodes == null ? Double.NaN : (double) getValue.applyAsLong(getStatus()));
+    }
+
+    private static long countNodes(StorageStatus status, Predicate<StorageStatus.Node> isCounted) {
+        return status.getNodesList().stream().filter(isCounted).count();
+    }
+
+    private void readMetadata() throws Exception {
+        connection.get();
+        long readAtNanos = System.nanoTime();
+        metadata = new Metadata(membership.listMembers(), countMarks(markRoot, MARK_DIRECTORY_DEPTH), readAtNanos);
+    }
+
+    private void updateNodes() {
+        Metadata latest = metadata;
+        if (latest == null) {
+            return;
+        }
+        List<StorageStatus.Node> latestNodes = describeNodes(connection.resultNow(), latest.members());
+        nodes = latestNodes;
+        if (freeSpaceGauges != null) {
+            freeSpaceGauges.register(
+                    latestNodes.stream()
+                            .filter(StorageStatus.Node::hasFreeBytes)
+                            .<MultiGauge.Row<?>>map(node -> MultiGauge.Row.of(
+                                    Tags.of("storage_node", node.getName()),
+                                    node.getFreeBytes() - node.getMinFreeBytes()))
+                            .toList(),
+                    /* overwrite= */ true);
+        }
+    }
+
+    private List<StorageStatus.Node> describeNodes(BookKeeperConnection bookKeeper, List<StorageMember> members) {
+        Map<BookieId, StorageMember> expected =
+                Maps.uniqueIndex(members, member -> BookieId.parse(member.getBookieId()));
+        Set<BookieId> writable = bookKeeper.placement().getWritableBookies();
+        Set<BookieId> registered = Sets.union(writable, bookKeeper.placement().getReadOnlyBookies());
+        disks.keySet().retainAll(registered);
+        List<StorageStatus.Node> described = new ArrayList<>();
+        for (BookieId bookie : Sets.union(registered, expected.keySet())) {
+            var node = StorageStatus.Node.newBuilder()
+                    .setName(bookie.getId())
+                    .setMachine(bookKeeper.placement().getMachine(bookie))
+                    .setState("missing");
+            if (registered.contains(bookie)) {
+                node.setState(writable.contains(bookie) ? "writable" : "read_only")
+                        .setSlow(bookKeeper.placement().getSuspectedBookies().contains(bookie));
+                requestDiskSpace(bookKeeper, bookie);
+            }
+            BookieInfo disk = disks.get(bookie);
+            if (disk != null) {
+                long minFreeBytes = (long) (EXTERNAL_MIN_FREE_FRACTION * disk.getTotalDiskSpace());
+                boolean hasLowerLimit = writable.contains(bookie) && disk.getFreeDiskSpace() < minFreeBytes;
+                node.setFreeBytes(disk.getFreeDiskSpace()).setMinFreeBytes(hasLowerLimit ? 0 : minFreeBytes);
+            }
+            StorageMember member = expected.get(bookie);
+            if (member != null) {
+                node.setName(member.getName())
+                        .setAddress(member.getAddress())
+                        .setMinFreeBytes(member.getMinFreeBytes());
+            }
+            described.add(node.build());
+        }
+        described.sort(Comparator.comparing(StorageStatus.Node::getName));
+        return described;
+    }
+
+    /** The response serves the next poll, so that a slow bookie does not delay this one. */
+    private void requestDiskSpace(BookKeeperConnection bookKeeper, BookieId bookie) {
+        if (pendingDiskRequests.add(bookie)) {
+            bookKeeper
+                    .client()
+                    .getClientCtx()
+                    .getBookieClient()
+                    .getBookieInfo(
+                            bookie,
+                            DISK_FLAGS,
+                            (code, disk, _) -> {
+                                if (code == Code.OK) {
+                                    disks.put(bookie, disk);
+                                }
+                                pendingDiskRequests.remove(bookie);
+                            },
+                            null);
+        }
+    }
+
+    /**
+     * BookKeeper's iterator makes two reads per mark. This opens the marks' own directories only while there are few,
+     * which keeps an empty directory that a crash has left from counting for ever.
+     */
+    private long countMarks(String path, int depth) throws InterruptedException, KeeperException {
+        List<String> children;
+        try {
+            children = zooKeeper.getChildren(path, false);
+        } catch (KeeperException.NoNodeException _) {
+            return 0;
+        }
+        if (depth == 0 || (depth == 1 && children.size() > MAX_OPENED_MARK_DIRECTORIES)) {
+            return children.size();
+        }
+        long markCount = 0;
+        for (String child : children) {
+            markCount += countMarks(path + "/" + child, depth - 1);
+        }
+        return markCount;
+    }
+}

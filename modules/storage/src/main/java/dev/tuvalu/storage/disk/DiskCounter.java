@@ -1,0 +1,71 @@
+package dev.tuvalu.storage.disk;
+
+import static dev.tuvalu.storage.common.BlockingCalls.await;
+
+import com.google.protobuf.ByteString;
+import dev.tuvalu.core.storage.MetadataStore;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+
+/**
+ * A counter that a running server increments first on its disk and then in ZooKeeper, where it is the version of an
+ * empty value. For an intact disk and an intact ZooKeeper, {@code recorded <= disk <= recorded + 1} holds even after a
+ * power loss. A lower value on the disk proves that the disk is old; a higher one proves that ZooKeeper is.
+ */
+public final class DiskCounter {
+    public static final Duration INTERVAL = Duration.ofMillis(500);
+
+    private final Path directory;
+    private final MetadataStore metadata;
+    private DiskRecord record;
+
+    public DiskCounter(Path directory, DiskRecord record, MetadataStore metadata) {
+        this.directory = directory;
+        this.record = record;
+        this.metadata = metadata;
+    }
+
+    public static String getMetadataPath(String node) {
+        return "/disks/" + node;
+    }
+
+    /** Returns ZooKeeper's value, or -1 for a disk that has never served. */
+    public static long readRecordedCounter(MetadataStore metadata, String node) throws Exception {
+        return await(metadata.readLinearizable(getMetadataPath(node))).version();
+    }
+
+    /** Continues from ZooKeeper's value, so the caller must have classified the disk. */
+    public synchronized void increment() throws Exception {
+        incrementFrom(readRecordedCounter(metadata, record.node()));
+    }
+
+    /** Increments only when the disk and ZooKeeper still agree, and returns whether they do. */
+    public synchronized boolean verifyAndIncrement() throws Exception {
+        long recorded = readRecordedCounter(metadata, record.node());
+        boolean agrees = record.counter() == recorded || record.counter() == recorded + 1;
+        if (agrees) {
+            incrementFrom(recorded);
+        }
+        return agrees;
+    }
+
+    public synchronized DiskHistory getHistory() {
+        return record.history();
+    }
+
+    /** Records that the server has stopped, so that even a copy of this disk is known to be complete. */
+    public synchronized void markStopped() throws IOException {
+        writeRecord(record.counter(), true);
+    }
+
+    private void incrementFrom(long recorded) throws Exception {
+        writeRecord(recorded + 1, false);
+        await(metadata.compareAndSet(getMetadataPath(record.node()), recorded, ByteString.EMPTY));
+    }
+
+    private void writeRecord(long counter, boolean stopped) throws IOException {
+        record = record.withProgress(counter, stopped);
+        record.write(directory);
+    }
+}

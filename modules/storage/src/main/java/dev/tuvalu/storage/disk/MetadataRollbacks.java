@@ -1,0 +1,72 @@
+package dev.tuvalu.storage.disk;
+
+import static dev.tuvalu.storage.common.BlockingCalls.await;
+
+import com.google.common.base.Joiner;
+import com.google.common.base.Splitter;
+import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
+import dev.tuvalu.core.storage.MetadataStore;
+import dev.tuvalu.core.storage.MetadataStore.VersionedValue;
+import java.time.Duration;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The storage nodes that refuse to start because their disks are newer than the coordinators' data, under which they
+ * would delete the ledgers that it lacks. Each is stored as a line {@code BOOKIE_ID=SECONDS}. The operator's acceptance
+ * is the value of the node's {@link DiskCounter}, which the node's next increment empties. Methods block.
+ */
+public final class MetadataRollbacks {
+    private static final String PATH = "/disks-ahead";
+    private static final ByteString ACCEPTED = ByteString.copyFromUtf8("accepted");
+
+    private final MetadataStore metadata;
+
+    public MetadataRollbacks(MetadataStore metadata) {
+        this.metadata = metadata;
+    }
+
+    /** Returns, by bookie ID, how long each of those nodes ran after the last change in the coordinators' data. */
+    public Map<String, Duration> listRollbacks() throws Exception {
+        return Maps.transformValues(
+                parseLines(await(metadata.readLinearizable(PATH))),
+                seconds -> Duration.ofSeconds(Long.parseLong(seconds)));
+    }
+
+    /** Permits each listed node to start. */
+    public void acceptRollbacks() throws Exception {
+        VersionedValue stored = await(metadata.readLinearizable(PATH));
+        for (String bookieId : parseLines(stored).keySet()) {
+            await(metadata.compareAndSet(
+                    DiskCounter.getMetadataPath(bookieId),
+                    DiskCounter.readRecordedCounter(metadata, bookieId),
+                    ACCEPTED));
+        }
+        await(metadata.compareAndSet(PATH, stored.version(), ByteString.EMPTY));
+    }
+
+    public boolean isAccepted(String bookieId) throws Exception {
+        return await(metadata.readLinearizable(DiskCounter.getMetadataPath(bookieId)))
+                .value()
+                .equals(ACCEPTED);
+    }
+
+    public void reportRollback(String bookieId, Duration lostTime) throws Exception {
+        VersionedValue stored = await(metadata.readLinearizable(PATH));
+        Map<String, String> lines = parseLines(stored);
+        lines.put(bookieId, Long.toString(lostTime.toSeconds()));
+        await(metadata.compareAndSet(
+                PATH,
+                stored.version(),
+                ByteString.copyFromUtf8(
+                        Joiner.on('\n').withKeyValueSeparator('=').join(lines))));
+    }
+
+    private static Map<String, String> parseLines(VersionedValue stored) {
+        return new TreeMap<>(Splitter.on('\n')
+                .omitEmptyStrings()
+                .withKeyValueSeparator('=')
+                .split(stored.value().toStringUtf8()));
+    }
+}

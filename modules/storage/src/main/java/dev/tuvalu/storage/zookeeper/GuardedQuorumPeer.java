@@ -1,0 +1,222 @@
+package dev.tuvalu.storage.zookeeper;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tuvalu.core.storage.MetadataStore;
+import dev.tuvalu.storage.common.PrivateFields;
+import dev.tuvalu.storage.disk.DiskCounter;
+import dev.tuvalu.storage.zookeeper.VotingGuard.Report;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import javax.security.sasl.SaslException;
+import org.apache.zookeeper.server.DataNode;
+import org.apache.zookeeper.server.ZKDatabase;
+import org.apache.zookeeper.server.ZooKeeperServer;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.quorum.Election;
+import org.apache.zookeeper.server.quorum.Leader;
+import org.apache.zookeeper.server.quorum.QuorumCnxManager;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.server.quorum.auth.QuorumAuth;
+import org.apache.zookeeper.server.quorum.auth.SaslQuorumAuthLearner;
+import org.apache.zookeeper.server.quorum.auth.SaslQuorumAuthServer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A ZooKeeper server under a {@link VotingGuard}. It abstains by reporting the last transaction ID -1: peers then
+ * ignore its votes, a prospective leader does not count it toward its quorum, and an established leader sends it a full
+ * snapshot.
+ *
+ * <p>Coordinators must compare disks before they have a quorum, so reports travel as a trailer of the election
+ * messages, which are authenticated and whose parser ignores trailing bytes. The trailer is big-endian:
+ *
+ * <pre>int32 senderId, int8 state, int64 epoch, int64 lastZxid, int64 recipientCounter, int32 magic number and version</pre>
+ */
+final class GuardedQuorumPeer extends QuorumPeer {
+    private static final Logger LOGGER = LoggerFactory.getLogger(GuardedQuorumPeer.class);
+
+    /** Lets the others finish their election. A former leader has the newest data, so it would win again. */
+    private static final Duration ABSENCE_AFTER_RESIGNATION = Duration.ofMillis(1_500);
+
+    private static final long ABSTAINING_ZXID = -1;
+    private static final int TRAILER_BYTES = 33;
+    private static final int TRAILER_MAGIC = 0x54564702;
+    private static final int HANDSHAKE_TIMEOUT_MILLIS = 5_000;
+
+    private final VotingGuard guard;
+    private final String metadataRoot;
+    private final Runnable onSynchronized;
+
+    @SuppressWarnings("NullAway.Init") // ZooKeeper sets it before the peer starts.
+    private volatile ZKDatabase database;
+
+    private volatile boolean resigning;
+
+    /** ZooKeeper's getter loads the database if it is cleared, which would corrupt a snapshot that is being received. */
+    private volatile long zxidAtStart = ABSTAINING_ZXID;
+
+    /** {@code onSynchronized} runs on the peer's thread each time that it has caught up with a leader, or leads. */
+    GuardedQuorumPeer(VotingGuard guard, String metadataRoot, Runnable onSynchronized) throws SaslException {
+        this.guard = guard;
+        this.metadataRoot = metadataRoot;
+        this.onSynchronized = onSynchronized;
+    }
+
+    static String getNodeName(long serverId) {
+        return "coordinator-" + serverId;
+    }
+
+    @Override
+    public void setZKDatabase(ZKDatabase database) {
+        this.database = database;
+        super.setZKDatabase(database);
+    }
+
+    @Override
+    public void setTxnFactory(FileTxnSnapLog files) {
+        try {
+            super.setTxnFactory(new DurableSnapshotLog(files));
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot open " + files.getSnapDir(), e);
+        }
+    }
+
+    @Override
+    public long getLastLoggedZxid() {
+        return guard.getState().mayVote() ? super.getLastLoggedZxid() : ABSTAINING_ZXID;
+    }
+
+    /** ZooKeeper first calls this after loading the database, and before it starts any thread that could change it. */
+    @Override
+    public synchronized void startLeaderElection() {
+        if (zxidAtStart == ABSTAINING_ZXID) {
+            zxidAtStart = super.getLastLoggedZxid();
+        }
+        super.startLeaderElection();
+    }
+
+    @Override
+    public void setZabState(ZabState state) {
+        if (state == ZabState.BROADCAST) {
+            guard.markSynchronized();
+            onSynchronized.run();
+        }
+        super.setZabState(state);
+    }
+
+    /** Has no effect unless this server leads, and every other one follows it and can take part in an election. */
+    void resignLeadership() {
+        Leader currentLeader = leader;
+        ZooKeeperServer server = getActiveServer();
+        if (currentLeader != null
+                && server != null
+                && !resigning
+                && getZabState() == ZabState.BROADCAST
+                && currentLeader.getForwardingFollowers().size() == getView().size() - 1) {
+            LOGGER.warn("Resigning as ZooKeeper's leader, because most coordinators find this one slow");
+            resigning = true;
+            server.shutdown();
+        }
+    }
+
+    @Override
+    protected Election makeLEStrategy() {
+        if (resigning) {
+            Uninterruptibles.sleepUninterruptibly(ABSENCE_AFTER_RESIGNATION);
+            resigning = false;
+        }
+        return super.makeLEStrategy();
+    }
+
+    /** Withdraws this server's current proposal, and proposes again with its real transaction ID. */
+    void restartElection() {
+        restartLeaderElection(null, getQuorumVerifier());
+    }
+
+    @Override
+    public QuorumCnxManager createCnxnManager() {
+        try {
+            return new ReportingConnectionManager();
+        } catch (SaslException e) {
+            throw new UncheckedIOException("Cannot configure the authentication of elections", e);
+        }
+    }
+
+    /** Returns a coordinator's {@link DiskCounter} in this server's own copy of the metadata. */
+    long getRecordedCounter(long serverId) {
+        String path = DiskCounter.getMetadataPath(getNodeName(serverId));
+        DataNode znode = database.getNode(ZooKeeperMetadataStore.getZnodePath(metadataRoot, path));
+        return znode == null ? MetadataStore.ABSENT_VERSION : znode.stat.getVersion();
+    }
+
+    /** Requires that the peer has started. */
+    Report createReport() {
+        try {
+            return new Report((int) getMyId(), guard.getState(), getCurrentEpoch(), zxidAtStart);
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot read the current epoch", e);
+        }
+    }
+
+    @SuppressWarnings("EnumOrdinal") // The trailer's magic number changes with the enum.
+    private final class ReportingConnectionManager extends QuorumCnxManager {
+        ReportingConnectionManager() throws SaslException {
+            super(
+                    GuardedQuorumPeer.this,
+                    getMyId(),
+                    getView(),
+                    new SaslQuorumAuthServer(true, QuorumAuth.QUORUM_SERVER_SASL_LOGIN_CONTEXT_DFAULT_VALUE, Set.of()),
+                    new SaslQuorumAuthLearner(
+                            true,
+                            QuorumAuth.QUORUM_KERBEROS_SERVICE_PRINCIPAL_DEFAULT_VALUE,
+                            QuorumAuth.QUORUM_LEARNER_SASL_LOGIN_CONTEXT_DFAULT_VALUE),
+                    HANDSHAKE_TIMEOUT_MILLIS,
+                    /* listenOnAllIPs= */ false,
+                    quorumCnxnThreadsSize,
+                    /* quorumSaslAuthEnabled= */ true);
+        }
+
+        @Override
+        public void toSend(Long recipientId, ByteBuffer message) {
+            Report report = createReport();
+            super.toSend(
+                    recipientId,
+                    ByteBuffer.allocate(message.capacity() + TRAILER_BYTES)
+                            .put(message.duplicate().clear())
+                            .putInt(report.serverId())
+                            .put((byte) report.state().ordinal())
+                            .putLong(report.epoch())
+                            .putLong(report.lastZxid())
+                            .putLong(getRecordedCounter(recipientId))
+                            .putInt(TRAILER_MAGIC));
+        }
+
+        /** The guard sees each report before the election sees its vote. */
+        @Override
+        public @Nullable Message pollRecvQueue(long timeout, TimeUnit unit) throws InterruptedException {
+            Message message = super.pollRecvQueue(timeout, unit);
+            if (message != null) {
+                recordTrailer(PrivateFields.readField(message, "buffer", ByteBuffer.class));
+            }
+            return message;
+        }
+
+        private void recordTrailer(ByteBuffer content) {
+            int length = content.capacity();
+            if (length < TRAILER_BYTES || content.getInt(length - Integer.BYTES) != TRAILER_MAGIC) {
+                return;
+            }
+            ByteBuffer trailer = content.slice(length - TRAILER_BYTES, TRAILER_BYTES);
+            var report = new Report(
+                    trailer.getInt(), VotingGuard.State.values()[trailer.get()], trailer.getLong(), trailer.getLong());
+            if (report.serverId() != getMyId()) {
+                guard.recordReport(report, trailer.getLong());
+            }
+        }
+    }
+}

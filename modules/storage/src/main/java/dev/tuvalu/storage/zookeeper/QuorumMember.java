@@ -1,0 +1,229 @@
+package dev.tuvalu.storage.zookeeper;
+
+import com.typesafe.config.ConfigException;
+import dev.tuvalu.storage.common.PeriodicTask;
+import dev.tuvalu.storage.common.ServerSettings;
+import dev.tuvalu.storage.common.StorageSettings;
+import dev.tuvalu.storage.disk.DiskCounter;
+import dev.tuvalu.storage.disk.DiskRecord;
+import dev.tuvalu.storage.disk.DurableFiles;
+import dev.tuvalu.storage.disk.ProcessRestart;
+import dev.tuvalu.storage.disk.TransactionLogRepair;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.apache.zookeeper.server.DatadirCleanupManager;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
+import org.apache.zookeeper.server.quorum.QuorumPeerMain;
+import org.apache.zookeeper.util.ServiceUtils;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs a {@link GuardedQuorumPeer} and maintains its {@link DiskRecord}. The server's ID is its index in {@code
+ * cluster.coordinators}, and its files are in the subdirectory {@code zookeeper}.
+ */
+public final class QuorumMember {
+    private static final Logger LOGGER = LoggerFactory.getLogger(QuorumMember.class);
+    private static final Duration GUARD_INTERVAL = Duration.ofMillis(20);
+    private static final int ROUNDS_PER_WARNING = 750;
+    /** Long enough for every peer to learn whether its disk is old, and to report that. */
+    private static final Duration REPORT_EXCHANGE_DURATION = Duration.ofSeconds(2);
+
+    private static final String DATA_SUBDIRECTORY = "version-2";
+    private static final int RETAINED_SNAPSHOT_COUNT = 3;
+    private static final int PURGE_INTERVAL_HOURS = 1;
+
+    private final StorageSettings storage;
+    private final Path directory;
+    private final FileChannel directoryLock;
+    private final DiskRecord record;
+    private final QuorumPeerConfig configuration;
+    private final VotingGuard guard;
+    private final GuardedQuorumPeer peer;
+    private final CompletableFuture<Void> ready = new CompletableFuture<>();
+    private volatile @Nullable PeriodicTask counterTask;
+    private volatile @Nullable CoordinatorHealthMonitor healthMonitor;
+    private volatile boolean closed;
+
+    private QuorumMember(StorageSettings storage, ServerSettings settings) throws IOException {
+        this.storage = storage;
+        int serverId = storage.coordinators().indexOf(settings.address());
+        if (serverId < 0) {
+            throw new ConfigException.BadValue(
+                    "cluster.coordinators",
+                    "%s lacks this node's node.host:node.port, %s"
+                            .formatted(storage.coordinators(), settings.address()));
+        }
+        ProcessRestart.waitForDiskSpace(settings.dataDirectory());
+        directoryLock = DurableFiles.lockDirectory(settings.dataDirectory());
+        directory = settings.dataDirectory().resolve("zookeeper");
+        DurableFiles.createDirectories(directory);
+        String node = GuardedQuorumPeer.getNodeName(serverId);
+        Optional<DiskRecord> stored = repairTransactionLog();
+        record = stored.orElse(DiskRecord.createInitial(node, ""));
+        if (!record.node().equals(node)) {
+            throw new IOException("%s belongs to %s, but this node is %s in cluster.coordinators"
+                    .formatted(directory, record.node(), node));
+        }
+        guard = new VotingGuard(storage.coordinators().size(), stored, hasData(), settings.createCluster());
+        if (storage.coordinators().size() == 1 && !hasData() && !settings.createCluster()) {
+            throw new IOException(directory + " is empty; set node.create_cluster=true to create a new cluster");
+        }
+        configuration = ZooKeeperConfigurations.createServerConfiguration(storage, settings, serverId, directory);
+        peer = new GuardedQuorumPeer(guard, storage.metadataRoot(), this::handleSynchronization);
+    }
+
+    public static QuorumMember start(StorageSettings storage, ServerSettings settings) throws IOException {
+        QuorumMember member = new QuorumMember(storage, settings);
+        ServiceUtils.setSystemExitProcedure(status -> ProcessRestart.restartIfDiskIsFull(
+                member.directory, new IOException("ZooKeeper has stopped with status " + status)));
+        member.startThread("zookeeper-server", member::runPeer);
+        member.startThread("voting-guard", member::superviseGuard);
+        return member;
+    }
+
+    public CompletableFuture<Void> getReadiness() {
+        return ready.copy();
+    }
+
+    /** Returns the condition of this server's disk, or the empty string once it has been part of a quorum. */
+    public String describeDisk() {
+        return switch (guard.getState()) {
+            case EMPTY -> "has an empty disk";
+            case UNPROVEN -> "has a copied or torn disk";
+            case OUTDATED -> "has an old disk";
+            case CURRENT -> "has its own disk";
+            case PROMOTED -> "votes with an empty, copied or old disk";
+            case SYNCHRONIZED -> "";
+        };
+    }
+
+    public void acceptLoss() {
+        guard.acceptLoss();
+    }
+
+    public void close() {
+        closed = true;
+        Optional.ofNullable(counterTask).ifPresent(PeriodicTask::close);
+        Optional.ofNullable(healthMonitor).ifPresent(CoordinatorHealthMonitor::close);
+        if (peer.isAlive()) {
+            peer.shutdown();
+        }
+        try {
+            directoryLock.close();
+        } catch (IOException e) {
+            LOGGER.warn("Cannot unlock {}", directory, e);
+        }
+    }
+
+    private void startThread(String name, PeriodicTask.Step body) {
+        Thread.ofPlatform().name(name).daemon().start(() -> {
+            try {
+                body.run();
+            } catch (Exception | Error e) {
+                ProcessRestart.restartIfDiskIsFull(directory, e);
+            }
+        });
+    }
+
+    /** Returns the disk's record, which tells afterwards whether the discarded records might have been acknowledged. */
+    private Optional<DiskRecord> repairTransactionLog() throws IOException {
+        Optional<DiskRecord> stored = DiskRecord.read(directory);
+        var repair = new TransactionLogRepair(directory.resolve(DATA_SUBDIRECTORY));
+        if (stored.isPresent() && repair.hasDataAfterDamage()) {
+            stored = stored.map(DiskRecord::markUnproven);
+            stored.orElseThrow().write(directory);
+        }
+        repair.removeDamage();
+        return stored;
+    }
+
+    /** A server's epoch is 0 until it has been part of a quorum. */
+    private boolean hasData() throws IOException {
+        Path epochFile = directory.resolve(DATA_SUBDIRECTORY).resolve(QuorumPeer.CURRENT_EPOCH_FILENAME);
+        return Files.exists(epochFile) && !Files.readString(epochFile).strip().equals("0");
+    }
+
+    private void runPeer() throws Exception {
+        new DatadirCleanupManager(directory.toFile(), directory.toFile(), RETAINED_SNAPSHOT_COUNT, PURGE_INTERVAL_HOURS)
+                .start();
+        new QuorumPeerMain() {
+            @Override
+            protected QuorumPeer getQuorumPeer() {
+                return peer;
+            }
+        }.runFromConfig(configuration);
+        if (!closed) {
+            throw new IOException("The ZooKeeper server has stopped");
+        }
+    }
+
+    private void superviseGuard() throws Exception {
+        logAbstention();
+        for (int round = 1; !ready.isDone() && !closed; round++) {
+            Thread.sleep(GUARD_INTERVAL);
+            if (round % ROUNDS_PER_WARNING == 0 && !guard.getState().mayVote()) {
+                LOGGER.warn(
+                        "No quorum yet, and this coordinator {}. Start every coordinator with its newest disk; if"
+                                + " those disks are gone, run \"tuvalu recover\"",
+                        describeDisk());
+            }
+            if (peer.isAlive() && guard.isPromotable(peer.createReport())) {
+                if (guard.getState() != VotingGuard.State.EMPTY
+                        && storage.coordinators().size() > 1) {
+                    Thread.sleep(REPORT_EXCHANGE_DURATION);
+                }
+                if (guard.promoteIfPossible(peer.createReport())) {
+                    peer.restartElection();
+                }
+            }
+        }
+        if (!closed) {
+            var metadata = new ZooKeeperMetadataStore(FailoverZooKeeper.open(storage), storage.metadataRoot());
+            DiskCounter counter = new DiskCounter(directory, record, metadata);
+            counterTask = PeriodicTask.start("disk-counter", DiskCounter.INTERVAL, counter::increment);
+            List<String> servers = storage.zooKeeperServers();
+            healthMonitor = new CoordinatorHealthMonitor(
+                    servers.get((int) peer.getMyId()), servers, metadata, peer::resignLeadership);
+        }
+    }
+
+    private void logAbstention() {
+        switch (guard.getState()) {
+            case EMPTY ->
+                LOGGER.info(
+                        "{} is empty. This coordinator votes once it has caught up with a quorum of the others, or"
+                                + " when node.create_cluster=true and all coordinators are running and empty",
+                        directory);
+            case UNPROVEN ->
+                LOGGER.warn(
+                        "{} is a copy or has a torn log, and may be old. This coordinator votes once it has caught up"
+                                + " with a quorum of the others, or when all coordinators are running",
+                        directory);
+            default -> {}
+        }
+    }
+
+    /** The record is written before this server acknowledges any proposal, so a power loss leaves it a voter. */
+    private void handleSynchronization() {
+        LOGGER.info("Joined the coordinators' quorum as {}", peer.getServerState());
+        if (ready.isDone()) {
+            return;
+        }
+        try {
+            record.withProgress(Math.max(record.counter(), peer.getRecordedCounter(peer.getMyId())), false)
+                    .write(directory);
+        } catch (IOException e) {
+            ProcessRestart.restartIfDiskIsFull(directory, e);
+        }
+        ready.complete(null);
+    }
+}

@@ -1,0 +1,137 @@
+package dev.tuvalu.storage.zookeeper;
+
+import dev.tuvalu.storage.disk.DiskRecord;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides whether a coordinator may vote. A server that has lost acknowledged writes could elect a peer that never
+ * received them, so it abstains until a leader elected by the others has replaced its data. Performs no I/O.
+ *
+ * <pre>
+ * EMPTY        no data
+ * UNPROVEN     files copied, unlabeled, or with a hole in their log  -> OUTDATED, like CURRENT
+ * CURRENT      the server's own files; votes                         -> OUTDATED when a peer has a higher counter for it
+ * OUTDATED
+ * PROMOTED     votes; from EMPTY, UNPROVEN or OUTDATED
+ * SYNCHRONIZED votes; from any state, once this process has led or followed; final
+ * </pre>
+ *
+ * <p>When the voters are too few for a quorum and every server has reported, the abstaining servers with the newest
+ * data are promoted, exactly as many as complete one. That quorum contains the newest data of all servers, which wins
+ * its election. If a whole quorum is empty or outdated, a write may have been on those disks alone, and a promotion needs
+ * the operator's {@link #acceptLoss}.
+ */
+final class VotingGuard {
+    enum State {
+        EMPTY,
+        UNPROVEN,
+        CURRENT,
+        OUTDATED,
+        PROMOTED,
+        SYNCHRONIZED;
+
+        boolean mayVote() {
+            return this == CURRENT || this == PROMOTED || this == SYNCHRONIZED;
+        }
+    }
+
+    /** What a coordinator adds about itself to each election message. Its epoch is 0 until it has been in a quorum, and its zxid is that of its start. */
+    record Report(int serverId, State state, long epoch, long lastZxid) {}
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(VotingGuard.class);
+
+    /** The order of ZooKeeper's election. */
+    private static final Comparator<Report> NEWEST_FIRST = Comparator.comparingLong(Report::epoch)
+            .thenComparingLong(Report::lastZxid)
+            .thenComparingInt(Report::serverId)
+            .reversed();
+
+    private final int serverCount;
+    private final boolean createCluster;
+    private final long diskCounter;
+    private final Map<Integer, Report> peerReports = new HashMap<>();
+    private State state;
+    private boolean lossAccepted;
+
+    /** {@code hasData} is whether this server has ever been part of a quorum. */
+    VotingGuard(int serverCount, Optional<DiskRecord> record, boolean hasData, boolean createCluster) {
+        this.serverCount = serverCount;
+        this.createCluster = createCluster;
+        this.diskCounter = record.map(DiskRecord::counter).orElse(Long.MAX_VALUE);
+        if (!hasData) {
+            state = State.EMPTY;
+        } else {
+            state = record.filter(stored -> !stored.copied()).isPresent() ? State.CURRENT : State.UNPROVEN;
+        }
+    }
+
+    synchronized State getState() {
+        return state;
+    }
+
+    /** {@code recordedCounter} is this server's {@code DiskCounter} in the peer's copy of the metadata. */
+    synchronized void recordReport(Report peer, long recordedCounter) {
+        peerReports.put(peer.serverId(), peer);
+        if ((state == State.CURRENT || state == State.UNPROVEN) && recordedCounter > diskCounter) {
+            LOGGER.warn(
+                    "This coordinator's disk is old: its counter is {}, but coordinator {} has recorded {}."
+                            + " It does not vote until it has caught up",
+                    diskCounter,
+                    peer.serverId(),
+                    recordedCounter);
+            state = State.OUTDATED;
+        }
+    }
+
+    /** Permits a promotion among the servers that have reported, whatever the others' disks held. */
+    synchronized void acceptLoss() {
+        lossAccepted = true;
+    }
+
+    /** Returns whether this abstaining server, whose own report is {@code self}, may be promoted. */
+    synchronized boolean isPromotable(Report self) {
+        if (state.mayVote()) {
+            return false;
+        }
+        List<Report> reports = new ArrayList<>(peerReports.values());
+        reports.add(self);
+        boolean hasAllReports = reports.size() == serverCount;
+        if (reports.stream().allMatch(report -> report.epoch() == 0)) {
+            return createCluster && hasAllReports;
+        }
+        int quorumSize = serverCount / 2 + 1;
+        long damagedCount = reports.stream()
+                .filter(report -> report.state() == State.EMPTY || report.state() == State.OUTDATED)
+                .count();
+        if (lossAccepted ? reports.size() < quorumSize : !hasAllReports || damagedCount >= quorumSize) {
+            return false;
+        }
+        long voterCount =
+                reports.stream().filter(report -> report.state().mayVote()).count();
+        return reports.stream()
+                .filter(report -> !report.state().mayVote())
+                .sorted(NEWEST_FIRST)
+                .limit(Math.max(0, quorumSize - voterCount))
+                .anyMatch(self::equals);
+    }
+
+    /** Returns whether the state has changed, so that the election must restart. */
+    synchronized boolean promoteIfPossible(Report self) {
+        if (!isPromotable(self)) {
+            return false;
+        }
+        state = State.PROMOTED;
+        return true;
+    }
+
+    synchronized void markSynchronized() {
+        state = State.SYNCHRONIZED;
+    }
+}

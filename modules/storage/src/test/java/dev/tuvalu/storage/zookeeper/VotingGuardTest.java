@@ -1,0 +1,115 @@
+package dev.tuvalu.storage.zookeeper;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Collections2;
+import com.google.common.collect.Lists;
+import dev.tuvalu.storage.disk.DiskHistory;
+import dev.tuvalu.storage.disk.DiskRecord;
+import dev.tuvalu.storage.zookeeper.VotingGuard.Report;
+import dev.tuvalu.storage.zookeeper.VotingGuard.State;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class VotingGuardTest {
+    private static final long COUNTER = 10;
+    private static final List<State> DISK_STATES = List.of(State.EMPTY, State.UNPROVEN, State.CURRENT, State.OUTDATED);
+
+    @Test
+    void emptyServerCreatesAClusterOnlyWhenConfiguredAndEveryPeerIsEmpty() {
+        var self = new Report(0, State.EMPTY, 0, 0);
+        for (boolean createCluster : new boolean[] {false, true}) {
+            VotingGuard guard = new VotingGuard(3, Optional.empty(), false, createCluster);
+            guard.recordReport(new Report(1, State.EMPTY, 0, 0), -1);
+            assertThat(guard.promoteIfPossible(self)).isFalse();
+            guard.recordReport(new Report(2, State.CURRENT, 1, 5), -1);
+            assertThat(guard.promoteIfPossible(self)).isFalse();
+            guard.recordReport(new Report(2, State.EMPTY, 0, 0), -1);
+            assertThat(guard.promoteIfPossible(self)).isEqualTo(createCluster);
+            assertThat(guard.getState().mayVote()).isEqualTo(createCluster);
+        }
+    }
+
+    @Test
+    void copyWaitsForAnAbsentPeerUntilTheLossIsAccepted() {
+        var self = new Report(0, State.UNPROVEN, 1, 5);
+        VotingGuard guard = createGuard(State.UNPROVEN);
+        guard.recordReport(new Report(1, State.CURRENT, 1, 5), COUNTER);
+        assertThat(guard.isPromotable(self)).isFalse();
+        guard.acceptLoss();
+        assertThat(guard.isPromotable(self)).isTrue();
+    }
+
+    @Test
+    void originalDiskAbstainsFromAHigherRecordedCounterUntilItIsSynchronized() {
+        var peer = new Report(1, State.CURRENT, 1, 5);
+        VotingGuard guard = createGuard(State.CURRENT);
+        guard.recordReport(peer, COUNTER);
+        assertThat(guard.getState().mayVote()).isTrue();
+        guard.recordReport(peer, COUNTER + 1);
+        assertThat(guard.getState().mayVote()).isFalse();
+        guard.markSynchronized();
+        guard.recordReport(peer, COUNTER + 2);
+        assertThat(guard.getState().mayVote()).isTrue();
+    }
+
+    @Test
+    void everyPromotionCompletesOneQuorumThatHasTheNewestData() {
+        for (List<State> states : Lists.cartesianProduct(DISK_STATES, DISK_STATES, DISK_STATES)) {
+            long currentCount = states.stream().filter(State.CURRENT::equals).count();
+            long damagedCount = 3
+                    - currentCount
+                    - states.stream().filter(State.UNPROVEN::equals).count();
+            if (currentCount >= 2 || states.stream().allMatch(State.EMPTY::equals)) {
+                continue;
+            }
+            for (List<Long> zxids : Collections2.permutations(List.of(1L, 2L, 3L))) {
+                List<Report> reports = IntStream.range(0, 3)
+                        .mapToObj(id -> states.get(id) == State.EMPTY
+                                ? new Report(id, State.EMPTY, 0, 0)
+                                : new Report(id, states.get(id), 1, zxids.get(id)))
+                        .toList();
+                long newestZxid =
+                        reports.stream().mapToLong(Report::lastZxid).max().orElseThrow();
+
+                assertThat(listVoters(reports, true))
+                        .as("%s", reports)
+                        .hasSize(2)
+                        .anyMatch(voter -> voter.lastZxid() == newestZxid);
+                assertThat(listVoters(reports, false))
+                        .as("%s", reports)
+                        .isEqualTo(
+                                damagedCount < 2
+                                        ? listVoters(reports, true)
+                                        : reports.stream()
+                                                .filter(report -> report.state().mayVote())
+                                                .toList());
+            }
+        }
+    }
+
+    private static List<Report> listVoters(List<Report> reports, boolean acceptsLoss) {
+        List<Report> voters = new ArrayList<>();
+        for (Report self : reports) {
+            VotingGuard guard = createGuard(self.state());
+            reports.stream()
+                    .filter(peer -> !peer.equals(self))
+                    .forEach(peer -> guard.recordReport(peer, self.state() == State.OUTDATED ? COUNTER + 1 : COUNTER));
+            if (acceptsLoss) {
+                guard.acceptLoss();
+            }
+            if (guard.getState().mayVote() || guard.promoteIfPossible(self)) {
+                voters.add(self);
+            }
+        }
+        return voters;
+    }
+
+    private static VotingGuard createGuard(State state) {
+        var record = new DiskRecord("coordinator-0", "", COUNTER, false, state == State.UNPROVEN, DiskHistory.CURRENT);
+        return new VotingGuard(3, Optional.of(record), state != State.EMPTY, true);
+    }
+}
