@@ -68,3 +68,15 @@ server receives a snapshot: one coordinator crashed, and another joined with an 
 
 A shard that returns to an earlier version needs events that ingest considers trained. Instead of a new protocol for lowering that
 offset, the command copies those events into one ledger that ends beyond every watermark, and truncation removes only whole ledgers.
+
+## The power-loss test
+
+Killing processes leaves the page cache intact, and dropping whole unsynced writes tears nothing. `scripts/test-disk-faults` therefore
+stalls the disks, so that several nodes have the same entries unsynced, shuts ext4 down without a flush, and writes half of the lost
+blocks back. Each of 20 trials then left 4 to 10 torn records, 156 in all, and each ended with exact counts.
+
+A trial took 40 to 168 s from `tuvalu up` to the exact counts. That includes resending 400 to 2,000 batches one at a time, on a
+machine whose load from other work was 90 to 550, so it is no measure of the recovery time.
+
+The same script fills the disks, because ENOSPC cuts a write short. Every such trial left torn records too, and the same repair
+removed them at the restart in place.

@@ -72,6 +72,9 @@ class LocalCluster:
     def get_node_names(self, role: str | None = None) -> list[str]:
         return [node["name"] for node in _read_description(self.directory)["nodes"] if role in (None, node["role"])]
 
+    def get_url(self, name: str) -> str:
+        return str(self._read_node(name)["url"])
+
     def get_data_directory(self, name: str) -> Path:
         return Path(self._read_node(name)["data_directory"])
 
