@@ -21,9 +21,16 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.concurrent.atomic.AtomicInteger;
 import javax.security.auth.login.Configuration;
+import org.apache.bookkeeper.auth.AuthCallbacks.GenericCallback;
+import org.apache.bookkeeper.auth.AuthProviderFactoryFactory;
+import org.apache.bookkeeper.auth.AuthToken;
+import org.apache.bookkeeper.auth.BookieAuthProvider;
+import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.BookKeeperAdmin;
 import org.apache.bookkeeper.conf.ServerConfiguration;
+import org.apache.bookkeeper.proto.BookieConnectionPeer;
 import org.apache.bookkeeper.server.EmbeddedServer;
 import org.apache.bookkeeper.server.conf.BookieConfiguration;
 import org.apache.zookeeper.CreateMode;
@@ -59,10 +66,13 @@ class ExternalServicesIT {
         startBookies(cluster, zooKeeper);
         LedgerStore ledgers = cluster.connect().ledgers();
         LedgerWriter writer = createLedger(ledgers, 0);
+        ConnectionCounter.CLOSED_COUNT.set(0);
         int entryCount = 0;
         for (long endNanos = System.nanoTime() + Duration.ofSeconds(7).toNanos(); System.nanoTime() - endNanos < 0; ) {
             appendEntries(writer, entryCount, ++entryCount);
         }
+        // A closed connection fails the writer only if it interrupts one append on two bookies.
+        assertThat(ConnectionCounter.CLOSED_COUNT).hasValue(0);
         assertRecoversEntries(ledgers, writer.getLedgerId(), entryCount);
     }
 
@@ -136,6 +146,7 @@ class ExternalServicesIT {
                     .setDiskUsageThreshold(0.9999f)
                     .setDiskUsageWarnThreshold(0.9999f)
                     .setMetadataServiceUri("zk://" + zooKeeper + "/ledgers");
+            configuration.setBookieAuthProviderFactoryClass(ConnectionCounter.class.getName());
             if (index == 0) {
                 BookKeeperAdmin.initNewCluster(configuration);
             }
@@ -144,6 +155,33 @@ class ExternalServicesIT {
                     .getLifecycleComponentStack();
             resources.push(components);
             components.start();
+        }
+    }
+
+    /** Admits every connection, as a bookie without authentication does. BookKeeper instantiates it by reflection. */
+    public static final class ConnectionCounter implements BookieAuthProvider.Factory {
+        static final AtomicInteger CLOSED_COUNT = new AtomicInteger();
+
+        @Override
+        public void init(ServerConfiguration configuration) {}
+
+        @Override
+        public String getPluginName() {
+            return AuthProviderFactoryFactory.AUTHENTICATION_DISABLED_PLUGIN_NAME;
+        }
+
+        @Override
+        public BookieAuthProvider newProvider(BookieConnectionPeer peer, GenericCallback<Void> completion) {
+            completion.operationComplete(BKException.Code.OK, null);
+            return new BookieAuthProvider() {
+                @Override
+                public void process(AuthToken token, GenericCallback<AuthToken> response) {}
+
+                @Override
+                public void close() {
+                    CLOSED_COUNT.incrementAndGet();
+                }
+            };
         }
     }
 }
