@@ -65,3 +65,25 @@ wait_for_bench_load() {
     sleep 0.2
   done
 }
+
+get_peak_megabytes() {
+  awk '/VmHWM/ { print int($2 / 1000) }' "/proc/$(get_node_field "$1" pid)/status" || echo unknown
+}
+
+# OVERLOAD_CLASSES names the compiled classes of modules/microbenchmarks, and skips their build.
+build_load_generators() {
+  if [[ -z ${OVERLOAD_CLASSES:-} ]]; then
+    (cd "$benchmarks_directory/../.." && scripts/maven --quiet -Dquick --projects modules/microbenchmarks --also-make compile >&2)
+    OVERLOAD_CLASSES=$benchmarks_directory/../../modules/microbenchmarks/target/classes
+  fi
+}
+
+# Usage: run_load_generator CLASS [ARGUMENT]... It runs on the cluster's JVM and libraries, and so on its release's client.
+run_load_generator() {
+  local pid libraries
+  pid=$(get_node_field ingest-0 pid)
+  libraries=$(tr '\0' '\n' <"/proc/$pid/cmdline" | grep '/lib/\*$')
+  "$(readlink "/proc/$pid/exe")" -Xmx4g -XX:+UseParallelGC -XX:ActiveProcessorCount=8 --enable-native-access=ALL-UNNAMED \
+    --sun-misc-unsafe-memory-access=allow --class-path "$OVERLOAD_CLASSES:$libraries" "dev.tuvalu.microbenchmarks.overload.$1" \
+    "$cluster_directory/api-token" "${@:2}"
+}

@@ -7,8 +7,7 @@
 #   backlog  batches of 500 events, which one trainer with one worker cannot keep up with
 #   link     batches of 500 events, through a link of 20 MB/s; not for HTTP, where no node can hold back a body
 #
-# TUVALU selects another release's launcher, whose Java client is then used as well. OVERLOAD_CLASSES names
-# the compiled classes of modules/microbenchmarks, and skips their build.
+# TUVALU selects another release's launcher, whose Java client is then used as well.
 set -euo pipefail
 
 # shellcheck source=SCRIPTDIR/local-cluster.sh
@@ -29,11 +28,7 @@ case $case_name in
   *) echo "CASE is $case_name; expected score, single, backlog or link" >&2 && exit 2 ;;
 esac
 
-root=$benchmarks_directory/../..
-classes=${OVERLOAD_CLASSES:-$root/modules/microbenchmarks/target/classes}
-if [[ -z ${OVERLOAD_CLASSES:-} ]]; then
-  (cd "$root" && scripts/maven --quiet -Dquick --projects modules/microbenchmarks --also-make compile >&2)
-fi
+build_load_generators
 
 join_fields() {
   local node
@@ -47,20 +42,16 @@ count_members() {
 
 for client in "${clients[@]}"; do
   start_cluster --trainers 1 --replicas 1 "${settings[@]}"
-  pid=$(get_node_field "${nodes[0]}" pid)
-  libraries=$(tr '\0' '\n' <"/proc/$pid/cmdline" | grep '/lib/\*$')
   max_pending=20000
   [[ $client != http ]] || max_pending=4000
   count_members >"$work_directory/members" &
   counter_pid=$!
   printf '%s, %s: ' "$case_name" "$client"
-  "$(readlink "/proc/$pid/exe")" -Xmx4g -XX:+UseParallelGC -XX:ActiveProcessorCount=8 --enable-native-access=ALL-UNNAMED \
-    --sun-misc-unsafe-memory-access=allow --class-path "$classes:$libraries" dev.tuvalu.microbenchmarks.overload.OverloadBenchmark \
-    "$cluster_directory/api-token" "$client" "$event_count" "$max_pending" "$link_rate" "$(join_fields url)" "$(join_fields pid)" \
+  run_load_generator OverloadBenchmark "$client" "$event_count" "$max_pending" "$link_rate" "$(join_fields url)" "$(join_fields pid)" \
     2>"$work_directory/errors" || tail --lines 3 "$work_directory/errors"
   kill "$counter_pid"
   printf ', peak memory %s MB, nodes lost %s\n' \
-    "$(awk '/VmHWM/ { print int($2 / 1000) }' "/proc/$pid/status" || echo unknown)" \
+    "$(get_peak_megabytes "${nodes[0]}")" \
     "$(jq --slurp 'max - min' "$work_directory/members")"
   "$tuvalu" down --dir "$cluster_directory" >/dev/null
   rm -rf "$cluster_directory"
