@@ -19,6 +19,11 @@
     </dependency>
     <dependency>
       <groupId>dev.tuvalu</groupId>
+      <artifactId>tuvalu-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.tuvalu</groupId>
       <artifactId>tuvalu-testkit</artifactId>
       <version>${project.version}</version>
     </dependency>

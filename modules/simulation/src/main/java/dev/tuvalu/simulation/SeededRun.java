@@ -39,6 +39,7 @@ public final class SeededRun {
         if (hasRowOperations) {
             new LifecycleTraffic(cluster, traffic).start();
         }
+        traffic.startRoutingClient();
         if (cluster.getHistory().getMaxTableBytes() > 0) {
             traffic.startNewIds();
         }

@@ -122,7 +122,7 @@ public final class SimulatedClient {
         return result;
     }
 
-    private static TuvaluException requireRetryable(Throwable error) {
+    static TuvaluException requireRetryable(Throwable error) {
         if (error instanceof TuvaluException failure
                 && Set.of(ErrorCode.UNAVAILABLE, ErrorCode.OVERLOADED, ErrorCode.STALE)
                         .contains(failure.getCode())) {

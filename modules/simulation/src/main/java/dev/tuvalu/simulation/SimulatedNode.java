@@ -46,6 +46,7 @@ public final class SimulatedNode {
                 .setName(name)
                 .setRole(role)
                 .setAddress(name)
+                .setUrl(role == Role.COORDINATOR ? "" : name)
                 .setMachine(name)
                 .build();
         this.config = config;

@@ -6,6 +6,7 @@ import dev.tuvalu.api.v1.DeleteRowsRequest;
 import dev.tuvalu.api.v1.RowOperation;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.SendOperationRequest;
+import dev.tuvalu.client.TuvaluClient;
 import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.testkit.Simulator;
 import java.time.Duration;
@@ -65,6 +66,22 @@ public final class Traffic {
                     requests.createBatch(LongStream.range(firstId, nextNewId).toArray())
                             .build());
         });
+    }
+
+    /** Starts about 10 batches and 10 scores per second through the production client, once it has connected. */
+    public void startRoutingClient() {
+        var connection = SimulatedClientRuntime.connectClient(cluster);
+        client.onCompletion(
+                connection,
+                () -> repeatAction(Duration.ofMillis(100), () -> {
+                    SendEventsRequest request =
+                            requests.drawBatch(random.nextInt(1, 6)).build();
+                    sentEventCount += request.getActions().size();
+                    sendThroughClient(connection.resultNow(), request);
+                    var _ = connection
+                            .resultNow()
+                            .scoreCandidates(requests.drawScoreRequest().build());
+                }));
     }
 
     /** Runs {@code action} at random intervals until {@link #stop}. */
@@ -160,6 +177,18 @@ public final class Traffic {
                     .thenAccept(acknowledged::complete);
             simulator.schedule(RETRY_INTERVAL, () -> sendUntilAcknowledged(call, acknowledged, attempt + 1));
         }
+    }
+
+    private void sendThroughClient(TuvaluClient routingClient, SendEventsRequest request) {
+        var response = routingClient.sendEvents(request);
+        client.onCompletion(response, () -> {
+            if (response.isCompletedExceptionally()) {
+                var _ = SimulatedClient.requireRetryable(response.exceptionNow());
+                sendThroughClient(routingClient, request);
+            } else {
+                acknowledgedEventCount += request.getActions().size();
+            }
+        });
     }
 
     private void sendRead() {
