@@ -23,10 +23,21 @@ final class Reservation {
         return requestBytes <= MAX_SMALL_BYTES ? limitBytes : limitBytes - limitBytes / 8;
     }
 
-    /** Throws {@code OVERLOADED} if the budget is exhausted. */
+    /**
+     * Throws {@code OVERLOADED} if the budget is exhausted. A large request is charged at most three quarters of it, so
+     * that one which exceeds the budget neither excludes the small requests nor waits for their absence.
+     */
     void addBytes(long byteCount) {
-        budget.acquireBytes(byteCount, reservedBytes, computeLimit(budget.getLimitBytes(), reservedBytes + byteCount));
-        reservedBytes += byteCount;
+        long requestBytes = reservedBytes + byteCount;
+        long chargedBytes = Math.min(requestBytes, Math.max(MAX_SMALL_BYTES, budget.getLimitBytes() / 4 * 3));
+        budget.acquireBytes(
+                chargedBytes - reservedBytes, reservedBytes, computeLimit(budget.getLimitBytes(), requestBytes));
+        reservedBytes = chargedBytes;
+    }
+
+    /** Throws {@code OVERLOADED} if the part of the budget that is kept for small requests is in use. */
+    void checkSpareCapacity() {
+        budget.acquireBytes(0, reservedBytes, computeLimit(budget.getLimitBytes(), Long.MAX_VALUE));
     }
 
     long getReservedBytes() {

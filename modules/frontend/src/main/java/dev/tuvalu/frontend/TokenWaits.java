@@ -99,6 +99,8 @@ final class TokenWaits {
         }
 
         CompletableFuture<R> start() {
+            // A burst of waits would otherwise fill the whole budget during their first reads.
+            reservation.checkSpareCapacity();
             startRead(FIRST_READ_MILLIS, () -> {});
             return result.whenComplete((_, _) -> budget.releaseBytes(chargedBytes));
         }
