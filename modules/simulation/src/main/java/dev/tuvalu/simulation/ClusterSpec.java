@@ -35,6 +35,7 @@ public record ClusterSpec(int ingestCount, int trainerCount, int replicaCount, L
                 drawOverride(random, "catch_up.max_replay_steps", "4", "32", "4096"),
                 drawOverride(random, "catch_up.donor_rate", "16KiB", "256MiB"),
                 drawOverride(random, "checkpoint.interval", "300ms", "2s", "5m"),
+                drawOverride(random, "trainer.step_size", "3KiB", "4MiB"),
                 drawOverride(random, "trainer.resend_buffer_size", "1", "16KiB", "16MiB"),
                 drawOverride(random, "ingest.checkpoint_interval", "500ms", "10s"),
                 drawOverride(random, "ingest.max_backlog", "8KiB", "10GiB", "10GiB"),

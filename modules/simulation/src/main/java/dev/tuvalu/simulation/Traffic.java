@@ -74,8 +74,8 @@ public final class Traffic {
         client.onCompletion(
                 connection,
                 () -> repeatAction(Duration.ofMillis(100), () -> {
-                    SendEventsRequest request =
-                            requests.drawBatch(random.nextInt(1, 6)).build();
+                    SendEventsRequest request = requests.drawBatch(random.nextInt(1, random.nextInt(8) == 0 ? 40 : 3))
+                            .build();
                     sentEventCount += request.getActions().size();
                     sendThroughClient(connection.resultNow(), request);
                     var _ = connection

@@ -188,9 +188,11 @@ class ModelLifecycleTest {
         var _ = scenario.traffic.sendOperation(smallSnapshot.getFirst());
         SimulatedNode owner =
                 scenario.cluster.getNode(scenario.cluster.getView().getShard(0).getOwner());
-        scenario.cluster.runUntil(
-                "the first step of the operation", () -> Scenario.countRows(owner) < 72_000, Scenario.TIMEOUT);
-        assertThat(Scenario.countRows(owner)).isGreaterThan(40);
+        // The steps of the operation are closer together than the checks of runUntil.
+        for (int millis = 0; millis < Scenario.TIMEOUT.toMillis() && Scenario.countRows(owner) == 72_000; millis++) {
+            scenario.simulator.runFor(Duration.ofMillis(1));
+        }
+        assertThat(Scenario.countRows(owner)).isStrictlyBetween(40L, 72_000L);
         owner.getProcess().crash();
         assertThat(listRows(scenario, takeSnapshot(scenario))).isEqualTo(listRows(scenario, smallSnapshot));
 

@@ -30,12 +30,6 @@ public record TrainerContext(
     public static final RpcMethod<Push, PushProgress> PUSH =
             new RpcMethod<>("Push", Push.parser(), PushProgress.parser(), RpcMethod.TrafficClass.STREAM);
 
-    /**
-     * A step takes no further push at this size, and a batch of several entries is no larger. With the largest entry, a step
-     * therefore stays well within a ledger entry.
-     */
-    public static final int TARGET_STEP_BYTES = 4 << 20;
-
     /** Lengthens the tick of a large cluster, so that no node handles over 2,500 pulls and as many pushes per second. */
     private static final Duration TICK_PER_PEER = Duration.ofNanos(400_000);
 

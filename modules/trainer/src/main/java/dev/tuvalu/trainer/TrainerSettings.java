@@ -7,8 +7,15 @@ import java.time.Duration;
 
 /** The {@code trainer} and {@code checkpoint} sections of the configuration. */
 public record TrainerSettings(
-        Duration batchInterval, Duration stepInterval, long resendBufferBytes, Duration checkpointInterval) {
+        Duration batchInterval,
+        Duration stepInterval,
+        long stepBytes,
+        long resendBufferBytes,
+        Duration checkpointInterval) {
     private static final Duration MAX_STEP_INTERVAL = Duration.ofMillis(200);
+
+    /** With one more push and its tombstones, a step stays well within a ledger entry. */
+    private static final long MAX_STEP_BYTES = 16 << 20;
 
     public TrainerSettings {
         checkArgument(
@@ -16,6 +23,11 @@ public record TrainerSettings(
                 "trainer.step_interval is %s ms; expected at most %s ms",
                 stepInterval.toMillis(),
                 MAX_STEP_INTERVAL.toMillis());
+        checkArgument(
+                stepBytes > 0 && stepBytes <= MAX_STEP_BYTES,
+                "trainer.step_size is %s; expected 1 to %s bytes",
+                stepBytes,
+                MAX_STEP_BYTES);
         checkArgument(
                 resendBufferBytes > 0, "trainer.resend_buffer_size is %s; expected a positive size", resendBufferBytes);
         checkArgument(
@@ -28,6 +40,7 @@ public record TrainerSettings(
         return new TrainerSettings(
                 config.getDuration("trainer.batch_interval"),
                 config.getDuration("trainer.step_interval"),
+                config.getBytes("trainer.step_size"),
                 config.getBytes("trainer.resend_buffer_size"),
                 config.getDuration("checkpoint.interval"));
     }

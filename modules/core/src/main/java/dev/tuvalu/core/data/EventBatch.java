@@ -5,6 +5,7 @@ import java.nio.ByteOrder;
 import java.nio.LongBuffer;
 import java.nio.ShortBuffer;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A growable columnar list of labeled events. A feature's column holds the IDs of all events, one after the other. */
@@ -58,7 +59,24 @@ public final class EventBatch {
     }
 
     public void addAll(StoredBatch batch) {
+        addEvents(batch, 0, batch.getLabels().size());
+    }
+
+    /** Adds the events in {@code [fromIndex, toIndex)} of the concatenation of {@code batches}. */
+    public void addRange(List<StoredBatch> batches, int fromIndex, int toIndex) {
+        int firstIndex = 0;
+        for (StoredBatch batch : batches) {
+            int count = batch.getLabels().size();
+            if (fromIndex < firstIndex + count && toIndex > firstIndex) {
+                addEvents(batch, Math.max(0, fromIndex - firstIndex), Math.min(count, toIndex - firstIndex));
+            }
+            firstIndex += count;
+        }
+    }
+
+    private void addEvents(StoredBatch batch, int fromIndex, int toIndex) {
         int size = getSize();
+        int newSize = size + toIndex - fromIndex;
         int eventCount = batch.getLabels().size();
         LongBuffer ids = batch.getIds()
                 .asReadOnlyByteBuffer()
@@ -69,18 +87,32 @@ public final class EventBatch {
                 .order(ByteOrder.LITTLE_ENDIAN)
                 .asShortBuffer();
         for (int feature = 0; feature < columns.length; feature++) {
-            int idCount = eventCount;
-            int[] starts = reserveStarts(feature, eventCount);
+            int idCount = toIndex - fromIndex;
+            int precedingIdCount = fromIndex;
+            int followingIdCount = eventCount - toIndex;
+            int[] starts = reserveStarts(feature, toIndex - fromIndex);
             if (starts != null) {
-                for (int event = size; event < size + eventCount; event++) {
+                precedingIdCount = sumNextCounts(idCounts, fromIndex);
+                for (int event = size; event < newSize; event++) {
                     starts[event + 1] = starts[event] + idCounts.get();
                 }
-                idCount = starts[size + eventCount] - starts[size];
+                idCount = starts[newSize] - starts[size];
+                followingIdCount = sumNextCounts(idCounts, eventCount - toIndex);
             }
-            ids.get(reserveIds(feature, idCount), columnSizes[feature], idCount);
+            ids.position(ids.position() + precedingIdCount)
+                    .get(reserveIds(feature, idCount), columnSizes[feature], idCount);
+            ids.position(ids.position() + followingIdCount);
             columnSizes[feature] += idCount;
         }
-        labels.addAll(batch);
+        labels.addRange(batch, fromIndex, toIndex);
+    }
+
+    private static int sumNextCounts(ShortBuffer idCounts, int eventCount) {
+        int idCount = 0;
+        for (int event = 0; event < eventCount; event++) {
+            idCount += idCounts.get();
+        }
+        return idCount;
     }
 
     public void clear() {

@@ -32,14 +32,14 @@ public final class EventLabels {
         System.arraycopy(source.weights, 0, weights, 0, size);
     }
 
-    void addAll(StoredBatch batch) {
-        int count = batch.getLabels().size();
+    void addRange(StoredBatch batch, int fromIndex, int toIndex) {
+        int count = toIndex - fromIndex;
         reserveEvents(size + count);
-        batch.getLabels().copyTo(positiveMasks, size);
+        batch.getLabels().substring(fromIndex, toIndex).copyTo(positiveMasks, size);
         if (batch.getOmittedLabels().isEmpty()) {
             Arrays.fill(omittedMasks, size, size + count, (byte) 0);
         } else {
-            batch.getOmittedLabels().copyTo(omittedMasks, size);
+            batch.getOmittedLabels().substring(fromIndex, toIndex).copyTo(omittedMasks, size);
         }
         if (batch.getWeights().isEmpty()) {
             Arrays.fill(weights, size, size + count, 1);
@@ -48,7 +48,7 @@ public final class EventLabels {
                     .asReadOnlyByteBuffer()
                     .order(ByteOrder.LITTLE_ENDIAN)
                     .asFloatBuffer()
-                    .get(weights, size, count);
+                    .get(fromIndex, weights, size, count);
         }
         size += count;
     }

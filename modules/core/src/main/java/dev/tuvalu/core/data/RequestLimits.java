@@ -11,9 +11,8 @@ import dev.tuvalu.core.storage.LedgerStore;
  */
 public record RequestLimits(int maxEvents, int maxCandidates, int maxRowIds) {
     /**
-     * The most bytes that one event log entry adds to the row and optimizer columns of a step, even if all of its IDs
-     * are distinct and in one shard. An entry is trained atomically; the rest of a step is for other entries and
-     * tombstones. Entries of format version 1 may exceed it.
+     * The most bytes that one event log entry adds to the row and optimizer columns of steps, even if all of its IDs
+     * are distinct. It bounds the work that one request causes. Entries of format version 1 may exceed it.
      */
     public static final int MAX_ENTRY_STEP_BYTES = LedgerStore.MAX_ENTRY_BYTES / 3;
 

@@ -27,4 +27,8 @@ public record CommittedBatch(
         }
         return keys;
     }
+
+    CommittedBatch withEvents(EventBatch selectedEvents) {
+        return new CommittedBatch(fingerprint, partition, endOffset, selectedEvents, operation);
+    }
 }

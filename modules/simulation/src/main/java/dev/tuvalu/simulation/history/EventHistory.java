@@ -2,6 +2,7 @@ package dev.tuvalu.simulation.history;
 
 import static com.google.common.base.Verify.verify;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.api.Fingerprint;
 import dev.tuvalu.api.Token;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 
 /** Every entry that the event logs have committed, truncated ones included, and when clients saw acknowledgements. */
@@ -21,6 +23,7 @@ public final class EventHistory {
     private final List<List<List<CommittedBatch>>> entriesByPartition = new ArrayList<>();
     private final List<Timeline> acknowledgedOffsets = new ArrayList<>();
     private final Map<Fingerprint, CommittedBatch> batches = new HashMap<>();
+    private final Map<Fingerprint, StoredBatch> storedBatches = new HashMap<>();
 
     EventHistory(Schema schema) {
         this.schema = schema;
@@ -60,17 +63,23 @@ public final class EventHistory {
                     entries.size() + 1L,
                     events,
                     EventEntryCodec.decodeOperation(stored.getOperation())));
+            storedBatches.put(fingerprint, stored);
             batches.putIfAbsent(fingerprint, entry.getLast());
         }
         entries.add(entry);
         return entry;
     }
 
-    /** Lists the batches between two watermark vectors. */
-    List<CommittedBatch> listBatches(long[] fromOffsets, long[] toOffsets) {
+    /** Lists the batches between two vectors of watermarks and event indexes, without their events outside that range. */
+    List<CommittedBatch> listBatches(long[] fromOffsets, int[] fromIndexes, long[] toOffsets, int[] toIndexes) {
         var covered = new ArrayList<CommittedBatch>();
         for (int partition = 0; partition < toOffsets.length; partition++) {
             List<List<CommittedBatch>> entries = entriesByPartition.get(partition);
+            verify(
+                    fromOffsets[partition] != toOffsets[partition] || fromIndexes[partition] <= toIndexes[partition],
+                    "An event index fell: partition=%s, offset=%s",
+                    partition,
+                    toOffsets[partition]);
             verify(
                     fromOffsets[partition] <= toOffsets[partition] && toOffsets[partition] <= entries.size(),
                     "A watermark fell or passed the log's end: partition=%s, fromOffset=%s, toOffset=%s, endOffset=%s",
@@ -78,9 +87,26 @@ public final class EventHistory {
                     fromOffsets[partition],
                     toOffsets[partition],
                     entries.size());
-            entries.subList((int) fromOffsets[partition], (int) toOffsets[partition])
-                    .forEach(covered::addAll);
+            long endOffset = toOffsets[partition] + (toIndexes[partition] > 0 ? 1 : 0);
+            for (long offset = fromOffsets[partition]; offset < endOffset; offset++) {
+                covered.addAll(selectEvents(
+                        entries.get((int) offset),
+                        offset == fromOffsets[partition] ? fromIndexes[partition] : 0,
+                        offset == toOffsets[partition] ? toIndexes[partition] : Integer.MAX_VALUE));
+            }
         }
         return covered;
+    }
+
+    private List<CommittedBatch> selectEvents(List<CommittedBatch> entry, int fromIndex, int toIndex) {
+        if (fromIndex == 0 && toIndex == Integer.MAX_VALUE) {
+            return entry;
+        }
+        var events = new EventBatch(schema);
+        events.addRange(
+                Lists.transform(entry, batch -> Objects.requireNonNull(storedBatches.get(batch.fingerprint()))),
+                fromIndex,
+                toIndex);
+        return List.of(entry.getFirst().withEvents(events));
     }
 }

@@ -1,11 +1,18 @@
 package dev.tuvalu.trainer.owner;
 
+import static dev.tuvalu.trainer.EventPositions.createPosition;
+import static dev.tuvalu.trainer.EventPositions.getEventIndex;
+import static dev.tuvalu.trainer.EventPositions.getFromPosition;
+import static dev.tuvalu.trainer.EventPositions.getOffset;
+import static dev.tuvalu.trainer.EventPositions.getToPosition;
+
 import com.google.protobuf.ByteString;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.trainer.owner.PushQueue.QueuedPush;
 import dev.tuvalu.trainer.proto.Push;
 import dev.tuvalu.trainer.proto.PushProgress;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -19,17 +26,17 @@ final class GradientInbox {
     /** A worker learns of a commit before this fraction of its window is committed but unreported. */
     private static final int REPORTS_PER_WINDOW = 8;
 
-    /** For each partition, an offset and the total size of the batches that this owner has taken below it. */
+    /** For each partition, an offset, an event index, and the total size of the batches that this owner has taken below them. */
     @SuppressWarnings("ArrayRecordComponent") // Positions are never compared.
-    record Position(long[] watermarks, long[] batchBytes) {
+    record Position(long[] watermarks, int[] eventIndexes, long[] batchBytes) {
         Position copyPosition() {
-            return new Position(watermarks.clone(), batchBytes.clone());
+            return new Position(watermarks.clone(), eventIndexes.clone(), batchBytes.clone());
         }
     }
 
     private final EventLoop loop;
     private final long maxUnreportedBytes;
-    private final long[] acceptedWatermarks;
+    private final long[] acceptedPositions;
     private final PushQueue queue = new PushQueue();
     private final List<PushSession> sessions = new ArrayList<>();
     private final Position added;
@@ -40,11 +47,12 @@ final class GradientInbox {
     /** The push of a row operation that follows the drained pushes. No further push is drained before it. */
     private @Nullable QueuedPush dueOperation;
 
-    GradientInbox(EventLoop loop, long[] watermarks, long version, long windowBytes) {
+    GradientInbox(EventLoop loop, long[] watermarks, int[] eventIndexes, long version, long windowBytes) {
         this.loop = loop;
         this.maxUnreportedBytes = windowBytes / REPORTS_PER_WINDOW;
-        this.acceptedWatermarks = watermarks.clone();
-        this.committed = new Position(watermarks, new long[watermarks.length]);
+        this.acceptedPositions = new long[watermarks.length];
+        Arrays.setAll(acceptedPositions, index -> createPosition(watermarks[index], eventIndexes[index]));
+        this.committed = new Position(watermarks, eventIndexes, new long[watermarks.length]);
         this.added = committed.copyPosition();
         this.committedVersion = version;
     }
@@ -66,13 +74,13 @@ final class GradientInbox {
     /** Returns whether the push is accepted. If it is not, the session closes, and its worker learns the watermark anew. */
     boolean acceptPush(PushSession session, Push push) {
         int partition = session.getPartition();
-        if (push.getFromOffset() != acceptedWatermarks[partition]) {
-            session.close(
-                    "from_offset is %d; expected %d".formatted(push.getFromOffset(), acceptedWatermarks[partition]));
+        if (getFromPosition(push) != acceptedPositions[partition]) {
+            session.close("The push starts at position %d; expected %d"
+                    .formatted(getFromPosition(push), acceptedPositions[partition]));
             removeSession(session);
             return false;
         }
-        acceptedWatermarks[partition] = push.getToOffset();
+        acceptedPositions[partition] = getToPosition(push);
         queue.addPush(partition, push);
         return true;
     }
@@ -132,6 +140,7 @@ final class GradientInbox {
 
     private void advancePosition(QueuedPush queued) {
         added.watermarks()[queued.partition()] = queued.push().getToOffset();
+        added.eventIndexes()[queued.partition()] = queued.push().getToEventIndex();
         added.batchBytes()[queued.partition()] += queued.push().getBatchBytes();
     }
 
@@ -148,8 +157,10 @@ final class GradientInbox {
     private void reportProgress(PushSession session) {
         int partition = session.getPartition();
         var progress = PushProgress.newBuilder()
-                .setAcceptedOffset(acceptedWatermarks[partition])
+                .setAcceptedOffset(getOffset(acceptedPositions[partition]))
+                .setAcceptedEventIndex(getEventIndex(acceptedPositions[partition]))
                 .setCommittedOffset(committed.watermarks()[partition])
+                .setCommittedEventIndex(committed.eventIndexes()[partition])
                 .setVersion(committedVersion)
                 .setThrottled(throttled);
         session.reportProgress(progress.build(), committed.batchBytes()[partition], loop.getNanos());

@@ -2,6 +2,7 @@ package dev.tuvalu.trainer.owner;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.api.ErrorCode;
@@ -100,8 +101,13 @@ final class ShardOwner {
         Step lastStep = copy.getLastStep();
         int partitionCount = context.getSchema().partitionCount();
         long[] watermarks = Arrays.copyOf(Longs.toArray(lastStep.getWatermarksList()), partitionCount);
+        int[] eventIndexes = Arrays.copyOf(Ints.toArray(lastStep.getEventIndexesList()), partitionCount);
         this.inbox = new GradientInbox(
-                scope, watermarks, copy.getVersion(), context.settings().resendBufferBytes());
+                scope,
+                watermarks,
+                eventIndexes,
+                copy.getVersion(),
+                context.settings().resendBufferBytes());
         this.trigger = new StepTrigger(partitionCount, context.settings().stepInterval());
         this.clock = new ShardClock(lastStep.getClockMillis(), watermarks, scope.getNanos());
         this.checkpointer = new Checkpointer(context, copy, writer, scope);
@@ -217,6 +223,9 @@ final class ShardOwner {
         buildColumns(next);
         Position position = inbox.getAddedPosition();
         next.addAllWatermarks(Longs.asList(position.watermarks()));
+        if (Ints.max(position.eventIndexes()) > 0) {
+            next.addAllEventIndexes(Ints.asList(position.eventIndexes()));
+        }
         // New settings apply from the next step, because a builder is empty only now.
         builder = currentBuilder.get();
         Step step = next.build();

@@ -33,7 +33,7 @@ final class SparseStepBuilder implements StepBuilder {
 
     SparseStepBuilder(TrainerContext context, SparseState state, RandomGenerator random) {
         this.cluster = context.cluster();
-        this.maxRowCount = TrainerContext.TARGET_STEP_BYTES / RequestLimits.computeMaxStepRowBytes(context.getSchema());
+        this.maxRowCount = context.settings().stepBytes() / RequestLimits.computeMaxStepRowBytes(context.getSchema());
         this.state = state;
         this.random = random;
         this.accumulator = new GradientAccumulator(context.getSchema(), context.modelSettings());

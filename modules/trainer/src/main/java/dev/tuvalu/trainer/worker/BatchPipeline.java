@@ -1,5 +1,9 @@
 package dev.tuvalu.trainer.worker;
 
+import static dev.tuvalu.trainer.EventPositions.createPosition;
+import static dev.tuvalu.trainer.EventPositions.getEventIndex;
+import static dev.tuvalu.trainer.EventPositions.getOffset;
+
 import com.google.protobuf.ByteString;
 import dev.tuvalu.api.Backoff;
 import dev.tuvalu.api.Token;
@@ -7,6 +11,7 @@ import dev.tuvalu.core.cluster.ClusterClock;
 import dev.tuvalu.core.data.EventBatch;
 import dev.tuvalu.core.data.RequestLimits;
 import dev.tuvalu.core.data.RowOperations;
+import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.FreshnessStage;
 import dev.tuvalu.core.storage.EventEntryCodec;
@@ -57,14 +62,14 @@ final class BatchPipeline {
     private final BatchTicker ticker = new BatchTicker();
     private final Backoff pullRetryDelays;
     private final EventBatch events;
-    private final long maxBatchEvents;
+    private final int maxBatchEvents;
     private final Deque<Batch> batchesInFlight = new ArrayDeque<>();
     private final Deque<Batch> idleBatches = new ArrayDeque<>();
     private final Timer workerStage;
     private final Timer pullStage;
     private final Timer computeStage;
     private final Counter computedEvents;
-    private long nextOffset;
+    private long nextPosition;
     private boolean tickScheduled;
 
     /** Creates a pipeline whose feed starts at the pusher's end offset. */
@@ -75,12 +80,12 @@ final class BatchPipeline {
         this.feed = feed;
         this.pusher = pusher;
         this.quality = quality;
-        this.nextOffset = pusher.getEndOffset().orElseThrow();
+        this.nextPosition = pusher.getEndPosition().orElseThrow();
         this.rowReader = context.createRowReader(scope);
         this.pullRetryDelays = new Backoff(MIN_PULL_RETRY_DELAY, MAX_PULL_RETRY_DELAY, scope.getRandom());
         this.events = new EventBatch(context.getSchema());
         this.maxBatchEvents = Math.clamp(
-                TrainerContext.TARGET_STEP_BYTES / RequestLimits.computeMaxStepBytes(context.getSchema(), 1),
+                context.settings().stepBytes() / 2 / RequestLimits.computeMaxStepBytes(context.getSchema(), 1),
                 1,
                 MAX_BATCH_EVENTS);
         this.workerStage = FreshnessStage.WORKER.createTimer(context.getMetrics());
@@ -128,27 +133,28 @@ final class BatchPipeline {
         return eventCount < maxBatchEvents ? Queued.EVENTS : Queued.FULL_BATCH;
     }
 
-    /** A batch exceeds {@code maxBatchEvents} only if one entry does. */
+    /** Takes whole entries, or the next part of one that exceeds {@code maxBatchEvents}. */
     private void cutBatch() {
         long startNanos = scope.getNanos();
-        long fromOffset = nextOffset;
-        long endOffset = pusher.findNextWatermark(fromOffset);
+        long fromPosition = nextPosition;
+        long endPosition = pusher.findNextWatermark(fromPosition);
         events.clear();
         QueuedEntry first = feed.peekEntry();
         Token predecessors = first == null ? Token.EMPTY : first.predecessors();
         ByteString operation = first == null ? ByteString.EMPTY : first.getOperation();
         for (QueuedEntry queued = feed.peekEntry();
-                queued != null && nextOffset < endOffset;
+                queued != null && nextPosition < endPosition;
                 queued = feed.peekEntry()) {
             if (events.getSize() > 0 && events.getSize() + queued.eventCount() > maxBatchEvents) {
                 break;
             }
-            if (nextOffset > fromOffset && (queued.startsRange() || !operation.isEmpty())) {
+            if (nextPosition > fromPosition && (queued.startsRange() || !operation.isEmpty())) {
+                break;
+            }
+            if (!takeEvents(queued, endPosition)) {
                 break;
             }
             feed.removeEntry();
-            nextOffset++;
-            queued.batches().forEach(events::addAll);
             if (queued.eventCount() > 0) {
                 workerStage.record(startNanos - queued.arrivalNanos(), TimeUnit.NANOSECONDS);
             }
@@ -157,7 +163,7 @@ final class BatchPipeline {
         batch.training.prepareEvents(events);
         batchesInFlight.add(batch);
         var range = new ComputedRange(
-                fromOffset, nextOffset, new ArrayList<>(), !operation.isEmpty(), predecessors, ticker.getTick());
+                fromPosition, nextPosition, new ArrayList<>(), !operation.isEmpty(), predecessors, ticker.getTick());
         if (range.isOperation()) {
             RowOperations.splitOperation(context.getSchema(), EventEntryCodec.decodeOperation(operation))
                     .forEach(part -> range.parts().add(part.toByteString()));
@@ -168,6 +174,30 @@ final class BatchPipeline {
             batch.read.begin(ReadOptions.DEFAULT, true, startNanos);
             pullRows(batch, range);
         }
+    }
+
+    /** Adds the entry's next events below {@code endPosition} to the batch, and returns whether they were its last. */
+    private boolean takeEvents(QueuedEntry entry, long endPosition) {
+        long offset = getOffset(nextPosition);
+        int fromIndex = getEventIndex(nextPosition);
+        int toIndex = getEventIndex(Math.min(endPosition, createPosition(offset, findPartEnd(entry, fromIndex))));
+        events.addRange(entry.batches(), fromIndex, toIndex);
+        boolean isLast = toIndex == entry.eventCount();
+        nextPosition = isLast ? createPosition(offset + 1, 0) : createPosition(offset, toIndex);
+        return isLast;
+    }
+
+    /** A part ends between two of the callers' batches, unless one of them alone exceeds {@code maxBatchEvents}. */
+    private int findPartEnd(QueuedEntry entry, int fromIndex) {
+        int maxIndex = fromIndex + maxBatchEvents;
+        int endIndex = 0;
+        for (StoredBatch stored : entry.batches()) {
+            if (endIndex + stored.getLabels().size() > maxIndex) {
+                return endIndex > fromIndex ? endIndex : maxIndex;
+            }
+            endIndex += stored.getLabels().size();
+        }
+        return endIndex;
     }
 
     /**
@@ -205,7 +235,7 @@ final class BatchPipeline {
         while (!batchesInFlight.isEmpty()) {
             Batch batch = batchesInFlight.element();
             ComputedRange range = batch.range;
-            if (range == null || range.toOffset() > feed.getCommittedOffset()) {
+            if (range == null || range.toPosition() > createPosition(feed.getCommittedOffset(), 0)) {
                 return;
             }
             pusher.addRange(range);

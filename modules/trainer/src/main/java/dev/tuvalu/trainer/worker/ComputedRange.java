@@ -6,15 +6,15 @@ import java.util.List;
 import java.util.OptionalLong;
 
 /**
- * The gradients of the entries in {@code [fromOffset, toOffset)}, or the row operation of a single entry.
+ * The gradients of the entries in {@code [fromPosition, toPosition)}, or the row operation of a single entry.
  *
  * @param parts the gradients or the operation by shard; empty if the entries hold neither
  * @param predecessors see {@code Push.after_offsets}
  * @param tick see {@code Push.tick}
  */
 record ComputedRange(
-        long fromOffset,
-        long toOffset,
+        long fromPosition,
+        long toPosition,
         List<ByteString> parts,
         boolean isOperation,
         Token predecessors,

@@ -1,6 +1,8 @@
 package dev.tuvalu.trainer.worker;
 
 import static com.google.common.base.Preconditions.checkState;
+import static dev.tuvalu.trainer.EventPositions.getEventIndex;
+import static dev.tuvalu.trainer.EventPositions.getOffset;
 
 import com.google.protobuf.ByteString;
 import dev.tuvalu.core.runtime.EventLoop;
@@ -36,7 +38,7 @@ final class GradientPusher {
     private final long[] exemptBytes;
 
     private final long[] previousKeptBytes;
-    private long endOffset = PushChannel.UNKNOWN;
+    private long endPosition = PushChannel.UNKNOWN;
 
     GradientPusher(TrainerContext context, int partition, EventLoop loop, Runnable onProgress, Runnable onMismatch) {
         this.context = context;
@@ -57,18 +59,19 @@ final class GradientPusher {
         channels.forEach(PushChannel::stop);
     }
 
-    /** Returns the offset at which the next range must start; empty until every shard has reported its watermark. */
-    OptionalLong getEndOffset() {
-        return endOffset == PushChannel.UNKNOWN ? OptionalLong.empty() : OptionalLong.of(endOffset);
+    /** Returns the position at which the next range must start; empty until every shard has reported its watermark. */
+    OptionalLong getEndPosition() {
+        return endPosition == PushChannel.UNKNOWN ? OptionalLong.empty() : OptionalLong.of(endPosition);
     }
 
     long getTrainedOffset() {
         return findMinimum(channel -> channel.getProgress().getCommittedOffset());
     }
 
-    /** Returns the lowest watermark above {@code offset}, at which a range must end for its shard to continue. */
-    long findNextWatermark(long offset) {
-        return findMinimum(channel -> channel.getNextOffset() > offset ? channel.getNextOffset() : Long.MAX_VALUE);
+    /** Returns the lowest watermark above {@code position}, at which a range must end for its shard to continue. */
+    long findNextWatermark(long position) {
+        return findMinimum(
+                channel -> channel.getNextPosition() > position ? channel.getNextPosition() : Long.MAX_VALUE);
     }
 
     /** Requires each shard of {@code read} at the latest version that its owner has reported. */
@@ -94,14 +97,16 @@ final class GradientPusher {
 
     void addRange(ComputedRange range) {
         checkState(
-                range.fromOffset() == endOffset,
-                "Gap between ranges: fromOffset=%s, endOffset=%s",
-                range.fromOffset(),
-                endOffset);
-        endOffset = range.toOffset();
+                range.fromPosition() == endPosition,
+                "Gap between ranges: fromPosition=%s, endPosition=%s",
+                range.fromPosition(),
+                endPosition);
+        endPosition = range.toPosition();
         Push.Builder push = Push.newBuilder()
-                .setFromOffset(range.fromOffset())
-                .setToOffset(range.toOffset())
+                .setFromOffset(getOffset(range.fromPosition()))
+                .setFromEventIndex(getEventIndex(range.fromPosition()))
+                .setToOffset(getOffset(range.toPosition()))
+                .setToEventIndex(getEventIndex(range.toPosition()))
                 .setReleasedNanos(
                         context.cluster().getClock().convertNanos(context.node().getNanos()))
                 .setBatchBytes(
@@ -137,8 +142,8 @@ final class GradientPusher {
         long keptBytes = channels.get(shard).getKeptBytes();
         exemptBytes[shard] = Math.clamp(exemptBytes[shard] - (previousKeptBytes[shard] - keptBytes) / 2, 0, keptBytes);
         previousKeptBytes[shard] = keptBytes;
-        if (endOffset == PushChannel.UNKNOWN) {
-            endOffset = findMinimum(PushChannel::getNextOffset);
+        if (endPosition == PushChannel.UNKNOWN) {
+            endPosition = findMinimum(PushChannel::getNextPosition);
         }
         onProgress.run();
     }

@@ -1,5 +1,10 @@
 package dev.tuvalu.trainer.worker;
 
+import static dev.tuvalu.trainer.EventPositions.getAcceptedPosition;
+import static dev.tuvalu.trainer.EventPositions.getCommittedPosition;
+import static dev.tuvalu.trainer.EventPositions.getFromPosition;
+import static dev.tuvalu.trainer.EventPositions.getToPosition;
+
 import dev.tuvalu.core.cluster.StreamClient;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.Timing;
@@ -37,11 +42,11 @@ final class PushChannel {
     private final Deque<Push> unsent = new ArrayDeque<>();
     private PushProgress progress = PushProgress.getDefaultInstance();
 
-    /** The offset that the owner accepts after the sent pushes; unknown until the stream's first message. */
-    private long nextOffset = UNKNOWN;
+    /** The position that the owner accepts after the sent pushes; unknown until the stream's first message. */
+    private long nextPosition = UNKNOWN;
 
     /** The latest reported watermark, and the last time at which it rose or had reached the sent pushes. */
-    private long acceptedOffset;
+    private long acceptedPosition;
 
     private long acceptedNanos;
     private long sentBytes;
@@ -80,8 +85,8 @@ final class PushChannel {
         stream.close();
     }
 
-    long getNextOffset() {
-        return nextOffset;
+    long getNextPosition() {
+        return nextPosition;
     }
 
     /** Returns the latest progress that any owner has reported. */
@@ -104,8 +109,8 @@ final class PushChannel {
     }
 
     void addPush(Push push) {
-        if (push.getFromOffset() == push.getToOffset()) {
-            if (unsent.isEmpty() && push.getFromOffset() == nextOffset) {
+        if (getFromPosition(push) == getToPosition(push)) {
+            if (unsent.isEmpty() && getFromPosition(push) == nextPosition) {
                 stream.send(push);
             }
             return;
@@ -125,7 +130,7 @@ final class PushChannel {
     }
 
     private void rewindPushes() {
-        nextOffset = UNKNOWN;
+        nextPosition = UNKNOWN;
         sentBytes = 0;
         while (!sent.isEmpty()) {
             unsent.addFirst(sent.removeLast());
@@ -133,19 +138,19 @@ final class PushChannel {
     }
 
     private void handleProgress(PushProgress reported) {
-        boolean isFirstReport = nextOffset == UNKNOWN;
+        boolean isFirstReport = nextPosition == UNKNOWN;
         if (isFirstReport) {
-            nextOffset = reported.getAcceptedOffset();
+            nextPosition = getAcceptedPosition(reported);
         }
-        if (reported.getAcceptedOffset() >= nextOffset || reported.getAcceptedOffset() != acceptedOffset) {
-            acceptedOffset = reported.getAcceptedOffset();
+        if (getAcceptedPosition(reported) >= nextPosition || getAcceptedPosition(reported) != acceptedPosition) {
+            acceptedPosition = getAcceptedPosition(reported);
             acceptedNanos = loop.getNanos();
         } else if (loop.getNanos() - acceptedNanos > MAX_ACCEPTANCE_DELAY.toNanos()) {
             // The stream delivers the owner's messages, but not the pushes.
             retryStream();
             return;
         }
-        if (reported.getCommittedOffset() > progress.getCommittedOffset() || progress.getThrottled()) {
+        if (getCommittedPosition(reported) > getCommittedPosition(progress) || progress.getThrottled()) {
             // A stream's first report may be that of a commit before the stall.
             waitingSinceNanos = isFirstReport ? waitingSinceNanos : loop.getNanos();
             stream.resetBackoff();
@@ -162,7 +167,7 @@ final class PushChannel {
 
     private long removeCommitted(Deque<Push> pushes) {
         long removedBytes = 0;
-        while (!pushes.isEmpty() && pushes.element().getToOffset() <= progress.getCommittedOffset()) {
+        while (!pushes.isEmpty() && getToPosition(pushes.element()) <= getCommittedPosition(progress)) {
             Push push = pushes.remove();
             removedBytes += push.getBatchBytes();
             heapBytes -= countHeapBytes(push);
@@ -173,14 +178,14 @@ final class PushChannel {
 
     /** The window bounds what the owner holds for this partition. */
     private void sendPushes() {
-        while (nextOffset != UNKNOWN
+        while (nextPosition != UNKNOWN
                 && !unsent.isEmpty()
                 && sentBytes < context.settings().resendBufferBytes()) {
             Push push = unsent.element();
-            if (push.getFromOffset() == nextOffset) {
+            if (getFromPosition(push) == nextPosition) {
                 stream.send(push);
-                nextOffset = push.getToOffset();
-            } else if (push.getToOffset() > nextOffset) {
+                nextPosition = getToPosition(push);
+            } else if (getToPosition(push) > nextPosition) {
                 onMismatch.run();
                 return;
             }

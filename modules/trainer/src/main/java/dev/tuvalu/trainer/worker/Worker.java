@@ -1,5 +1,6 @@
 package dev.tuvalu.trainer.worker;
 
+import static dev.tuvalu.trainer.EventPositions.getOffset;
 import static java.util.Objects.requireNonNull;
 
 import dev.tuvalu.core.cluster.IngestMethods;
@@ -87,11 +88,11 @@ public final class Worker {
 
     private void handleProgress() {
         trainedOffset = pusher.getTrainedOffset();
-        OptionalLong endOffset = pusher.getEndOffset();
-        if (endOffset.isEmpty()) {
+        OptionalLong endPosition = pusher.getEndPosition();
+        if (endPosition.isEmpty()) {
             return;
         }
-        if (trainedOffset > endOffset.getAsLong()) {
+        if (trainedOffset > getOffset(endPosition.getAsLong())) {
             // Another worker has trained the next entries, which may be truncated by now.
             requestReplacement();
         } else if (!started) {
@@ -105,7 +106,11 @@ public final class Worker {
 
     private void followEvents() {
         var feed = new EventFeed(
-                events, getLeader(), partition, pusher.getEndOffset().orElseThrow(), trainedOffset);
+                events,
+                getLeader(),
+                partition,
+                getOffset(pusher.getEndPosition().orElseThrow()),
+                trainedOffset);
         pipeline = new BatchPipeline(context, events.getAttempt(), feed, pusher, quality);
     }
 
