@@ -41,6 +41,7 @@ public final class ShardStore {
     private final NodeContext context;
     private final ShardStateFactory stateFactory;
     private final long windowBytesPerShard;
+    private final long denseWindowBytes;
     private final MemoryGuard.NodeBudget budget;
     private final AtomicReferenceArray<ShardCopy> copies;
 
@@ -64,6 +65,8 @@ public final class ShardStore {
                 memory,
                 encoded -> DenseNetwork.decode(schema, modelSettings, encoded));
         this.windowBytesPerShard = Math.max(1, settings.windowBytes() / schema.shardCount());
+        // The dense window comes on top of the setting, and would double it in a cluster of one shard.
+        this.denseWindowBytes = Math.clamp(settings.windowBytes() / 8, 1, windowBytesPerShard);
         this.budget = new MemoryGuard.NodeBudget(memory, tableSettings.maxMemoryBytes(), this::sumFollowerBytes);
         this.copies = new AtomicReferenceArray<>(schema.shardCount() + 1);
         Gauge.builder("tuvalu.table.memory.limit", budget::limitBytes)
@@ -91,7 +94,8 @@ public final class ShardStore {
     public ShardCopy addCopy(int shard) {
         EventLoop loop = LoopBalancer.selectLoop(
                 context.getShardLoops(), streamCopies().map(ShardCopy::getLoop).toList());
-        var copy = new ShardCopy(shard, loop, stateFactory, windowBytesPerShard, budget);
+        long windowBytes = shard == context.schema().getDenseShard() ? denseWindowBytes : windowBytesPerShard;
+        var copy = new ShardCopy(shard, loop, stateFactory, windowBytes, budget);
         copies.set(shard, copy);
         return copy;
     }
