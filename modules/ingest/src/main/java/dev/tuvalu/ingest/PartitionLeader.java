@@ -35,7 +35,8 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  */
 final class PartitionLeader {
-    private static final int MAX_APPENDS_IN_FLIGHT = 4;
+    /** Further batches share the next entry, so a busy node sends fewer packets per batch. */
+    private static final int MAX_APPENDS_IN_FLIGHT = 2;
 
     private record UncommittedBatch(CompletableFuture<Long> endOffset, long acceptedAtNanos) {}
 
