@@ -61,7 +61,7 @@ final class DelayMeter {
     long measureDelayNanos() {
         long previousCount = retransmissionCount;
         retransmissionCount = context.transport().countRetransmissions();
-        long lossesPerSecond = (retransmissionCount - previousCount) * 1000 / interval.toMillis();
+        long lossesPerSecond = Math.max(0, retransmissionCount - previousCount) * 1000 / interval.toMillis();
         long networkNanos =
                 roundTripNanos.values().stream().min(Comparator.naturalOrder()).orElse(0L);
         roundTripNanos.clear();
