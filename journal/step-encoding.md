@@ -59,6 +59,10 @@ The first implementation rounded stochastically, on the guess that unbiased nois
 after a preload of 20M rows. Most rows see one noisy event per step, so 31% more variance is like a quarter fewer events. The
 nearest level is biased per weight, but its error is orthogonal to the update, and later gradients correct it.
 
+No code means "no change", so at first a weight at its limit moved against its update, by up to half of the range, and a NaN
+beside a huge value moved its weight as far. Such a row now travels with absolute weights, which every copy already reads. The
+remaining bias per weight is at most 42% of the largest update in `UpdateEncodingTest`; an update of exactly 0 moves down by one scale.
+
 `int2` is 0.0010 to 0.0013 below `int4` at 20M and at 200M rows, where it stays 0.007 above the sequential run. On KuaiRand the
 AUC is 0.6981 against 0.6982, and at dimension 4 it is 0.6968 against 0.6970. The bias became an 8-bit float in the same change.
 Quantizing a row takes 41 ns instead of 31 in the cache, and applying it 6.5 instead of 8. Its gain in network CPU has not been

@@ -167,7 +167,9 @@ public final class StepEncoder {
                 insertionBudget--;
             }
             activationSelector.recordUpdate(index, position);
-            if (position == RowStore.NO_POSITION || encoding == UpdateEncoding.ABSOLUTE) {
+            if (position == RowStore.NO_POSITION
+                    || encoding == UpdateEncoding.ABSOLUTE
+                    || !writer.writeUpdate(index, position, weights, update)) {
                 writer.writeKeyedRow(
                         index,
                         keys.getFeature(index),
@@ -175,8 +177,6 @@ public final class StepEncoder {
                         position != RowStore.NO_POSITION,
                         weights,
                         update);
-            } else {
-                writer.writeUpdate(index, position, weights, update);
             }
         }
     }

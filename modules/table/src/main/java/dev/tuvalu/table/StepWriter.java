@@ -87,9 +87,13 @@ final class StepWriter {
                 .copyTo(keyedRows, offset);
     }
 
-    void writeUpdate(int change, int position, short[] weights, float[] update) {
+    /** Returns false, and adds nothing to the step, if the update must be written as a keyed row. */
+    boolean writeUpdate(int change, int position, short[] weights, float[] update) {
+        if (!codec.writeUpdate(rounder, weights, update, updateSlots, change * updateBytes)) {
+            return false;
+        }
         updateOrder[updateCount++] = joinHalves(position, change);
-        codec.writeUpdate(rounder, weights, update, updateSlots, change * updateBytes);
+        return true;
     }
 
     /** Moves the resident {@code row}, whose change has been written, to {@code targetPosition}. */

@@ -36,7 +36,7 @@ record TwoBitUpdateCodec(int dimension) implements UpdateCodec {
     private static final int MAX_CODE = (1 << BITS) - 1;
     private static final int LOW_CODE_BITS = 0x5555_5555;
     private static final int BIAS_MANTISSA_BITS = 3;
-    /** Representable, and small enough that one of a weight's four changes keeps it in range. */
+    /** Representable, and small enough that its fixed-point form fits an int. */
     private static final int MAX_SCALE = 1 << 14;
     /** Magnitudes become integers up to this value, so that their sums do not depend on the vector width. */
     private static final int MAX_MAGNITUDE = 1 << 10;
@@ -58,21 +58,24 @@ record TwoBitUpdateCodec(int dimension) implements UpdateCodec {
     }
 
     @Override
-    public void writeUpdate(UpdateRounder rounder, short[] weights, float[] update, byte[] output, int offset) {
+    public boolean writeUpdate(UpdateRounder rounder, short[] weights, float[] update, byte[] output, int offset) {
         float maxUnits = Math.max(rounder.loadUpdate(update), 0x1p-20f);
         float scale = writeCodes(
                         rounder.getEmbeddingUpdate(), MAX_MAGNITUDE / RowBatch.WEIGHT_UNIT / maxUnits, output, offset)
                 * maxUnits
                 / MAX_MAGNITUDE;
+        if (scale > MAX_SCALE) {
+            return false;
+        }
         short biasLevel = rounder.roundBias(weights[dimension]);
         output[offset + Byte.BYTES] = encodeBias(weights[dimension], biasLevel, rounder.drawRandomBits());
         int scaleCode = SmallFloats.encodeStochastically(
-                Math.min((int) (scale * (1 << UpdateRounder.FRACTION_BITS)), MAX_SCALE << UpdateRounder.FRACTION_BITS),
+                (int) (scale * (1 << UpdateRounder.FRACTION_BITS)),
                 UpdateRounder.FRACTION_BITS,
                 SCALE_MANTISSA_BITS,
                 rounder.drawRandomBits());
         output[offset] = (byte) scaleCode;
-        limitCodes(weights, SmallFloats.decodeValue(scaleCode, SCALE_MANTISSA_BITS), output, offset);
+        return keepsWeightsInRange(weights, SmallFloats.decodeValue(scaleCode, SCALE_MANTISSA_BITS), output, offset);
     }
 
     @Override
@@ -132,8 +135,8 @@ record TwoBitUpdateCodec(int dimension) implements UpdateCodec {
         return (float) squareSum / Math.max(1, magnitudeSum + 2 * largeSum);
     }
 
-    /** Moves each code that would overflow its weight to the nearest one that does not. */
-    private void limitCodes(short[] weights, int scale, byte[] output, int offset) {
+    /** No code means "no change", so a weight at its limit could not saturate, but only move against its update. */
+    private boolean keepsWeightsInRange(short[] weights, int scale, byte[] output, int offset) {
         int safeMagnitude = Short.MAX_VALUE - MAX_CODE * scale;
         int index = 0;
         while (safeMagnitude >= 0
@@ -146,14 +149,11 @@ record TwoBitUpdateCodec(int dimension) implements UpdateCodec {
         }
         for (; index < dimension; index++) {
             int result = weights[index] + decodeChange(readCode(output, offset, index), scale);
-            while (result != (short) result) {
-                int direction = result > 0 ? -1 : 1;
-                int wordOffset = getWordOffset(offset, index);
-                Bytes.putShort(
-                        output, wordOffset, Bytes.getShort(output, wordOffset) + (direction << getCodeShift(index)));
-                result += direction * 2 * scale;
+            if (result != (short) result) {
+                return false;
             }
         }
+        return true;
     }
 
     /** {@code level} is the bias's change modulo 2^16, which keeps the bias in range. */

@@ -16,8 +16,11 @@ sealed interface UpdateCodec permits TwoBitUpdateCodec, WordUpdateCodec {
 
     int getUpdateBytes();
 
-    /** Quantizes an update of {@code weights} and writes it at {@code offset}. May overwrite 4 further bytes. */
-    void writeUpdate(UpdateRounder rounder, short[] weights, float[] update, byte[] output, int offset);
+    /**
+     * Quantizes an update of {@code weights} and writes it at {@code offset}. May overwrite 4 further bytes. Returns false
+     * if the codes cannot represent the update within the weights' range; the output is then invalid.
+     */
+    boolean writeUpdate(UpdateRounder rounder, short[] weights, float[] update, byte[] output, int offset);
 
     /** Adds the quantized update at {@code offset} to the weights at {@code weightsAddress}. */
     void applyUpdate(byte[] input, int offset, long weightsAddress);

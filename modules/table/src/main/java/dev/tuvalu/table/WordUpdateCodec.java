@@ -29,7 +29,7 @@ record WordUpdateCodec(int dimension, int bits) implements UpdateCodec {
     }
 
     @Override
-    public void writeUpdate(UpdateRounder rounder, short[] weights, float[] update, byte[] output, int offset) {
+    public boolean writeUpdate(UpdateRounder rounder, short[] weights, float[] update, byte[] output, int offset) {
         int scaleCode = SmallFloats.encodeCeiling(
                 (int) (rounder.loadUpdate(update) / (getZeroCode() - 1)) + 1, SCALE_MANTISSA_BITS);
         short[] levels = rounder.roundUpdate(weights, SmallFloats.decodeValue(scaleCode, SCALE_MANTISSA_BITS));
@@ -46,6 +46,7 @@ record WordUpdateCodec(int dimension, int bits) implements UpdateCodec {
             }
             Bytes.putLong(output, wordOffset, codes);
         }
+        return true;
     }
 
     @Override

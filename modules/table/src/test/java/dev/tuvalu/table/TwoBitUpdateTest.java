@@ -72,17 +72,24 @@ class TwoBitUpdateTest {
                         / IntStream.range(0, dimension)
                                 .map(index -> levels[index] * ratios[index])
                                 .sum();
-                for (int weight = 0; weight < dimension; weight++) {
-                    double tolerance = 3 * (1 + scale / 16);
-                    verifyWeight(after[weight], before[weight] + levels[weight] * scale, tolerance, 2 * scale);
+                double tolerance = 3 * (1 + scale / 16);
+                boolean mayOverflow = IntStream.range(0, dimension)
+                        .anyMatch(weight ->
+                                Math.abs(before[weight] + levels[weight] * scale) + tolerance > Short.MAX_VALUE);
+                boolean isExact = IntStream.range(0, dimension)
+                        .allMatch(weight -> computeError(after[weight], before[weight] + ratios[weight] * factor) <= 1);
+                for (int weight = 0; weight < dimension && !(mayOverflow && isExact); weight++) {
+                    assertThat(computeError(after[weight], before[weight] + levels[weight] * scale))
+                            .isLessThanOrEqualTo(tolerance);
                 }
-                verifyWeight(after[dimension], before[dimension] + biasUnits, 1 + Math.abs(biasUnits) / 8, 0);
+                assertThat(computeError(after[dimension], before[dimension] + biasUnits))
+                        .isLessThanOrEqualTo(1 + Math.abs(biasUnits) / 8);
             }
         }
     }
 
     @Test
-    void changesNothingForZeroOrNonFiniteValuesAndStaysInRangeForHugeOnes() {
+    void changesNothingForZeroOrNonFiniteValuesAndSaturatesHugeOnes() {
         double[] units = {Double.NaN, Double.POSITIVE_INFINITY, Double.NEGATIVE_INFINITY, 0, Double.NaN};
         try (var shard = new TestShard(4, new TableSettings(1, 0, 0, UpdateEncoding.INT2))) {
             shard.commitStep(ONE_KEY, _ -> 0);
@@ -90,7 +97,8 @@ class TwoBitUpdateTest {
             assertThat(getWeights(readRows(shard.replica, ONE_KEY), 0)).containsOnly(0);
 
             shard.commitStep(ONE_KEY, weight -> weight % 2 == 0 ? 1e38 : -1e38);
-            assertThat(getWeights(readRows(shard.replica, ONE_KEY), 0)).startsWith(16_384, -16_384, 16_384, -16_384);
+            assertThat(getWeights(readRows(shard.replica, ONE_KEY), 0))
+                    .containsExactly(32_767, -32_768, 32_767, -32_768, 32_767);
         }
     }
 
@@ -121,11 +129,8 @@ class TwoBitUpdateTest {
         }
     }
 
-    /** A weight that would overflow stops within {@code levelDistance} of the limit. */
-    private static void verifyWeight(short actual, double expected, double tolerance, double levelDistance) {
-        boolean mayOverflow = Math.abs(expected) + tolerance > Short.MAX_VALUE;
-        assertThat(Math.abs(actual - Math.clamp(expected, Short.MIN_VALUE, Short.MAX_VALUE)))
-                .isLessThanOrEqualTo(tolerance + (mayOverflow ? levelDistance : 0));
+    private static double computeError(short actual, double expected) {
+        return Math.abs(actual - Math.clamp(expected, Short.MIN_VALUE, Short.MAX_VALUE));
     }
 
     private static double computeProduct(double[] left, double[] right) {

@@ -17,29 +17,31 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 class UpdateEncodingTest {
     private static final List<Key> ONE_KEY = List.of(new Key(1, 0));
+    private static final double[] MIXED_UNITS = {
+        300, -300, 0.25, -0.25, 17.5, -41.3, 0, 1, 2, 3, 100, -100, 299, -5, 5, 150, -0.6
+    };
 
     @ParameterizedTest
     @EnumSource(names = {"INT4", "INT8", "ABSOLUTE"})
     void roundsWithoutBias(UpdateEncoding encoding) {
-        double[] units = {300, -300, 0.25, -0.25, 17.5, -41.3, 0, 1, 2, 3, 100, -100, 299, -5, 5, 150, -0.6};
-        List<Key> keys = createKeys(1, 0, 20_000);
-        try (var shard = new TestShard(encoding)) {
-            shard.commitStep(keys, _ -> 0);
-            RowBatch before = readRows(shard.replica, keys);
-            shard.commitStep(keys, weight -> units[weight]);
-            RowBatch after = readRows(shard.replica, keys);
+        double[] errors = measureMeanErrors(encoding);
 
-            for (int weight = 0; weight < units.length; weight++) {
-                int column = weight;
-                double mean = IntStream.range(0, keys.size())
-                        .map(row -> row * units.length + column)
-                        .map(index -> after.getWeights()[index] - before.getWeights()[index])
-                        .average()
-                        .orElseThrow();
-                double tolerance = encoding == UpdateEncoding.INT4 && weight < 16 ? 0.7 : 0.05;
-                assertThat(mean).as("weight %d", weight).isCloseTo(units[weight], within(tolerance));
-            }
+        for (int weight = 0; weight < errors.length; weight++) {
+            double tolerance = encoding == UpdateEncoding.INT4 && weight < 16 ? 0.7 : 0.05;
+            assertThat(errors[weight]).as("weight %d", weight).isCloseTo(0, within(tolerance));
         }
+    }
+
+    @Test
+    void meanErrorOfInt2IsBoundedAndOrthogonalToTheUpdate() {
+        double[] errors = measureMeanErrors(UpdateEncoding.INT2);
+
+        // The levels are 92 and 275 units, and the update of 150 is the farthest from its level.
+        assertThat(Arrays.stream(errors)).allMatch(error -> Math.abs(error) < 126);
+        double squaredNorm = multiplyEmbeddings(MIXED_UNITS, MIXED_UNITS);
+        assertThat(multiplyEmbeddings(errors, errors) / squaredNorm).isLessThan(0.29);
+        assertThat(multiplyEmbeddings(errors, MIXED_UNITS) / squaredNorm).isCloseTo(0, within(0.001));
+        assertThat(errors[16]).isCloseTo(0, within(0.05));
     }
 
     @ParameterizedTest
@@ -66,7 +68,7 @@ class UpdateEncodingTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"INT4", "INT8", "ABSOLUTE"})
+    @EnumSource
     void dropsNonFiniteValuesAndSaturatesHugeOnes(UpdateEncoding encoding) {
         double[] units = {Double.NaN, Double.POSITIVE_INFINITY, Double.NEGATIVE_INFINITY, 1e38, -1e38};
         try (var shard = new TestShard(4, new TableSettings(1, 0, 0, encoding))) {
@@ -111,5 +113,30 @@ class UpdateEncodingTest {
             assertThat(shard.commitStep(keys.subList(0, 100)).columns().rows().size())
                     .isLessThan(16 * 100);
         }
+    }
+
+    /** Adds {@link #MIXED_UNITS} to many rows, and returns each weight's mean error. */
+    private static double[] measureMeanErrors(UpdateEncoding encoding) {
+        List<Key> keys = createKeys(1, 0, 20_000);
+        try (var shard = new TestShard(encoding)) {
+            shard.commitStep(keys, _ -> 0);
+            RowBatch before = readRows(shard.replica, keys);
+            shard.commitStep(keys, weight -> MIXED_UNITS[weight]);
+            RowBatch after = readRows(shard.replica, keys);
+            return IntStream.range(0, MIXED_UNITS.length)
+                    .mapToDouble(weight -> IntStream.range(0, keys.size())
+                            .map(row -> row * MIXED_UNITS.length + weight)
+                            .mapToDouble(index ->
+                                    after.getWeights()[index] - before.getWeights()[index] - MIXED_UNITS[weight])
+                            .average()
+                            .orElseThrow())
+                    .toArray();
+        }
+    }
+
+    private static double multiplyEmbeddings(double[] left, double[] right) {
+        return IntStream.range(0, 16)
+                .mapToDouble(index -> left[index] * right[index])
+                .sum();
     }
 }
