@@ -4,9 +4,12 @@ import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.NodeContext;
 import io.micrometer.core.instrument.Gauge;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -18,7 +21,7 @@ import java.util.concurrent.atomic.AtomicLong;
  *   <li>CPU: the longest time for which a timer was late while its loop's thread was not running. A busy
  *       loop counts at most the delay of a fixed amount of work at its share of a core, whatever its queue.
  *   <li>Network: the latest round trip to the nearest other controller.
- *   <li>Loss: the rate of retransmitted packets, each of which stalls a connection.
+ *   <li>Loss: the rate or the ratio of retransmitted packets, each of which stalls a connection.
  * </ul>
  *
  * <p>Confined to the control loop, apart from the timers.
@@ -27,14 +30,22 @@ final class DelayMeter {
     /** A loss stalls a connection for at least a tick, so at 13 losses per second a typical batch waits about 20 ms. */
     private static final long NANOS_PER_LOSS_PER_SECOND = 1_500_000;
 
+    /** With little traffic, a loss takes a retransmission timeout of 200 ms, and a batch depends on several packets. */
+    private static final long NANOS_PER_LOSS_RATIO = TimeUnit.SECONDS.toNanos(1);
+
+    /** One interval has too few losses for a stable rate. A longer average would make a single burst look lasting. */
+    private static final int INTERVALS_PER_LOSS_RATE = 3;
+
     /** About the CPU time of one tick on a busy loop. */
     private static final long REFERENCE_WORK_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
+
+    private record PacketCounts(long sentCount, long lostCount) {}
 
     private final NodeContext context;
     private final Duration interval;
     private final AtomicLong maxCpuDelayNanos = new AtomicLong();
     private final Map<String, Long> roundTripNanos = new HashMap<>();
-    private long retransmissionCount;
+    private final Queue<PacketCounts> packetCounts = new ArrayDeque<>();
     private volatile long delayNanos;
 
     /** Creates a meter that is read once per {@code interval}. */
@@ -44,7 +55,7 @@ final class DelayMeter {
     }
 
     void start() {
-        retransmissionCount = context.transport().countRetransmissions();
+        packetCounts.addAll(Collections.nCopies(INTERVALS_PER_LOSS_RATE, readPacketCounts()));
         context.dataLoops().forEach(loop -> loop.execute(() -> scheduleProbe(loop)));
         Gauge.builder("tuvalu.node.delay", () -> delayNanos / 1e9)
                 .description(
@@ -59,14 +70,26 @@ final class DelayMeter {
 
     /** Returns the delay since the previous call. */
     long measureDelayNanos() {
-        long previousCount = retransmissionCount;
-        retransmissionCount = context.transport().countRetransmissions();
-        long lossesPerSecond = Math.max(0, retransmissionCount - previousCount) * 1000 / interval.toMillis();
         long networkNanos =
                 roundTripNanos.values().stream().min(Comparator.naturalOrder()).orElse(0L);
         roundTripNanos.clear();
-        delayNanos = maxCpuDelayNanos.getAndSet(0) + networkNanos + lossesPerSecond * NANOS_PER_LOSS_PER_SECOND;
+        delayNanos = maxCpuDelayNanos.getAndSet(0) + networkNanos + measureLossNanos();
         return delayNanos;
+    }
+
+    private long measureLossNanos() {
+        PacketCounts current = readPacketCounts();
+        packetCounts.add(current);
+        PacketCounts oldest = packetCounts.remove();
+        long lostCount = Math.max(0, current.lostCount() - oldest.lostCount());
+        return Math.max(
+                lostCount * NANOS_PER_LOSS_PER_SECOND * 1000 / (INTERVALS_PER_LOSS_RATE * interval.toMillis()),
+                lostCount * NANOS_PER_LOSS_RATIO / Math.max(1, current.sentCount() - oldest.sentCount()));
+    }
+
+    private PacketCounts readPacketCounts() {
+        return new PacketCounts(
+                context.transport().countSentPackets(), context.transport().countRetransmissions());
     }
 
     /** The intervals are random, so that they cannot follow the period of a CPU quota. */

@@ -80,6 +80,11 @@ final class ClusterTransport implements Transport {
     }
 
     @Override
+    public long countSentPackets() {
+        return transport.countSentPackets();
+    }
+
+    @Override
     public long countRetransmissions() {
         return transport.countRetransmissions();
     }

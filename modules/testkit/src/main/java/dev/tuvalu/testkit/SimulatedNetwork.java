@@ -158,6 +158,10 @@ public final class SimulatedNetwork {
         return getEndpoint(sourceAddress).isRequestDropped.test(request);
     }
 
+    long countSentPackets(String address) {
+        return getEndpoint(address).sentMessages;
+    }
+
     long countRetransmissions(String address) {
         return getEndpoint(address).retransmittedMessages;
     }

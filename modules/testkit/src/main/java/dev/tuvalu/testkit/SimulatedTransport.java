@@ -139,6 +139,11 @@ final class SimulatedTransport implements Transport {
     }
 
     @Override
+    public long countSentPackets() {
+        return network.countSentPackets(address);
+    }
+
+    @Override
     public long countRetransmissions() {
         return network.countRetransmissions(address);
     }

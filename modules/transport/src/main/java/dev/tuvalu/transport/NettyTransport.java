@@ -136,6 +136,11 @@ public final class NettyTransport implements Transport, MeterBinder, AutoCloseab
     }
 
     @Override
+    public long countSentPackets() {
+        return TcpStatistics.countSentPackets();
+    }
+
+    @Override
     public long countRetransmissions() {
         return TcpStatistics.countRetransmissions();
     }

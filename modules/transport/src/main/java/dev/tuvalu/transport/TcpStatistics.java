@@ -18,6 +18,10 @@ final class TcpStatistics {
         return readCounter("/proc/net/snmp", "RetransSegs") - readCounter("/proc/net/netstat", "TCPDSACKRecv");
     }
 
+    static long countSentPackets() {
+        return readCounter("/proc/net/snmp", "OutSegs");
+    }
+
     /** Reads a file in which each line of names precedes the line of their values. */
     private static long readCounter(String path, String name) {
         try {

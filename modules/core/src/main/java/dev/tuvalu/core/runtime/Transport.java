@@ -36,4 +36,7 @@ public interface Transport {
 
     /** Returns the total of the packets that this machine has sent again after a loss. */
     long countRetransmissions();
+
+    /** Returns the number of sent packets to which {@link #countRetransmissions} relates. */
+    long countSentPackets();
 }
