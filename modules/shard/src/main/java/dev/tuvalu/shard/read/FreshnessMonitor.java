@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -67,6 +68,7 @@ final class FreshnessMonitor {
 
     void start() {
         loop.execute(this::startRound);
+        cluster.addListener(() -> loop.execute(this::handlePlacement));
     }
 
     FreshnessProof getProof(int shard) {
@@ -79,6 +81,15 @@ final class FreshnessMonitor {
         checkShards();
         requestBarrier();
         requestHeads();
+    }
+
+    /** A placement follows the loading of each copy, and may name the nodes that a starting node's last round lacked. */
+    private void handlePlacement() {
+        checkShards();
+        if (IntStream.range(0, proofs.size()).anyMatch(shard -> floors.getFloor(shard) == VersionFloors.UNKNOWN)) {
+            requestBarrier();
+            requestHeads();
+        }
     }
 
     private void checkShards() {

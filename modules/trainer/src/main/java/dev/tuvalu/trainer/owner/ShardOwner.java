@@ -33,6 +33,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * The writer of one shard's delta log, from a takeover until its first failed append.
@@ -56,8 +57,8 @@ final class ShardOwner {
         }
     }
 
-    /** A digest advances with each version, so an idle owner steps this often until it has finished. */
-    private static final Duration DIGEST_STEP_INTERVAL = Duration.ofMillis(20);
+    /** An idle owner steps this often while a digest, which advances with each version, or a first proof waits for it. */
+    private static final Duration EARLY_STEP_INTERVAL = Duration.ofMillis(20);
 
     private final TrainerContext context;
     private final ShardCopy copy;
@@ -66,6 +67,7 @@ final class ShardOwner {
     private final Consumer<Throwable> onFailure;
     private final Supplier<StepBuilder> currentBuilder;
     private final GradientInbox inbox;
+    private final long[] takeoverWatermarks;
     private final StepTrigger trigger;
     private final ShardClock clock;
     private final Checkpointer checkpointer;
@@ -102,6 +104,7 @@ final class ShardOwner {
         int partitionCount = context.getSchema().partitionCount();
         long[] watermarks = Arrays.copyOf(Longs.toArray(lastStep.getWatermarksList()), partitionCount);
         int[] eventIndexes = Arrays.copyOf(Ints.toArray(lastStep.getEventIndexesList()), partitionCount);
+        this.takeoverWatermarks = watermarks.clone();
         this.inbox = new GradientInbox(
                 scope,
                 watermarks,
@@ -201,13 +204,21 @@ final class ShardOwner {
         if (!eventPushNanos.isEmpty() || hasOperation) {
             return trigger.getDueNanos(context.getTickInterval(), builder.isFull() || hasOperation);
         }
-        if (copy.isComputingDigest()) {
-            return lastStepNanos + DIGEST_STEP_INTERVAL.toNanos();
+        if (copy.isComputingDigest() || hasUncommittedFirstPush()) {
+            return lastStepNanos + EARLY_STEP_INTERVAL.toNanos();
         }
         // All idle logs append at the same tick, so that each storage node syncs its journal once for them.
         return context.cluster()
                 .getClock()
                 .getNextTickNanos(lastStepNanos + heartbeatInterval.get().toNanos() / 4, heartbeatInterval.get());
+    }
+
+    /** After an outage, no copy reaches a barrier until every partition's watermark has advanced. */
+    private boolean hasUncommittedFirstPush() {
+        Step lastStep = copy.getLastStep();
+        return IntStream.range(0, takeoverWatermarks.length)
+                .anyMatch(partition -> lastStep.getWatermarks(partition) == takeoverWatermarks[partition]
+                        && inbox.getAddedPosition().watermarks()[partition] > takeoverWatermarks[partition]);
     }
 
     private void appendStep() {
