@@ -1,5 +1,6 @@
 package dev.tuvalu.client;
 
+import com.google.common.reflect.Reflection;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.GrpcErrors;
 import dev.tuvalu.api.Token;
@@ -52,6 +53,19 @@ final class FakeCluster implements AutoCloseable {
 
     TuvaluClient connectClient(ClientSettings.Builder settings) {
         return TuvaluClient.connect(nodes.stream().map(Node::getUrl).toList(), settings.build());
+    }
+
+    /** Connects a client whose clock does not advance, so that time refills no retry budget. Its timers still run. */
+    TuvaluClient connectClientWithFrozenClock() {
+        ClientSettings settings = createSettings().build();
+        var runtime = new GrpcRuntime(settings);
+        long nowNanos = runtime.getNanos();
+        ClientRuntime frozenRuntime = Reflection.newProxy(
+                ClientRuntime.class,
+                (_, method, arguments) ->
+                        method.getName().equals("getNanos") ? nowNanos : method.invoke(runtime, arguments));
+        return TuvaluClient.connectAsync(nodes.stream().map(Node::getUrl).toList(), settings, frozenRuntime)
+                .join();
     }
 
     @Override

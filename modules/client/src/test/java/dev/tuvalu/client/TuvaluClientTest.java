@@ -154,17 +154,13 @@ class TuvaluClientTest {
         firstReplica.errorCode = ErrorCode.OVERLOADED;
         secondReplica.errorCode = ErrorCode.OVERLOADED;
         int callCount = 500;
-        long startNanos = System.nanoTime();
-        try (var client = cluster.connectClient(createSettings())) {
+        try (var client = cluster.connectClientWithFrozenClock()) {
             Stream.generate(() -> client.scoreCandidates(SCORE_REQUEST))
                     .limit(callCount)
                     .toList()
                     .forEach(call -> assertFailure(call, ErrorCode.OVERLOADED));
             assertThat(firstReplica.scoreCount.get() + secondReplica.scoreCount.get())
-                    .isLessThanOrEqualTo(callCount
-                            + callCount / 10
-                            + CallPolicy.MAX_RETRY_BURST
-                            + (int) (CallPolicy.MIN_RETRIES_PER_SECOND * (System.nanoTime() - startNanos) / 1e9));
+                    .isLessThanOrEqualTo(callCount + callCount / 10 + CallPolicy.MAX_RETRY_BURST);
         }
     }
 

@@ -10,35 +10,42 @@ import dev.tuvalu.core.proto.Placement;
 import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.core.proto.ShardAssignment;
 import dev.tuvalu.testkit.FaultInjector;
+import dev.tuvalu.testkit.FaultInjector.Fault;
 import dev.tuvalu.testkit.SimulatedNetwork.Traffic;
 import dev.tuvalu.testkit.SimulatedProcess;
 import dev.tuvalu.testkit.Simulator;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Runs the controllers under seeded faults and at full scale. {@code -Dseeds=N} sets the number of fault runs. */
 final class ControllerSimulationTest {
     @Test
     void convergesAfterRandomFaults() {
+        assertConvergesAfterFaults(
+                EnumSet.complementOf(EnumSet.of(Fault.SLOW_CPU, Fault.SLOW_NETWORK, Fault.PACKET_LOSS)),
+                Duration.ofSeconds(25));
+    }
+
+    @Test
+    void convergesAfterTheProbationOfSlowNodes() {
+        Duration secondProbation = Duration.ofSeconds(30);
+        assertConvergesAfterFaults(EnumSet.allOf(Fault.class), secondProbation.plusSeconds(5));
+    }
+
+    private static void assertConvergesAfterFaults(Set<Fault> faultKinds, Duration timeout) {
         for (long seed = 0; seed < Long.getLong("seeds", 30); seed++) {
             var fixture = ControllerFixture.startSmallCluster(seed, "serving.copies = " + seed % 3);
             Simulator simulator = fixture.simulator;
             var faults = FaultInjector.startFaults(
-                    simulator, simulator.listProcesses(), Duration.ofMillis(500), Duration.ofSeconds(5));
+                    simulator, simulator.listProcesses(), Duration.ofMillis(500), Duration.ofSeconds(5), faultKinds);
             simulator.runFor(Duration.ofSeconds(30));
             faults.stopFaults();
-            simulator.runFor(Duration.ofSeconds(15));
-            // A node that was slow twice is on probation for 30 s.
-            for (int second = 0;
-                    second < 20
-                            && fixture.getPlacement().getMembersList().stream().anyMatch(Member::getSlow);
-                    second++) {
-                simulator.runFor(Duration.ofSeconds(1));
-            }
-            simulator.runFor(Duration.ofSeconds(10));
+            simulator.runFor(timeout);
 
             // Verifying inside the simulator adds the seed to a failure.
             int copies = (int) (seed % 3);

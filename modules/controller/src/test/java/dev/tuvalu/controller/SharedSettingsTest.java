@@ -28,20 +28,25 @@ final class SharedSettingsTest {
 
     @Test
     void clusterValuesReplaceOnlyTheKeysThatTheRoleUses() {
-        Config own =
-                parseConfig("feature_defaults.ttl = 2s, features.clip.rate = 3, model.later = 1, serving.copies = 7");
+        Config own = parseConfig(
+                "feature_defaults.ttl = 2s, features.clip.rate = 3, model.later = 1, serving.copies = 7, serving.max_lag = 1h");
         Map<String, String> clusterValues =
-                SharedSettings.listValues(parseConfig("features.user.rate = 0.25, model.objectives = [a, \"b c\"]"));
+                SharedSettings.listValues(parseConfig("features.user.rate = 0.25, model.objectives = [a, \"b_c\"]"));
 
         Config config = SharedSettings.applyValues(own, Role.TRAINER, clusterValues);
 
         assertThat(Schema.fromConfig(config).features())
                 .allMatch(feature -> feature.ttl().equals(Duration.ofDays(30)));
         assertThat(config.getDouble("features.user.rate")).isEqualTo(0.25);
-        assertThat(config.getStringList("model.objectives")).containsExactly("a", "b c");
+        assertThat(config.getStringList("model.objectives")).containsExactly("a", "b_c");
         assertThat(config.hasPath("features.clip.rate")).isFalse();
         assertThat(config.getInt("model.later")).isEqualTo(1);
         assertThat(config.getInt("serving.copies")).isEqualTo(7);
+        assertThat(config.getString("serving.max_lag")).isEqualTo("30s");
+        assertThat(SharedSettings.applyValues(own, Role.REPLICA, clusterValues).getString("serving.max_lag"))
+                .isEqualTo("30s");
+        assertThat(SharedSettings.applyValues(own, Role.INGEST, clusterValues).getString("serving.max_lag"))
+                .isEqualTo("1h");
     }
 
     private static Config parseConfig(String overrides) {

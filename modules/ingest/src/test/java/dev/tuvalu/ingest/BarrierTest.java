@@ -12,6 +12,7 @@ import dev.tuvalu.ingest.IngestCluster.Node;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 final class BarrierTest {
@@ -89,7 +90,12 @@ final class BarrierTest {
         }
 
         assertThat(cluster.awaitValue(LoopFutures.collectValues(responses)))
-                .allMatch(barrier -> !barrier.getToken().isEmpty());
+                .extracting(barrier -> Token.parse(barrier.getToken(), "token"))
+                .allSatisfy(token -> {
+                    token.validatePartitions(16, "token");
+                    assertThat(IntStream.range(0, 16).mapToLong(token::getOffset))
+                            .allMatch(offset -> offset > 0);
+                });
         int maxRoundCount = 22;
         int maxProbeMessageCount = 10;
         assertThat(cluster.simulator

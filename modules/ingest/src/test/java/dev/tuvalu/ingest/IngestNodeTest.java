@@ -93,10 +93,12 @@ final class IngestNodeTest {
     @Test
     void appendsHeartbeatTwicePerSecond() {
         startCluster("");
+        // The first heartbeat follows the takeover, and the later ones the common tick.
+        cluster.runForMillis(1000);
         long startOffset = leader.ingest.listPartitions().getFirst().getOffset();
         cluster.runForMillis(5000);
 
-        assertThat(leader.ingest.listPartitions().getFirst().getOffset()).isBetween(startOffset + 9, startOffset + 11);
+        assertThat(leader.ingest.listPartitions().getFirst().getOffset()).isEqualTo(startOffset + 10);
         assertThat(follower.ingest.listPartitions()).isEmpty();
     }
 

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** The load of an application: batches that are retried until acknowledged, barriers, and reads with random options. */
 public final class Traffic {
@@ -27,6 +28,7 @@ public final class Traffic {
     private final RandomGenerator random;
     private final SimulatedClient client;
     private final Requests requests;
+    private @Nullable TuvaluClient batchClient;
     private Token latestToken = Token.EMPTY;
     private long nextNewId = 1L << 32;
     private long sentEventCount;
@@ -76,8 +78,8 @@ public final class Traffic {
                 () -> repeatAction(Duration.ofMillis(100), () -> {
                     SendEventsRequest request = requests.drawBatch(random.nextInt(1, random.nextInt(8) == 0 ? 40 : 3))
                             .build();
-                    sentEventCount += request.getActions().size();
-                    sendThroughClient(connection.resultNow(), request);
+                    sentEventCount += EventOutcomes.countEvents(request);
+                    sendThroughClient(connection.resultNow(), request, new CompletableFuture<>());
                     var _ = connection
                             .resultNow()
                             .scoreCandidates(requests.drawScoreRequest().build());
@@ -102,6 +104,11 @@ public final class Traffic {
     /** Sends a batch through random ingest nodes until one acknowledges it, and sometimes once more afterwards. */
     public CompletableFuture<Token> sendBatch(SendEventsRequest request) {
         sentEventCount += EventOutcomes.countEvents(request);
+        if (batchClient != null) {
+            var acknowledged = new CompletableFuture<Token>();
+            sendThroughClient(batchClient, request, acknowledged);
+            return acknowledged;
+        }
         return repeatCall(
                 node -> client.sendEvents(node, request),
                 () -> acknowledgedEventCount += EventOutcomes.countEvents(request));
@@ -124,6 +131,11 @@ public final class Traffic {
                 .setOperation(operation)
                 .build();
         return repeatCall(node -> client.sendOperation(node, request), () -> {});
+    }
+
+    /** Makes {@link #sendBatch} use the production client, which routes to partition leaders, instead of round-robin. */
+    public void enableBatchRouting() {
+        batchClient = cluster.awaitResult(SimulatedClientRuntime.connectClient(cluster), Duration.ofSeconds(1));
     }
 
     public boolean hasPendingCalls() {
@@ -170,23 +182,21 @@ public final class Traffic {
             int attempt) {
         if (!acknowledged.isDone()) {
             List<SimulatedNode> nodes = cluster.listNodes(Role.INGEST);
-            // The routing client sends to partition leaders, which a slow node is not.
-            boolean isSlow =
-                    cluster.getView().isSlow(nodes.get(attempt % nodes.size()).getName());
-            var _ = call.apply(nodes.get((attempt + (isSlow ? 1 : 0)) % nodes.size()))
-                    .thenAccept(acknowledged::complete);
+            var _ = call.apply(nodes.get(attempt % nodes.size())).thenAccept(acknowledged::complete);
             simulator.schedule(RETRY_INTERVAL, () -> sendUntilAcknowledged(call, acknowledged, attempt + 1));
         }
     }
 
-    private void sendThroughClient(TuvaluClient routingClient, SendEventsRequest request) {
+    private void sendThroughClient(
+            TuvaluClient routingClient, SendEventsRequest request, CompletableFuture<Token> acknowledged) {
         var response = routingClient.sendEvents(request);
         client.onCompletion(response, () -> {
             if (response.isCompletedExceptionally()) {
                 var _ = SimulatedClient.requireRetryable(response.exceptionNow());
-                sendThroughClient(routingClient, request);
+                sendThroughClient(routingClient, request, acknowledged);
             } else {
-                acknowledgedEventCount += request.getActions().size();
+                acknowledgedEventCount += EventOutcomes.countEvents(request);
+                acknowledged.complete(Token.parse(response.resultNow().getToken(), "token"));
             }
         });
     }

@@ -86,7 +86,8 @@ class ExpiryTest {
         Token token = scenario.sendBatch(7);
         scenario.cluster.runUntil(
                 "the batch is trained", () -> scenario.cluster.getHistory().isTrained(token), Scenario.TIMEOUT);
-        scenario.cluster.runUntil("the trainer is ready", scenario.cluster.getNode("trainer-0")::isReady, ofSeconds(3));
+        scenario.cluster.runUntil(
+                "the trainer is ready", scenario.cluster.getNode("trainer-0")::isReady, ofMillis(200));
         assertThat(scenario.readClip(scenario.cluster.getNode("trainer-0"), 7, token)
                         .getEventCounts(0))
                 .isEqualTo(2);

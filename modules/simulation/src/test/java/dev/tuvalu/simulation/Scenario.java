@@ -48,7 +48,11 @@ final class Scenario {
     }
 
     static Scenario startIdle(ClusterSpec spec) {
-        return new Scenario(1, spec);
+        return startIdle(1, spec);
+    }
+
+    static Scenario startIdle(long seed, ClusterSpec spec) {
+        return new Scenario(seed, spec);
     }
 
     static Scenario startWithTraffic(ClusterSpec spec) {

@@ -12,6 +12,7 @@ import dev.tuvalu.testkit.CpuThrottle;
 import dev.tuvalu.testkit.SimulatedProcess;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,7 +49,7 @@ class SlowNodeTest {
     @ParameterizedTest
     @MethodSource("listSlowNodes")
     void slowNodeLosesItsWorkWithin3SecondsAndRegainsItAfterItsRecovery(String name, Slowness slowness) {
-        var scenario = startBusyCluster();
+        var scenario = startBusyCluster(1);
         SimulatedNode slow = scenario.cluster.getNode(name);
 
         slowness.setActive(scenario, slow, true);
@@ -63,6 +64,22 @@ class SlowNodeTest {
         assertThat(scenario.cluster.getView().isSlow(name)).isFalse();
         assertThat(scenario.cluster.getView().isWriterOrWorker(name)).isEqualTo(slow.getRole() != Role.REPLICA);
         scenario.verifyConvergence();
+    }
+
+    static LongStream listSeeds() {
+        return LongStream.range(0, Long.getLong("seeds", 20));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void ingestNodeWithPacketLossLosesItsPartitionsWithin3Seconds(long seed) {
+        var scenario = startBusyCluster(seed);
+
+        Slowness.LOSS.setActive(scenario, scenario.cluster.getNode("ingest-0"), true);
+        scenario.simulator.runFor(ofSeconds(3));
+
+        assertThat(scenario.cluster.getView().isSlow("ingest-0")).isTrue();
+        assertThat(scenario.cluster.getView().isWriterOrWorker("ingest-0")).isFalse();
     }
 
     @Test
@@ -117,8 +134,9 @@ class SlowNodeTest {
         assertThat(scenario.cluster.getView().isSlow(slow.getName())).isTrue();
     }
 
-    private static Scenario startBusyCluster() {
-        var scenario = Scenario.startIdle(SPEC);
+    private static Scenario startBusyCluster(long seed) {
+        var scenario = Scenario.startIdle(seed, SPEC);
+        scenario.traffic.enableBatchRouting();
         scenario.traffic.repeatAction(ofMillis(8), () -> {
             var _ = scenario.traffic.sendBatch(scenario.requests.drawBatch(1).build());
         });

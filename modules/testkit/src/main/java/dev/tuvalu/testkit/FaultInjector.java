@@ -1,13 +1,15 @@
 package dev.tuvalu.testkit;
 
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /** Injects random, overlapping faults into a set of processes, their network and the stores, and later undoes each. */
 public final class FaultInjector {
-    private enum Fault {
+    public enum Fault {
         CRASH,
         PAUSE,
         ISOLATION,
@@ -28,10 +30,16 @@ public final class FaultInjector {
     private final List<SimulatedProcess> targets;
     private final Duration meanInterval;
     private final Duration maxFaultDuration;
+    private final List<Fault> faults;
     private boolean stopped;
 
     private FaultInjector(
-            Simulator simulator, List<SimulatedProcess> targets, Duration meanInterval, Duration maxFaultDuration) {
+            Simulator simulator,
+            List<SimulatedProcess> targets,
+            Duration meanInterval,
+            Duration maxFaultDuration,
+            Set<Fault> faults) {
+        this.faults = faults.stream().sorted().toList();
         this.simulator = simulator;
         this.random = simulator.getRandom();
         this.targets = List.copyOf(targets);
@@ -41,7 +49,16 @@ public final class FaultInjector {
 
     public static FaultInjector startFaults(
             Simulator simulator, List<SimulatedProcess> targets, Duration meanInterval, Duration maxFaultDuration) {
-        var injector = new FaultInjector(simulator, targets, meanInterval, maxFaultDuration);
+        return startFaults(simulator, targets, meanInterval, maxFaultDuration, EnumSet.allOf(Fault.class));
+    }
+
+    public static FaultInjector startFaults(
+            Simulator simulator,
+            List<SimulatedProcess> targets,
+            Duration meanInterval,
+            Duration maxFaultDuration,
+            Set<Fault> faults) {
+        var injector = new FaultInjector(simulator, targets, meanInterval, maxFaultDuration, faults);
         injector.scheduleFault();
         return injector;
     }
@@ -61,7 +78,7 @@ public final class FaultInjector {
 
     private void scheduleFault() {
         runLater(meanInterval.multipliedBy(2), () -> {
-            Consumer<Boolean> toggle = createToggle(Fault.values()[random.nextInt(Fault.values().length)]);
+            Consumer<Boolean> toggle = createToggle(faults.get(random.nextInt(faults.size())));
             toggle.accept(true);
             runLater(maxFaultDuration, () -> toggle.accept(false));
             scheduleFault();

@@ -16,14 +16,18 @@ import dev.tuvalu.shard.ShardFormat;
 import dev.tuvalu.shard.ShardMethods;
 import dev.tuvalu.shard.ShardStore;
 import dev.tuvalu.shard.TestNodes;
+import dev.tuvalu.shard.proto.LagReport;
 import dev.tuvalu.shard.proto.SegmentChunk;
 import dev.tuvalu.shard.proto.Step;
 import dev.tuvalu.shard.proto.StepMessage;
 import dev.tuvalu.table.TableMemory;
 import dev.tuvalu.testkit.Simulator;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ShardFollowerTest {
     private static final Step FIRST_STEP = Step.newBuilder()
@@ -76,6 +80,29 @@ class ShardFollowerTest {
 
         long commitNanos = copy.getWindow().readEntries(0, 1).getFirst().commitNanos();
         assertThat((responseNanos - commitNanos) / 1e6).isCloseTo(7 + (100 - 60) / 2.0, within(2.0));
+    }
+
+    @ParameterizedTest
+    // A simulated task starts up to 10,000 ns late.
+    @CsvSource({"0, 0", "10000, 1", "800000000, 1"})
+    void reportsAConfirmedStepOnceIfItTakesOver200Milliseconds(long excessNanos, int expectedReportCount) {
+        var reports = new ArrayList<LagReport>();
+        owner.transport().register(ShardMethods.REPORT_LAG, report -> {
+            reports.add(report);
+            return new CompletableFuture<>();
+        });
+        ShardCopy copy = new ShardStore(replica, new TableMemory(), false).addCopy(0);
+        copy.beginEmpty();
+        copy.addStep(FIRST_STEP);
+        var _ = acceptFollower();
+        ShardFollower follower = followOwner(copy);
+
+        follower.expectVersion(2);
+        simulator.runFor(ofMillis(200).plusNanos(excessNanos));
+        copy.addStep(FIRST_STEP.toBuilder().setVersion(2).build());
+        simulator.runFor(ofMillis(100));
+
+        assertThat(reports).hasSize(expectedReportCount).allMatch(report -> report.getVersion() == 1);
     }
 
     /** Follows an owner that has one step, until the follower has requested its segments. */

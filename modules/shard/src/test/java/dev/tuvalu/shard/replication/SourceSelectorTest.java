@@ -41,9 +41,7 @@ class SourceSelectorTest {
             }
         }
 
-        assertThat(changeSeconds).startsWith(0, 1, 2, 3).hasSizeBetween(8, 12);
-        assertThat(changeSeconds.getLast() - changeSeconds.get(changeSeconds.size() - 2))
-                .isBetween(4, 8);
+        assertThat(changeSeconds).containsExactly(0, 1, 2, 3, 5, 9, 13, 19, 25);
     }
 
     @Test
