@@ -114,7 +114,7 @@ class FeaturesIT {
                 .at("/rows/0");
 
         assertThat(row.path("id").asText()).isEqualTo("tuva");
-        assertThat(exported.path("id").asText()).isEqualTo(Long.toUnsignedString(StringIds.hashId("tuva")));
+        assertThat(exported.path("id_hash").asText()).isEqualTo(Long.toUnsignedString(StringIds.hashId("tuva")));
         for (String field : List.of("bias", "bias_like", "embedding")) {
             assertThat(exported.required(field)).isEqualTo(row.required(field));
         }

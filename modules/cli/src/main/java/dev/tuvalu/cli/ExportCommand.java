@@ -50,8 +50,14 @@ final class ExportCommand extends Subcommand {
         try (GrpcConnection connection = cluster.resolveEndpoint().openConnection();
                 Writer output = Files.newBufferedWriter(partialFile)) {
             Topology topology = connection.getTopology();
+            int feature = findFeature(topology);
             var writer = new EmbeddingWriter(
-                    output, format, findFeature(topology), topology.getDimension(), topology.getObjectivesList());
+                    output,
+                    format,
+                    feature,
+                    topology.getFeatures(feature).getStringIds(),
+                    topology.getDimension(),
+                    topology.getObjectivesList());
             writeShards(connection, writer);
             rowCount = writer.getRowCount();
         }

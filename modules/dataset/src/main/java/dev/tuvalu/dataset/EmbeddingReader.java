@@ -13,6 +13,7 @@ import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import dev.tuvalu.api.ErrorMessages;
+import dev.tuvalu.api.StringIds;
 import dev.tuvalu.api.v1.RowOperation;
 import dev.tuvalu.core.data.RowBatch;
 import dev.tuvalu.core.data.RowOperations;
@@ -39,10 +40,11 @@ public final class EmbeddingReader {
     private final int feature;
     private final Consumer<RowOperation> consumer;
 
-    /** The weights in the order of a row, then the ID. */
+    /** The weights in the order of a row, then the ID, and then its alternative for a string: the hash. */
     private final List<String> columns = new ArrayList<>();
 
     private final @Nullable String[] values;
+    private final boolean hasStringIds;
     private final int dimension;
     private final short[] weights;
     private final RowValuesBuilder rows;
@@ -58,8 +60,12 @@ public final class EmbeddingReader {
         columns.add("bias");
         columns.addAll(EmbeddingWriter.listFurtherBiasColumns(schema.objectives()));
         columns.add("id");
+        this.hasStringIds = schema.getFeature(feature).idType() == Schema.IdType.STRING;
+        if (hasStringIds) {
+            columns.add(EmbeddingWriter.ID_HASH_COLUMN);
+        }
         this.values = new String[columns.size()];
-        this.weights = new short[columns.size() - 1];
+        this.weights = new short[schema.getTableDimension() + 1];
         this.rows = new RowValuesBuilder(weights.length);
     }
 
@@ -181,11 +187,32 @@ public final class EmbeddingReader {
         for (int column = 0; column < weights.length; column++) {
             weights[column] = (short) takeValue(column, EmbeddingReader::parseWeight);
         }
-        rows.addRow(feature, takeValue(weights.length, DecimalNumbers::parseId), weights, 0, 0, 0);
+        rows.addRow(feature, takeId(), weights, 0, 0, 0);
         rowCount++;
         if (rows.getRowCount() == RowOperations.computeTargetRowCount(weights.length)) {
             flushRows();
         }
+    }
+
+    private long takeId() throws IOException {
+        int idColumn = weights.length;
+        if (!hasStringIds) {
+            return takeValue(idColumn, DecimalNumbers::parseId);
+        }
+        if (values[idColumn + 1] == null) {
+            return takeValue(idColumn, EmbeddingReader::hashStringId);
+        }
+        if (values[idColumn] != null) {
+            throw createError("expected id or id_hash, but found both");
+        }
+        return takeValue(idColumn + 1, DecimalNumbers::parseId);
+    }
+
+    private static long hashStringId(String id) {
+        StringIds.findProblem(id).ifPresent(problem -> {
+            throw new IllegalArgumentException(problem);
+        });
+        return StringIds.hashId(id);
     }
 
     private long takeValue(int column, ToLongFunction<String> parse) throws IOException {

@@ -16,15 +16,19 @@ import java.util.stream.IntStream;
 
 /** Writes the rows of one feature as text, one line per row. */
 public final class EmbeddingWriter {
+    /** Replaces "id" for a feature with string IDs, where the digits of a hash would read as another string. */
+    static final String ID_HASH_COLUMN = "id_hash";
+
     /** Formatting a float costs far more than the rest of a line, and a weight has only 65,536 values. */
     private static final String[] WEIGHT_TEXTS = IntStream.rangeClosed(Short.MIN_VALUE, Short.MAX_VALUE)
             .mapToObj(weight -> Float.toString(weight * RowBatch.WEIGHT_UNIT))
             .toArray(String[]::new);
 
-    /** The text around a line's ID, bias and embedding; {@code afterId} is a format for the shard and the version, and {@code beforeFurtherBias} one for a column name. */
+    /** The text around a line's ID, bias and embedding; {@code afterId} is a format for the shard and the version, and
+     * {@code beforeId} and {@code beforeFurtherBias} are formats for a column name. */
     public enum Format {
         CSV("", ",%s,%s,", ",", ",", "\n"),
-        JSONL("{\"id\":\"", "\",\"shard\":%s,\"version\":%s,\"bias\":", ",\"%s\":", ",\"embedding\":[", "]}\n");
+        JSONL("{\"%s\":\"", "\",\"shard\":%s,\"version\":%s,\"bias\":", ",\"%s\":", ",\"embedding\":[", "]}\n");
 
         private final String beforeId;
         private final String afterId;
@@ -44,6 +48,7 @@ public final class EmbeddingWriter {
     private final Writer output;
     private final Format format;
     private final int feature;
+    private final String beforeId;
     private final int dimension;
     private final List<String> furtherBiasPrefixes;
     private final RowReader reader = new RowReader();
@@ -53,11 +58,14 @@ public final class EmbeddingWriter {
     private long rowCount;
 
     /** Starts the file, with a header if the format has one. */
-    public EmbeddingWriter(Writer output, Format format, int feature, int dimension, List<String> objectives)
+    public EmbeddingWriter(
+            Writer output, Format format, int feature, boolean hasStringIds, int dimension, List<String> objectives)
             throws IOException {
         this.output = output;
         this.format = format;
         this.feature = feature;
+        String idColumn = hasStringIds ? ID_HASH_COLUMN : "id";
+        this.beforeId = format.beforeId.formatted(idColumn);
         this.dimension = dimension;
         List<String> biasColumns = listFurtherBiasColumns(objectives);
         this.furtherBiasPrefixes = biasColumns.stream()
@@ -65,7 +73,7 @@ public final class EmbeddingWriter {
                 .toList();
         this.rows = new RowBatch(dimension + biasColumns.size());
         if (format == Format.CSV) {
-            output.write("id,shard,version,bias");
+            output.write(idColumn + ",shard,version,bias");
             for (String column : biasColumns) {
                 output.write("," + column);
             }
@@ -119,7 +127,7 @@ public final class EmbeddingWriter {
     private void writeRow(int index, String afterId) throws IOException {
         int offset = index * rows.getRowLength();
         line.setLength(0);
-        line.append(format.beforeId).append(Long.toUnsignedString(keys.getId(index)));
+        line.append(beforeId).append(Long.toUnsignedString(keys.getId(index)));
         line.append(afterId).append(formatWeight(offset + dimension));
         for (int bias = 0; bias < furtherBiasPrefixes.size(); bias++) {
             line.append(furtherBiasPrefixes.get(bias)).append(formatWeight(offset + dimension + 1 + bias));

@@ -3,18 +3,29 @@ package dev.tuvalu.dataset;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.typesafe.config.Config;
 import com.typesafe.config.ConfigFactory;
+import dev.tuvalu.api.StringIds;
+import dev.tuvalu.api.v1.RowOperation;
 import dev.tuvalu.api.v1.RowValues;
 import dev.tuvalu.core.data.RowValuesBuilder;
 import dev.tuvalu.core.data.Schema;
+import dev.tuvalu.table.EncodedStep;
+import dev.tuvalu.table.OperationEncoder;
+import dev.tuvalu.table.ShardTable;
+import dev.tuvalu.table.TableMemory;
+import dev.tuvalu.table.TableSettings;
 import java.io.IOException;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class EmbeddingReaderTest {
     private static final int CLIP_FEATURE = 1;
@@ -60,10 +71,52 @@ class EmbeddingReaderTest {
                 .hasMessageContainingAll(fileName, expectedText);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"a.csv", "a.jsonl"})
+    void readsStringIdsAndTheirExportWithSeveralObjectives(String fileName) throws IOException {
+        String settings = "features.clip.id_type = string, model.objectives = [finish, like]";
+        var expected = new RowValuesBuilder(4);
+        expected.addRow(CLIP_FEATURE, StringIds.hashId("17"), new short[] {4096, 8192, -4096, 2048}, 0, 0, 0);
+        RowValues rows = expected.takeRows();
+        assertThat(readRows("b.csv", "id,bias,bias_like,embedding_0,embedding_1;17,-1,0.5,1,2", settings))
+                .containsExactly(rows);
+
+        Config config = createConfig(settings);
+        var schema = Schema.fromConfig(config);
+        var tableSettings = TableSettings.fromConfig(config);
+        var exported = new StringWriter();
+        try (var memory = new TableMemory()) {
+            var table = ShardTable.createEmpty(tableSettings.createLayout(schema, true), memory);
+            EncodedStep step = new OperationEncoder(schema, tableSettings)
+                    .encodeOperation(
+                            table,
+                            RowOperation.newBuilder().setWrittenRows(rows).build(),
+                            0,
+                            1,
+                            new SplittableRandom(1))
+                    .step();
+            table.applyStep(1, 0, step.rows(), step.optimizer());
+            new EmbeddingWriter(
+                            exported,
+                            EmbeddingWriter.selectFormat(Path.of(fileName)),
+                            CLIP_FEATURE,
+                            true,
+                            2,
+                            schema.objectives())
+                    .writeShard(0, table);
+        }
+
+        assertThat(readRows(fileName, exported.toString(), settings)).containsExactly(rows);
+    }
+
+    private static Config createConfig(String settings) {
+        return ConfigFactory.parseString("model.dimension = 2\n" + settings)
+                .withFallback(ConfigFactory.defaultReference());
+    }
+
     private List<RowValues> readRows(String fileName, String lines, String settings) throws IOException {
         Path file = Files.writeString(directory.resolve(fileName), lines.replace(';', '\n'));
-        var schema = Schema.fromConfig(ConfigFactory.parseString("model.dimension = 2\n" + settings)
-                .withFallback(ConfigFactory.defaultReference()));
+        var schema = Schema.fromConfig(createConfig(settings));
         var rows = new ArrayList<RowValues>();
         EmbeddingReader.readFile(
                 file,

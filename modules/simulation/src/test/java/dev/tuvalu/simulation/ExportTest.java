@@ -42,7 +42,7 @@ class ExportTest {
             parts.add(exportPart(scenario, request));
             return parts.getLast();
         })) {
-            new EmbeddingWriter(output, EmbeddingWriter.Format.CSV, CLIP_FEATURE, DIMENSION, List.of())
+            new EmbeddingWriter(output, EmbeddingWriter.Format.CSV, CLIP_FEATURE, false, DIMENSION, List.of())
                     .writeShard(0, table);
         }
 

@@ -132,12 +132,24 @@ class ModelLifecycleTest {
                 "model.features=[device,clip,user,category,sound,author];features.device.side=request"
             })
     void restoreIntoAnotherLayoutKeepsRowsAndScores(String overrides) {
-        var source = Scenario.startIdle(ClusterSpec.DEFAULT);
+        verifyRestore(ClusterSpec.DEFAULT, overrides, 400);
+    }
+
+    @Test
+    void restoreKeepsSeveralObjectivesAndSharedRows() {
+        verifyRestore(
+                ClusterSpec.DEFAULT.withOverrides("model.objectives=[finish,like]", "features.author.table=user"),
+                "model.features=[author,sound,user,clip,category]",
+                300);
+    }
+
+    private static void verifyRestore(ClusterSpec sourceSpec, String overrides, int rowCount) {
+        var source = Scenario.startIdle(sourceSpec);
         for (int batch = 0; batch < 20; batch++) {
             source.trainRange(batch, 100);
         }
         List<RowOperation> snapshot = takeSnapshot(source);
-        var target = Scenario.startIdle(ClusterSpec.DEFAULT.withOverrides(overrides.split(";")));
+        var target = Scenario.startIdle(sourceSpec.withOverrides(overrides.split(";")));
         target.trainRange(50, 150);
 
         var plan = new RestorePlan(
@@ -151,7 +163,7 @@ class ModelLifecycleTest {
         applyOperations(
                 target, List.of(plan.convertDenseModel(snapshot.getLast().getDenseModel())));
 
-        assertThat(listRows(target, takeSnapshot(target))).hasSize(400).isEqualTo(listRows(source, snapshot));
+        assertThat(listRows(target, takeSnapshot(target))).hasSize(rowCount).isEqualTo(listRows(source, snapshot));
         for (long id = 60; id < 70; id++) {
             assertThat(scoreId(target, id)).isCloseTo(scoreId(source, id), Offset.offset(1e-5f));
         }
