@@ -31,6 +31,7 @@
     <module>modules/simulation</module>
     <module>modules/dataset</module>
     <module>modules/loadgen</module>
+    <module>modules/kafka</module>
     <module>modules/cli</module>
     <module>modules/acceptance</module>
     <module>modules/microbenchmarks</module>
@@ -40,6 +41,7 @@
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <grpc.version>1.85.1</grpc.version>
+    <kafka.version>4.4.0</kafka.version>
     <protobuf.version>4.36.2</protobuf.version>
     <runtime.flags>--add-modules=jdk.incubator.vector --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</runtime.flags>
     <errorprone.flags>-Xplugin:ErrorProne -XepExcludedPaths:.*/target/generated-.*</errorprone.flags>
@@ -120,6 +122,13 @@
         <groupId>org.hdrhistogram</groupId>
         <artifactId>HdrHistogram</artifactId>
         <version>2.2.2</version>
+      </dependency>
+      <dependency>
+        <groupId>com.github.luben</groupId>
+        <artifactId>zstd-jni</artifactId>
+        <version>1.6.0-1</version>
+        <!-- Only the native libraries of Linux and macOS: 1 MB in place of 6. -->
+        <classifier>cloud</classifier>
       </dependency>
       <dependency>
         <groupId>org.xerial.snappy</groupId>

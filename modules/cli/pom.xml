@@ -29,6 +29,11 @@
     </dependency>
     <dependency>
       <groupId>dev.tuvalu</groupId>
+      <artifactId>tuvalu-kafka</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.tuvalu</groupId>
       <artifactId>tuvalu-client</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -60,6 +60,8 @@ class ArchitectureTest {
                 .definedBy(listPackages("simulation"))
                 .layer("tools")
                 .definedBy(listPackages("dataset", "loadgen"))
+                .layer("kafka")
+                .definedBy(listPackages("kafka"))
                 .layer("cli")
                 .definedBy(listPackages("cli"))
                 .whereLayer("api")
@@ -80,6 +82,8 @@ class ArchitectureTest {
                 .mayOnlyAccessLayers("api", "core")
                 .whereLayer("simulation")
                 .mayNotBeAccessedByAnyLayer()
+                .whereLayer("kafka")
+                .mayOnlyAccessLayers("api", "client", "adapters")
                 .whereLayer("tools")
                 .mayOnlyAccessLayers("api", "client", "core", "computation")
                 .check(CLASSES);

@@ -175,10 +175,14 @@ public final class TestCluster implements AutoCloseable {
         if (!node.isRunning()) {
             throw new IllegalStateException("Cannot send SIG%s: %s is not running".formatted(signal, name));
         }
-        // The shell's builtin is used because minimal systems have no kill program.
-        CommandResult.runProcess(new ProcessBuilder("sh", "-c", "kill -%s %d".formatted(signal, node.pid())))
-                .assertSuccess();
+        sendSignal(node.pid(), signal);
         return node;
+    }
+
+    static void sendSignal(long pid, String signal) throws IOException {
+        // The shell's builtin is used because minimal systems have no kill program.
+        CommandResult.runProcess(new ProcessBuilder("sh", "-c", "kill -%s %d".formatted(signal, pid)))
+                .assertSuccess();
     }
 
     private static Object[] prependArguments(Object[] arguments, Object... prefix) {

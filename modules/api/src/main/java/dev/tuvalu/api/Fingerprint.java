@@ -30,6 +30,7 @@ import java.util.List;
  * tag 9  one per objective that has a label, by ascending name: int32 name length, name, uint8 values
  * tag 10 if a weight is not 1: float32 weights
  * tag 64 only in a row operation, which has no other section but tag 1: the serialized RowOperation
+ * tag 65 the name of the source, for a batch that has one; it has no other section
  * </pre>
  *
  * Fingerprints are stored, so that of an existing batch must never change. A new field of the request gets a new tag,
@@ -45,10 +46,15 @@ public record Fingerprint(long high, long low) {
     private static final byte LABELS_TAG = 9;
     private static final byte WEIGHTS_TAG = 10;
     private static final byte OPERATION_TAG = 64;
+    private static final byte SOURCE_TAG = 65;
 
     /** Hashes a batch whose actions are valid indexes into action_names. A string ID counts as its hash. */
     public static Fingerprint compute(SendEventsRequest request) {
         Hasher hasher = Hashing.sha256().newHasher();
+        if (request.hasSource()) {
+            hashSection(hasher, SOURCE_TAG, request.getSource().getName().getBytes(UTF_8));
+            return finishHash(hasher);
+        }
         hashSection(hasher, BATCH_ID_TAG, request.getBatchId().getBytes(UTF_8));
         List<Column> columns = sortColumns(request);
         columns.forEach(column -> hashSection(hasher, COLUMN_TAG, encodeColumn(column)));

@@ -27,7 +27,7 @@ import java.util.List;
  * </pre>
  *
  * {@code low} is the first 8 bytes of the result and {@code high} the last 8, both little-endian. A column without IDs
- * counts as absent, and a string ID as its hash.
+ * counts as absent, and a string ID as its hash. For a batch with a source, the only field is the string of its name.
  */
 public record RoutingHash(long high, long low) {
     private static final HashFunction HASH_FUNCTION = Hashing.murmur3_128();
@@ -35,11 +35,15 @@ public record RoutingHash(long high, long low) {
     /** Hashes a batch. Throws {@code INVALID_ARGUMENT} if an action is not an index into action_names. */
     public static RoutingHash compute(SendEventsRequest request) {
         Hasher hasher = HASH_FUNCTION.newHasher();
-        hashString(hasher, request.getBatchId());
-        List<Column> columns = Fingerprint.sortColumns(request);
-        hasher.putInt(columns.size());
-        columns.forEach(column -> hashColumn(hasher, column));
-        hashActions(hasher, request);
+        if (request.hasSource()) {
+            hashString(hasher, request.getSource().getName());
+        } else {
+            hashString(hasher, request.getBatchId());
+            List<Column> columns = Fingerprint.sortColumns(request);
+            hasher.putInt(columns.size());
+            columns.forEach(column -> hashColumn(hasher, column));
+            hashActions(hasher, request);
+        }
         ByteBuffer hash = ByteBuffer.wrap(hasher.hash().asBytes()).order(ByteOrder.LITTLE_ENDIAN);
         return new RoutingHash(hash.getLong(Long.BYTES), hash.getLong(0));
     }

@@ -25,6 +25,7 @@ import picocli.CommandLine.ScopeType;
             RecoverCommand.class,
             InitCommand.class,
             ReplayCommand.class,
+            ConsumeCommand.class,
             EvaluateCommand.class,
             VerifyCommand.class,
             ExportCommand.class,

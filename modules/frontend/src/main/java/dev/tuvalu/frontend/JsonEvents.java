@@ -13,7 +13,6 @@ import java.util.List;
 final class JsonEvents {
     private final Schema schema;
     private final RequestValidator validator;
-    private final JsonReader reader;
     private final List<String> fieldNames;
     private final Fields fields;
     private final Fields labelFields;
@@ -26,11 +25,10 @@ final class JsonEvents {
     private float weight;
 
     /** {@code fieldNames} is the result of {@link #listFieldNames}. */
-    JsonEvents(Schema schema, List<String> fieldNames, RequestValidator validator, JsonReader reader) {
+    JsonEvents(Schema schema, List<String> fieldNames, RequestValidator validator) {
         this.schema = schema;
         this.fieldNames = fieldNames;
         this.validator = validator;
-        this.reader = reader;
         columns = JsonColumn.createColumns(schema.features());
         fields = new Fields(
                 fieldNames,
@@ -49,11 +47,11 @@ final class JsonEvents {
         return JsonRequests.listFieldNames(schema.features(), otherNames);
     }
 
-    void readEvent() throws IOException {
+    void readEvent(JsonReader reader) throws IOException {
         action = EventOutcomes.NO_ACTION;
         hasLabel = false;
         weight = 1;
-        reader.readObject(fields, this::readField);
+        reader.readObject(fields, field -> readField(reader, field));
         OutcomeValidator.validateOutcome(outcomes.getEventCount(), !action.equals(EventOutcomes.NO_ACTION), hasLabel);
         try {
             outcomes.finishEvent(outcomes.addActionName(action), weight);
@@ -70,14 +68,14 @@ final class JsonEvents {
         return request;
     }
 
-    private void readField(int field) throws IOException {
+    private void readField(JsonReader reader, int field) throws IOException {
         if (field < columns.length) {
             columns[field].readValue(reader, outcomes.getEventCount());
             return;
         }
         switch (fieldNames.get(field)) {
-            case "action" -> readAction();
-            case "labels" -> reader.readObject(labelFields, this::readLabel);
+            case "action" -> readAction(reader);
+            case "labels" -> reader.readObject(labelFields, objective -> readLabel(reader, objective));
             case "weight" -> weight = reader.readWeight();
             // The objects of event files have a timestamp, but events train in order of arrival.
             default -> reader.skipScalar();
@@ -85,14 +83,14 @@ final class JsonEvents {
     }
 
     /** A name is validated when it is first seen, which bounds the list of names by the schema. */
-    private void readAction() throws IOException {
+    private void readAction(JsonReader reader) throws IOException {
         action = reader.readString();
         if (action.equals(EventOutcomes.NO_ACTION) || !outcomes.hasActionName(action)) {
             validator.validateAction(action, reader.getPath());
         }
     }
 
-    private void readLabel(int objective) throws IOException {
+    private void readLabel(JsonReader reader, int objective) throws IOException {
         outcomes.addLabel(schema.objectives().get(objective), reader.readLabel());
         hasLabel = true;
     }

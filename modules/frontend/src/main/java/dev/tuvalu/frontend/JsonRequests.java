@@ -46,12 +46,12 @@ final class JsonRequests {
     }
 
     SendEventsRequest readEvents(JsonReader reader) throws IOException {
-        var events = new JsonEvents(schema, eventFields, validator, reader);
+        var events = new JsonEvents(schema, eventFields, validator);
         var header = SendEventsRequest.newBuilder();
         reader.readObject(new Fields(BATCH_FIELDS, 2), field -> {
             switch (BATCH_FIELDS.get(field)) {
                 case "batch_id" -> header.setBatchId(reader.readString());
-                case "events" -> reader.readArray(limits.maxEvents(), _ -> events.readEvent());
+                case "events" -> reader.readArray(limits.maxEvents(), _ -> events.readEvent(reader));
                 default -> header.setPreviousToken(reader.readString());
             }
         });

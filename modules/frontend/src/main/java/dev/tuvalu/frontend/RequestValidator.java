@@ -14,6 +14,7 @@ import dev.tuvalu.api.v1.RowsRequest;
 import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.SnapshotPartRequest;
+import dev.tuvalu.api.v1.SourceRange;
 import dev.tuvalu.core.data.RequestLimits;
 import dev.tuvalu.core.data.Schema;
 import java.util.Set;
@@ -35,7 +36,11 @@ final class RequestValidator {
     }
 
     void validateEvents(SendEventsRequest request) {
-        validateBatchId(request.getBatchId());
+        if (request.hasSource()) {
+            validateSource(request.getSource());
+        } else {
+            validateBatchId(request.getBatchId());
+        }
         int eventCount = EventOutcomes.countEvents(request);
         validateCount("events", eventCount, limits.maxEvents());
         Column[] columns = columnValidator.sortColumns(request.getColumnsList());
@@ -111,10 +116,24 @@ final class RequestValidator {
     }
 
     static void validateBatchId(String batchId) {
-        if (batchId.isEmpty() || batchId.length() > Limits.MAX_BATCH_ID_LENGTH) {
+        validateLength("batch_id", batchId, Limits.MAX_BATCH_ID_LENGTH);
+    }
+
+    private static void validateSource(SourceRange source) {
+        validateLength("source.name", source.getName(), Limits.MAX_SOURCE_NAME_LENGTH);
+        validateRange("source.end_offset", source.getEndOffset(), Long.MAX_VALUE);
+        if (Long.compareUnsigned(source.getStartOffset(), source.getEndOffset()) >= 0) {
             throw createInvalidArgument(
-                    "batch_id",
-                    "has %d characters; expected 1 to %d".formatted(batchId.length(), Limits.MAX_BATCH_ID_LENGTH));
+                    "source.start_offset",
+                    "is %s; expected less than end_offset=%d"
+                            .formatted(Long.toUnsignedString(source.getStartOffset()), source.getEndOffset()));
+        }
+    }
+
+    private static void validateLength(String fieldName, String value, int maxLength) {
+        if (value.isEmpty() || value.length() > maxLength) {
+            throw createInvalidArgument(
+                    fieldName, "has %d characters; expected 1 to %d".formatted(value.length(), maxLength));
         }
     }
 

@@ -37,6 +37,8 @@ final class BatchEncoder {
                 .setRoutingHashLow(routingHash.low())
                 .setFingerprintHigh(fingerprint.high())
                 .setFingerprintLow(fingerprint.low())
+                .setSourceStartOffset(request.getSource().getStartOffset())
+                .setSourceEndOffset(request.getSource().getEndOffset())
                 .setIds(encodeIds(columns))
                 .setIdCounts(encodeIdCounts(schema, columns, EventOutcomes.countEvents(request)))
                 .setWeights(encodeWeights(request));

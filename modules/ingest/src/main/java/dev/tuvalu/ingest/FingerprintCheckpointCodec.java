@@ -15,10 +15,11 @@ final class FingerprintCheckpointCodec {
 
     private FingerprintCheckpointCodec() {}
 
-    static ByteString encodeHeader(FingerprintIndex fingerprints, Backlog backlog) {
+    static ByteString encodeHeader(CommittedState state) {
         var header = PartitionHeader.newBuilder().setFormatVersion(FORMAT_VERSION);
-        fingerprints.writeHeader(header);
-        backlog.writeHeader(header);
+        state.fingerprints().writeHeader(header);
+        state.sources().writeHeader(header);
+        state.backlog().writeHeader(header);
         return header.build().toByteString();
     }
 

@@ -76,7 +76,7 @@ final class FingerprintCheckpointer {
     }
 
     private void writeHeader(CheckpointWriter writer) {
-        ByteString header = FingerprintCheckpointCodec.encodeHeader(state.fingerprints(), state.backlog());
+        ByteString header = FingerprintCheckpointCodec.encodeHeader(state);
         writeSegmentsAfter(writer.append(header), writer, state.getEndOffset(), 0);
     }
 

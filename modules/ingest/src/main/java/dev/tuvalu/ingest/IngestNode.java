@@ -41,7 +41,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -86,7 +85,11 @@ public final class IngestNode implements IngestService {
         this.barriers = new BarrierRounds(context.controlLoop(), cluster, barrierRouter, partitions.size(), true);
         this.proofBarriers = new BarrierRounds(context.controlLoop(), cluster, barrierRouter, partitions.size(), false);
         this.sequencer = new OperationSequencer(
-                context.controlLoop(), barriers, partitions.size(), settings.requestTimeout(), this::routeBatch);
+                context.controlLoop(),
+                barriers,
+                partitions.size(),
+                settings.requestTimeout(),
+                batch -> routeBatch(batch).thenApply(AppendBatchResponse::getOffset));
         this.reachability = new Reachability(
                 context,
                 cluster,
@@ -180,8 +183,9 @@ public final class IngestNode implements IngestService {
         StoredBatch batch = BatchEncoder.encodeBatch(context.schema(), request);
         int index = selectPartition(batch);
         return routeBatch(batch)
-                .thenCompose(offset -> tokenMerger.mergeToken(index, offset, previousToken))
-                .thenApply(IngestNode::createResponse);
+                .thenCompose(appended -> tokenMerger
+                        .mergeToken(index, appended.getOffset(), previousToken)
+                        .thenApply(token -> createResponse(token, appended.getSourceOffset())));
     }
 
     @Override
@@ -212,12 +216,10 @@ public final class IngestNode implements IngestService {
                 .thenApply(IngestNode::createResponse);
     }
 
-    private CompletableFuture<Long> routeBatch(StoredBatch batch) {
+    private CompletableFuture<AppendBatchResponse> routeBatch(StoredBatch batch) {
         int index = selectPartition(batch);
         return admitBatch(
-                batch,
-                _ -> batchRouters.get(index).callLeader(index, leader -> sendBatch(leader, index, batch)),
-                offset -> offset);
+                batch, _ -> batchRouters.get(index).callLeader(index, leader -> sendBatch(leader, index, batch)));
     }
 
     /** Batches spread evenly, so the partitions of other leaders are assumed to resemble this node's. */
@@ -252,23 +254,19 @@ public final class IngestNode implements IngestService {
         barrierRouter.handlePlacementChange();
     }
 
-    private CompletableFuture<Long> sendBatch(String leader, int index, StoredBatch batch) {
+    private CompletableFuture<AppendBatchResponse> sendBatch(String leader, int index, StoredBatch batch) {
         return leader.equals(context.name())
                 ? partitions.get(index).appendBatch(batch)
-                : cluster.call(leader, LeaderMethods.APPEND_BATCH, batch, FORWARD_TIMEOUT)
-                        .thenApply(AppendBatchResponse::getOffset);
+                : cluster.call(leader, LeaderMethods.APPEND_BATCH, batch, FORWARD_TIMEOUT);
     }
 
     private CompletableFuture<AppendBatchResponse> appendForwardedBatch(StoredBatch batch) {
-        return admitBatch(
-                batch,
-                partition -> partition.appendBatch(batch),
-                offset -> AppendBatchResponse.newBuilder().setOffset(offset).build());
+        return admitBatch(batch, partition -> partition.appendBatch(batch));
     }
 
     /** Reserves the batch's memory before it enters a loop's queue, and runs {@code append} on its partition's loop. */
-    private <R> CompletableFuture<R> admitBatch(
-            StoredBatch batch, Function<Partition, CompletableFuture<Long>> append, LongFunction<R> createResponse) {
+    private CompletableFuture<AppendBatchResponse> admitBatch(
+            StoredBatch batch, Function<Partition, CompletableFuture<AppendBatchResponse>> append) {
         int index = selectPartition(batch);
         String diskSpaceError = diskAdmission.getError();
         if (!diskSpaceError.isEmpty()) {
@@ -282,7 +280,7 @@ public final class IngestNode implements IngestService {
         return callOnLoop(
                 partition.getLoop(),
                 () -> append.apply(partition).whenComplete((_, _) -> pendingBytes.release(batch)),
-                createResponse::apply);
+                Function.identity());
     }
 
     private CompletableFuture<ConfirmOffsetResponse> confirmOffset(ConfirmOffsetRequest request) {
@@ -313,6 +311,13 @@ public final class IngestNode implements IngestService {
     private int selectPartition(StoredBatch batch) {
         return new RoutingHash(batch.getRoutingHashHigh(), batch.getRoutingHashLow())
                 .selectPartition(partitions.size());
+    }
+
+    private static TokenResponse createResponse(Token token, long sourceOffset) {
+        TokenResponse response = createResponse(token);
+        return sourceOffset == 0
+                ? response
+                : response.toBuilder().setSourceOffset(sourceOffset).build();
     }
 
     private static TokenResponse createResponse(Token token) {

@@ -28,16 +28,16 @@ final class LeaderRouter {
     private static final int MAX_RETRY_BURST = 1000;
     private static final int MIN_RETRIES_PER_SECOND = 100;
 
-    private final class Call {
+    private final class Call<T> {
         final int partition;
-        final Function<String, CompletableFuture<Long>> operation;
+        final Function<String, CompletableFuture<T>> operation;
         final long deadlineNanos = loop.getNanos() + timeout.toNanos();
         final Backoff backoff = new Backoff(MIN_BACKOFF, MAX_BACKOFF, loop.getRandom());
-        final CompletableFuture<Long> result = new CompletableFuture<>();
+        final CompletableFuture<T> result = new CompletableFuture<>();
         long attemptedEpoch;
         int attemptCount;
 
-        Call(int partition, Function<String, CompletableFuture<Long>> operation) {
+        Call(int partition, Function<String, CompletableFuture<T>> operation) {
             this.partition = partition;
             this.operation = operation;
         }
@@ -46,7 +46,7 @@ final class LeaderRouter {
     private final EventLoop loop;
     private final Cluster cluster;
     private final Duration timeout;
-    private final Set<Call> calls = new LinkedHashSet<>();
+    private final Set<Call<?>> calls = new LinkedHashSet<>();
     private RetryBudget budget;
 
     LeaderRouter(EventLoop loop, Cluster cluster, Duration timeout) {
@@ -57,15 +57,15 @@ final class LeaderRouter {
     }
 
     /** Applies {@code operation} to the leader's name. Each future that it returns must complete in a bounded time. */
-    CompletableFuture<Long> callLeader(int partition, Function<String, CompletableFuture<Long>> operation) {
-        var call = new Call(partition, operation);
+    <T> CompletableFuture<T> callLeader(int partition, Function<String, CompletableFuture<T>> operation) {
+        var call = new Call<>(partition, operation);
         calls.add(call);
         startAttempt(call);
         return call.result;
     }
 
     void handlePlacementChange() {
-        for (Call call : calls) {
+        for (Call<?> call : calls) {
             if (cluster.getView().getPartition(call.partition).getEpoch() != call.attemptedEpoch) {
                 call.backoff.reset();
                 budget = createBudget();
@@ -74,15 +74,15 @@ final class LeaderRouter {
         }
     }
 
-    private void startAttempt(Call call) {
+    private <T> void startAttempt(Call<T> call) {
         PartitionAssignment assignment = cluster.getView().getPartition(call.partition);
         call.attemptedEpoch = assignment.getEpoch();
         int attempt = ++call.attemptCount;
         loop.onComplete(
                 call.operation.apply(assignment.getLeader()),
-                offset -> {
+                response -> {
                     calls.remove(call);
-                    if (call.result.complete(offset) && attempt > 1) {
+                    if (call.result.complete(response) && attempt > 1) {
                         budget.refundAttempt();
                     }
                 },
@@ -93,9 +93,11 @@ final class LeaderRouter {
                 });
     }
 
-    private void handleFailure(Call call, int attempt, Throwable error) {
-        // A refusal says that nothing was saved, which is unknown once an earlier attempt has failed.
-        if (attempt == 1 && error instanceof TuvaluException failure && failure.getCode() == ErrorCode.OVERLOADED) {
+    private void handleFailure(Call<?> call, int attempt, Throwable error) {
+        // OVERLOADED says that nothing was saved, which is unknown once an earlier attempt has failed.
+        if (error instanceof TuvaluException failure
+                && (failure.getCode() == ErrorCode.TOO_LARGE
+                        || (attempt == 1 && failure.getCode() == ErrorCode.OVERLOADED))) {
             failCall(call, failure);
         } else if (loop.getNanos() - call.deadlineNanos >= 0) {
             String message = "No response from the leader of partition=%d within timeoutMillis=%d: %s"
@@ -115,7 +117,7 @@ final class LeaderRouter {
         }
     }
 
-    private void failCall(Call call, TuvaluException error) {
+    private void failCall(Call<?> call, TuvaluException error) {
         calls.remove(call);
         call.result.completeExceptionally(error);
     }
@@ -124,7 +126,7 @@ final class LeaderRouter {
         return new RetryBudget(MAX_RETRY_BURST, MIN_RETRIES_PER_SECOND, loop::getNanos);
     }
 
-    private static boolean isLatestAttempt(Call call, int attempt) {
+    private static boolean isLatestAttempt(Call<?> call, int attempt) {
         return attempt == call.attemptCount && !call.result.isDone();
     }
 }

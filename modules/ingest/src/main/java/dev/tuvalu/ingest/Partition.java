@@ -11,6 +11,7 @@ import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.MessageStream;
 import dev.tuvalu.core.runtime.Scope;
 import dev.tuvalu.core.runtime.StreamListener;
+import dev.tuvalu.ingest.proto.AppendBatchResponse;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -105,7 +106,7 @@ final class Partition {
         }
     }
 
-    CompletableFuture<Long> appendBatch(StoredBatch batch) {
+    CompletableFuture<AppendBatchResponse> appendBatch(StoredBatch batch) {
         return callLeader(currentLeader -> currentLeader.appendBatch(batch));
     }
 
@@ -145,14 +146,14 @@ final class Partition {
     }
 
     /** Runs the operation now, or when the current recovery ends. */
-    private CompletableFuture<Long> callLeader(Function<PartitionLeader, CompletableFuture<Long>> operation) {
+    private <T> CompletableFuture<T> callLeader(Function<PartitionLeader, CompletableFuture<T>> operation) {
         if (leader != null) {
             return operation.apply(leader);
         }
         if (recovery == null) {
             return CompletableFuture.failedFuture(createNotLeaderError());
         }
-        var result = new CompletableFuture<Long>();
+        var result = new CompletableFuture<T>();
         loop.onComplete(
                 recovery,
                 _ -> loop.onComplete(callLeader(operation), result::complete, result::completeExceptionally),

@@ -3,6 +3,7 @@ package dev.tuvalu.ingest;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
+import dev.tuvalu.api.ErrorMessages;
 import dev.tuvalu.api.Fingerprint;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.proto.StoredBatch;
@@ -10,6 +11,7 @@ import dev.tuvalu.core.runtime.Scope;
 import dev.tuvalu.core.runtime.Timing;
 import dev.tuvalu.core.storage.EventEntryCodec;
 import dev.tuvalu.ingest.IngestMetrics.Refusal;
+import dev.tuvalu.ingest.proto.AppendBatchResponse;
 import dev.tuvalu.log.LogWriter;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -29,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>A batch is appended only if it is neither committed within the retry horizon nor waiting for its commit.
+ *   <li>A batch of a source is appended only if it starts at or above the end of every appended batch of that source.
  *   <li>A batch and its duplicates are acknowledged only after its commit.
  *   <li>A head is returned only after the commit of an append that began after the request.
  *   <li>Events are truncated only below both the trained offset and the checkpoint's offset.
@@ -38,7 +41,7 @@ final class PartitionLeader {
     /** Further batches share the next entry, so a busy node sends fewer packets per batch. */
     private static final int MAX_APPENDS_IN_FLIGHT = 2;
 
-    private record UncommittedBatch(CompletableFuture<Long> endOffset, long acceptedAtNanos) {}
+    private record UncommittedBatch(CompletableFuture<AppendBatchResponse> response, long acceptedAtNanos) {}
 
     private final PartitionContext context;
     /** Cancelled by the partition before it calls {@link #stop}. */
@@ -85,12 +88,21 @@ final class PartitionLeader {
     }
 
     /** Returns an exclusive offset that covers the batch, or its original, once that is committed. */
-    CompletableFuture<Long> appendBatch(StoredBatch batch) {
+    CompletableFuture<AppendBatchResponse> appendBatch(StoredBatch batch) {
         Fingerprint fingerprint = BatchEncoder.getFingerprint(batch);
         UncommittedBatch original = uncommittedBatches.get(fingerprint);
-        if (original != null || state.fingerprints().contains(batch)) {
+        if (original != null && SourceOffsets.hasSource(batch)) {
+            // The pending batch of this source may have another range, so its commit decides about this one.
+            return original.response().thenCompose(_ -> appendBatch(batch));
+        }
+        long sourceOffset = state.sources().getOffset(fingerprint);
+        if (original != null
+                || batch.getSourceStartOffset() < sourceOffset
+                || state.fingerprints().contains(batch)) {
             context.metrics().recordDuplicate();
-            return original != null ? original.endOffset() : CompletableFuture.completedFuture(state.getEndOffset());
+            return original != null
+                    ? original.response()
+                    : CompletableFuture.completedFuture(createResponse(state.getEndOffset(), sourceOffset));
         }
         TuvaluException refusal = checkBudgets(batch);
         if (refusal != null) {
@@ -98,12 +110,12 @@ final class PartitionLeader {
         }
         StoredBatch logged =
                 batch.toBuilder().clearRoutingHashHigh().clearRoutingHashLow().build();
-        var endOffset = new CompletableFuture<Long>();
-        uncommittedBatches.put(fingerprint, new UncommittedBatch(endOffset, scope.getNanos()));
+        var response = new CompletableFuture<AppendBatchResponse>();
+        uncommittedBatches.put(fingerprint, new UncommittedBatch(response, scope.getNanos()));
         uncommittedBytes += logged.getSerializedSize();
         queuedBatches.add(logged);
         scheduleFlush();
-        return endOffset;
+        return response;
     }
 
     /** Returns an offset above every entry that any leader acknowledged before this call. Unless {@code isUrgent}, it waits for an append that happens anyway. */
@@ -121,17 +133,31 @@ final class PartitionLeader {
     /** Fails every pending request with {@code cause}. The outcome of each pending batch is unknown. */
     void stop(TuvaluException cause) {
         writer.close();
-        uncommittedBatches.values().forEach(batch -> batch.endOffset().completeExceptionally(cause));
+        uncommittedBatches.values().forEach(batch -> batch.response().completeExceptionally(cause));
         if (requestedHead != null) {
             requestedHead.completeExceptionally(cause);
         }
+    }
+
+    private static AppendBatchResponse createResponse(long endOffset, long sourceOffset) {
+        return AppendBatchResponse.newBuilder()
+                .setOffset(endOffset)
+                .setSourceOffset(sourceOffset)
+                .build();
     }
 
     private @Nullable TuvaluException checkBudgets(StoredBatch batch) {
         IngestSettings settings = context.settings();
         long fingerprintCount = state.fingerprints().getSize() + uncommittedBatches.size();
         long maxFingerprints = settings.getMaxFingerprints(batch.getLabels().size());
-        if (fingerprintCount >= maxFingerprints) {
+        if (SourceOffsets.hasSource(batch)) {
+            if (!state.sources().tryRegisterSource(BatchEncoder.getFingerprint(batch))) {
+                return ErrorMessages.createTooLarge(
+                        "source.name",
+                        "is new, and partition %d has reached its limit of %d sources"
+                                .formatted(context.partition(), SourceOffsets.MAX_SOURCE_COUNT));
+            }
+        } else if (fingerprintCount >= maxFingerprints) {
             return context.metrics().recordRefusal(Refusal.FINGERPRINTS, context.partition(), maxFingerprints);
         }
         if (state.backlog().getSizeBytes() + uncommittedBytes >= settings.maxPartitionBacklogBytes()) {
@@ -223,7 +249,7 @@ final class PartitionLeader {
             UncommittedBatch committed =
                     Objects.requireNonNull(uncommittedBatches.remove(BatchEncoder.getFingerprint(batch)));
             uncommittedBytes -= batch.getSerializedSize();
-            committed.endOffset().complete(offset + 1);
+            committed.response().complete(createResponse(offset + 1, batch.getSourceEndOffset()));
             context.metrics().recordCommit(batch.getLabels().size(), nowNanos - committed.acceptedAtNanos());
         }
         checkpointer.startCheckpointIfDue();

@@ -2,12 +2,14 @@ package dev.tuvalu.core.data;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Lists;
 import com.typesafe.config.Config;
 import dev.tuvalu.api.IdColumns;
 import dev.tuvalu.api.v1.Column;
 import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.api.v1.Topology;
 import java.time.Duration;
+import java.util.List;
 
 /**
  * The shape of events and of the model. A feature's ID is its index in {@code features}, which never changes within a
@@ -62,6 +64,27 @@ public record Schema(
     /** Throws {@link IllegalArgumentException} with the name of the key whose value is invalid. */
     public static Schema fromConfig(Config config) {
         return SchemaParser.parseSchema(config);
+    }
+
+    /** The inverse of {@link #buildTopology}, except that every TTL is zero, because a topology has none. */
+    public static Schema fromTopology(Topology topology) {
+        List<String> names = Lists.transform(topology.getFeaturesList(), Topology.Feature::getName);
+        return new Schema(
+                topology.getFeaturesList().stream()
+                        .map(feature -> new Feature(
+                                feature.getName(),
+                                feature.getRequestSide() ? Side.REQUEST : Side.CANDIDATE,
+                                Duration.ZERO,
+                                names.indexOf(feature.getTable().isEmpty() ? feature.getName() : feature.getTable()),
+                                feature.getStringIds() ? IdType.STRING : IdType.INTEGER,
+                                feature.getOptional(),
+                                feature.getMaxIds()))
+                        .collect(ImmutableList.toImmutableList()),
+                ImmutableList.copyOf(topology.getObjectivesList()),
+                ImmutableSortedMap.copyOf(topology.getActionLabelsMap()),
+                topology.getDimension(),
+                topology.getShardCount(),
+                topology.getPartitionLeadersCount());
     }
 
     public int getFeatureCount() {

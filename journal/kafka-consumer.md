@@ -1,0 +1,52 @@
+# Exactly once from Kafka
+
+## Problem
+
+Kafka delivers at least once: after a kill or a rebalance, the next consumer starts at the last committed offset. Ingest's
+fingerprints do not cover that. They match only a batch with the same boundaries, and they expire after
+`ingest.retry_horizon`, while a consumer may stay down, or paused, for any time.
+
+## Options
+
+Only the last was built; the others fail on paper.
+
+| Option | Fault |
+|---|---|
+| Batch IDs from offsets, with boundaries at multiples of N | A quiet partition waits for N records, or its partial batch differs after a restart. The horizon still applies. |
+| Commit each batch's boundaries to Kafka before sending it | One more round trip per batch. After the horizon, nobody knows whether the last batch was saved, so it is lost or doubled. A paused consumer that wakes after the horizon doubles it too. |
+| The same, with fingerprints that stay until the consumer releases them | Correct only while Kafka keeps the group's offsets, which expire after 7 days. A stale consumer can resend a released batch. |
+| Kafka transactions | They cover only writes to Kafka. |
+| **The cluster stores each source's offset with the events** | Needs a field in the API, the event log and the checkpoint, and ties a Kafka partition to one worker. |
+
+## Design
+
+A batch names a source and a range of offsets. The source's name selects the partition, whose leader logs the batch only if it
+starts at or above the source's offset. Every response carries the committed offset. So no epoch or fencing is needed: any number
+of consumers may send any ranges of the same records. Such batches use no fingerprint memory.
+
+- **No call reads the offset.** A consumer starts at Kafka's committed offset, and its first response corrects it. The cost is
+  that the invalid records of that first batch are copied to the dead-letter topic again.
+- **Gaps are accepted.** Transaction markers, compaction, retention, batches with only invalid records and an operator who skips
+  bad events all make gaps. Requiring equality would need empty batches and a call to set the offset. In return a consumer may
+  have only one batch per partition in flight, so it decodes the next one meanwhile, and batches hold up to 10,000 events.
+- **Offsets never expire,** since any expiry would be another horizon. Their number is limited instead. Nothing removes the
+  offsets of an abandoned group yet.
+- **The name contains the topic's ID.** With the topic's name, a recreated topic would be skipped up to the old offset.
+- **Dead letters go to a topic, before their batch.** A local file would be lost with its container, and after the batch a kill would lose
+  them. They are therefore written at least once, not exactly once.
+- **`auto.offset.reset` is `none`.** With `earliest`, Kafka's client skips deleted records with an informational message, and after a
+  truncation it rereads offsets that the cluster then discards as duplicates.
+
+## Failures
+
+- The test's idempotent producer wrote to a topic that it had just created. The broker then refused sequence number 0 for two
+  minutes, after accepting later ones, and those records were lost. The dead-letter producer also writes to a new topic, so it
+  runs without idempotence.
+- `LeaderRouter` retried every error but `OVERLOADED`, so the limit on sources would have appeared as a timeout.
+
+## Throughput
+
+The first series ran at a machine load of 70 to over 400: 259,000 and 221,000 events/s with one partition, and 261,000, 302,000 and
+316,000 with sixteen. The third run with one partition coincided with the highest load and did not finish in 5 minutes. Its logs
+were not kept, so its cause is unproved. The second series, which is in the manual, ran at a lower load, and every run finished.
+No run had an idle machine.

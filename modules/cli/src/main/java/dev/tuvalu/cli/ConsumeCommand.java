@@ -1,0 +1,119 @@
+package dev.tuvalu.cli;
+
+import com.google.common.collect.Maps;
+import com.google.common.util.concurrent.RateLimiter;
+import dev.tuvalu.cli.local.ClusterEndpoint;
+import dev.tuvalu.client.TuvaluClient;
+import dev.tuvalu.kafka.ConsumerSettings;
+import dev.tuvalu.kafka.RecordCounts;
+import dev.tuvalu.kafka.TopicConsumer;
+import java.io.IOException;
+import java.io.Reader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.Properties;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "consume", description = "Trains on a Kafka topic of JSON events, exactly once, until it is stopped.")
+final class ConsumeCommand extends Subcommand {
+    private static final int STOP_TIMEOUT_SECONDS = 20;
+    private static final double REPORTS_PER_SECOND = 0.1;
+
+    @Mixin
+    private final ClusterOptions cluster = new ClusterOptions();
+
+    @Option(
+            names = "--bootstrap-servers",
+            required = true,
+            paramLabel = "HOST:PORT,...",
+            description = "Kafka brokers.")
+    private String bootstrapServers = "";
+
+    @Option(names = "--topic", required = true, paramLabel = "TOPIC", description = "Each record's value is one event.")
+    private String topic = "";
+
+    @Option(
+            names = "--group",
+            required = true,
+            paramLabel = "GROUP",
+            description = "The consumer group. Its consumers divide the partitions, and train each record once.")
+    private String group = "";
+
+    @Option(
+            names = "--dead-letter-topic",
+            paramLabel = "TOPIC",
+            description = "Receives the invalid records, and is created if it is absent. Default: TOPIC.invalid.")
+    private @Nullable String deadLetterTopic;
+
+    @Option(
+            names = "--kafka-config",
+            paramLabel = "FILE",
+            description = "Properties of the Kafka clients, such as those for TLS and SASL.")
+    private @Nullable Path kafkaConfigFile;
+
+    private final RateLimiter reports = RateLimiter.create(REPORTS_PER_SECOND);
+    private final CompletableFuture<Integer> exitStatus = new CompletableFuture<>();
+    private RecordCounts reportedCounts = new RecordCounts(0, 0);
+    private volatile boolean stopRequested;
+
+    @Override
+    public Integer call() throws IOException {
+        ConsumerSettings settings = createSettings();
+        ClusterEndpoint endpoint = cluster.resolveEndpoint();
+        try (var client = TuvaluClient.connect(endpoint.seedUrls(), endpoint.createCommandSettings())) {
+            Runtime.getRuntime().addShutdownHook(new Thread(this::stopConsumer, "shutdown"));
+            printCounts(TopicConsumer.consumeTopic(settings, client, () -> stopRequested, this::reportProgress));
+            exitStatus.complete(ExitCode.OK);
+        } finally {
+            exitStatus.complete(ExitCode.SOFTWARE);
+        }
+        return ExitCode.OK;
+    }
+
+    private ConsumerSettings createSettings() throws IOException {
+        var properties = new Properties();
+        if (kafkaConfigFile != null) {
+            try (Reader reader = Files.newBufferedReader(kafkaConfigFile)) {
+                properties.load(reader);
+            }
+        }
+        return new ConsumerSettings(
+                bootstrapServers, topic, group, getDeadLetterTopic(), Maps.fromProperties(properties));
+    }
+
+    private String getDeadLetterTopic() {
+        return Objects.requireNonNullElse(deadLetterTopic, topic + ".invalid");
+    }
+
+    /** A timeout loses nothing: the next consumer reads the unsaved records again. */
+    private void stopConsumer() {
+        if (!exitStatus.isDone()) {
+            stopRequested = true;
+            Runtime.getRuntime()
+                    .halt(exitStatus
+                            .completeOnTimeout(ExitCode.SOFTWARE, STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                            .join());
+        }
+    }
+
+    private void reportProgress(RecordCounts counts) {
+        if (!counts.equals(reportedCounts) && reports.tryAcquire()) {
+            printCounts(counts);
+        }
+    }
+
+    private void printCounts(RecordCounts counts) {
+        reportedCounts = counts;
+        getOutput()
+                .printf(
+                        "%d events are saved, and %d invalid records are in %s.%n",
+                        counts.eventCount(), counts.invalidCount(), getDeadLetterTopic());
+    }
+}

@@ -1,0 +1,157 @@
+package dev.tuvalu.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.Fingerprint;
+import dev.tuvalu.api.RoutingHash;
+import dev.tuvalu.api.v1.SendEventsRequest;
+import dev.tuvalu.api.v1.SourceRange;
+import dev.tuvalu.api.v1.TokenResponse;
+import dev.tuvalu.core.runtime.LoopFutures;
+import dev.tuvalu.core.storage.EventEntryCodec;
+import dev.tuvalu.ingest.IngestCluster.Node;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+final class SourceOffsetsTest {
+    private IngestCluster cluster;
+    private EventConsumer consumer;
+    private int batchCount;
+
+    static IntStream listSeeds() {
+        return IntStream.range(0, 20);
+    }
+
+    @Test
+    void savesOnlyBatchesThatStartAtOrAboveTheOffset() {
+        startCluster(1);
+        Node node = cluster.nodes.getLast();
+
+        assertThat(sendRange(node, "a", 5, 10)).isEqualTo(10);
+        assertThat(sendRange(node, "a", 5, 10)).isEqualTo(10);
+        assertThat(sendRange(node, "a", 0, 5)).isEqualTo(10);
+        assertThat(sendRange(node, "a", 9, 20)).isEqualTo(10);
+        assertThat(sendRange(node, "a", 10, 11)).isEqualTo(11);
+        assertThat(sendRange(node, "a", 15, 16)).isEqualTo(16);
+        assertThat(sendRange(node, "b", 0, 1)).isEqualTo(1);
+
+        assertThat(cluster.nodes.getFirst().getCount("tuvalu.ingest.events")).isEqualTo(4);
+    }
+
+    @Test
+    void remembersOffsetBeyondRetryHorizonTruncationAndFailover() {
+        startCluster(1);
+        sendRange(cluster.nodes.getFirst(), "a", 0, 10);
+        cluster.runForMillis(30_000);
+        Node successor = cluster.nodes.getLast();
+        cluster.failOver(successor);
+
+        assertThat(sendRange(successor, "a", 0, 7)).isEqualTo(10);
+        assertThat(successor.getCount("tuvalu.ingest.events")).isZero();
+    }
+
+    @Test
+    void reportsOffsetOnlyAfterItsCommit() {
+        startCluster(1);
+        Node leader = cluster.nodes.getFirst();
+        leader.gate.closePaths("/logs/");
+        var original = leader.ingest.sendEvents(createBatch("a", 0, 10));
+        var overlapping = leader.ingest.sendEvents(createBatch("a", 0, 20));
+        cluster.runForMillis(500);
+        assertThat(overlapping).isNotDone();
+
+        leader.gate.openPaths("/logs/");
+
+        assertThat(cluster.awaitValue(overlapping)).isEqualTo(cluster.awaitValue(original));
+    }
+
+    @Test
+    void refusesOnlyNewSourcesAtTheLimit() {
+        startCluster(1);
+        Node leader = cluster.nodes.getFirst();
+        var accepted = LoopFutures.collectValues(IntStream.range(0, SourceOffsets.MAX_SOURCE_COUNT)
+                .mapToObj(index -> leader.ingest.sendEvents(createBatch("source-" + index, 0, 1)))
+                .toList());
+
+        assertThat(cluster.awaitFailure(leader.ingest.sendEvents(createBatch("new", 0, 1)))
+                        .getCode())
+                .isEqualTo(ErrorCode.TOO_LARGE);
+        assertThat(cluster.awaitValue(accepted)).allMatch(response -> response.getSourceOffset() == 1);
+
+        cluster.runForMillis(5000);
+        cluster.failOver(cluster.nodes.getLast());
+        assertThat(sendRange(cluster.nodes.getLast(), "source-7", 0, 2)).isEqualTo(1);
+        assertThat(sendRange(cluster.nodes.getLast(), "source-7", 1, 2)).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void concurrentSendersLogEachOffsetOnceAcrossFailover(int seed) {
+        startCluster(seed);
+        var random = new Random(seed);
+        long[] senderOffsets = new long[3];
+        int failoverRound = random.nextInt(200);
+        for (int round = 0; round < 200; round++) {
+            int sender = random.nextInt(senderOffsets.length);
+            SendEventsRequest batch =
+                    createBatch("a", senderOffsets[sender], senderOffsets[sender] + random.nextInt(1, 10));
+            CompletableFuture<TokenResponse> call =
+                    cluster.nodes.getLast().ingest.sendEvents(batch);
+            var _ = call.thenAccept(response -> senderOffsets[sender] = response.getSourceOffset());
+            cluster.runForMillis(random.nextInt(8));
+            if (round == failoverRound) {
+                cluster.failOver(cluster.nodes.getLast());
+            }
+        }
+        cluster.runForMillis(5000);
+
+        long endOffset = sendRange(cluster.nodes.getLast(), "a", 0, 1);
+        List<Long> loggedOffsets = consumer.getEntries().stream()
+                .flatMap(entry -> EventEntryCodec.decodeEntry(entry).stream())
+                .flatMap(batch -> LongStream.range(batch.getSourceStartOffset(), batch.getSourceEndOffset())
+                        .boxed())
+                .toList();
+        assertThat(loggedOffsets)
+                .hasSizeGreaterThan(50)
+                .isEqualTo(LongStream.range(0, endOffset).boxed().toList());
+    }
+
+    /** Stored offsets are found by these hashes. */
+    @Test
+    void hashesOfSourceAreStable() {
+        SendEventsRequest batch = createBatch("a", 3, 4);
+
+        assertThat(Fingerprint.compute(batch)).isEqualTo(new Fingerprint(-572062171574819258L, -9049356434960176321L));
+        assertThat(RoutingHash.compute(batch).high()).isEqualTo(-1586309919681319596L);
+    }
+
+    private void startCluster(int seed) {
+        cluster = new IngestCluster(
+                seed,
+                2,
+                "cluster.partitions = 1, ingest { checkpoint_interval = 1s, retry_horizon = 3s }, log.ledger_max_age = 1s");
+        consumer = EventConsumer.startTraining(cluster);
+    }
+
+    private long sendRange(Node node, String source, long startOffset, long endOffset) {
+        return cluster.awaitValue(node.ingest.sendEvents(createBatch(source, startOffset, endOffset)))
+                .getSourceOffset();
+    }
+
+    /** Each batch has one event of its own. */
+    private SendEventsRequest createBatch(String source, long startOffset, long endOffset) {
+        return TestBatches.createBatch(batchCount++, 1).toBuilder()
+                .setSource(SourceRange.newBuilder()
+                        .setName(source)
+                        .setStartOffset(startOffset)
+                        .setEndOffset(endOffset))
+                .build();
+    }
+}

@@ -1,0 +1,82 @@
+package dev.tuvalu.kafka;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.ImmutableMap;
+import java.util.HashMap;
+import java.util.Map;
+import org.apache.kafka.clients.CommonClientConfigs;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.producer.ProducerConfig;
+
+/**
+ * What to consume, and the configurations of the Kafka clients.
+ *
+ * @param properties the user's Kafka properties, which apply to every client
+ */
+public record ConsumerSettings(
+        String bootstrapServers,
+        String topic,
+        String group,
+        String deadLetterTopic,
+        ImmutableMap<String, String> properties) {
+    /** The length limit of a topic's name, which keeps a source's name within the limit of the API. */
+    private static final int MAX_GROUP_LENGTH = 249;
+
+    /** With another value, a record could be skipped without a report. */
+    private static final ImmutableMap<String, String> REQUIRED_PROPERTIES = ImmutableMap.of(
+            ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, "false",
+            ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none",
+            ProducerConfig.ACKS_CONFIG, "all");
+
+    public ConsumerSettings {
+        checkArgument(
+                !group.isBlank() && group.length() <= MAX_GROUP_LENGTH,
+                "The group is \"%s\"; expected 1 to %s characters",
+                group,
+                MAX_GROUP_LENGTH);
+        checkArgument(
+                !deadLetterTopic.equals(topic),
+                "The dead-letter topic is \"%s\"; expected another topic than the consumed one",
+                deadLetterTopic);
+        REQUIRED_PROPERTIES.forEach((key, value) -> checkArgument(
+                value.equals(properties.getOrDefault(key, value)),
+                "The Kafka property %s is \"%s\"; expected it to be absent or \"%s\"",
+                key,
+                properties.get(key),
+                value));
+    }
+
+    Map<String, Object> createClientConfig() {
+        var config = new HashMap<String, Object>(properties);
+        config.putAll(REQUIRED_PROPERTIES);
+        config.put(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, bootstrapServers);
+        return config;
+    }
+
+    Map<String, Object> createProducerConfig() {
+        Map<String, Object> config = createClientConfig();
+        // Dead letters may repeat anyway. With idempotence, a write that a new topic has refused once can fail forever.
+        config.putIfAbsent(ProducerConfig.ENABLE_IDEMPOTENCE_CONFIG, "false");
+        return config;
+    }
+
+    Map<String, Object> createConsumerConfig() {
+        Map<String, Object> config = createClientConfig();
+        config.put(ConsumerConfig.GROUP_ID_CONFIG, group);
+        config.putIfAbsent(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
+        config.putIfAbsent(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, "false");
+        config.putIfAbsent(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, "10000");
+        if (config.putIfAbsent(ConsumerConfig.GROUP_PROTOCOL_CONFIG, "classic") == null) {
+            // The partitions of a killed consumer wait this long. A false timeout costs only a rebalance.
+            config.putIfAbsent(ConsumerConfig.SESSION_TIMEOUT_MS_CONFIG, "10000");
+        }
+        return config;
+    }
+
+    /** Omits the properties, which may contain credentials. */
+    @Override
+    public String toString() {
+        return "ConsumerSettings[topic=%s, group=%s]".formatted(topic, group);
+    }
+}

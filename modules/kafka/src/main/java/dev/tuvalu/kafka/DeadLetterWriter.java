@@ -1,0 +1,82 @@
+package dev.tuvalu.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.jspecify.annotations.Nullable;
+
+/** Copies invalid records to the dead-letter topic, with headers that name their origin and their error. Thread-safe. */
+final class DeadLetterWriter {
+    record InvalidRecord(ConsumerRecord<byte[], byte[]> original, String error) {
+        String describeError() {
+            return "partition %d, offset %d: %s".formatted(original.partition(), original.offset(), error);
+        }
+    }
+
+    private final Producer<byte[], byte[]> producer;
+    private final ConsumerSettings settings;
+
+    DeadLetterWriter(Producer<byte[], byte[]> producer, ConsumerSettings settings) {
+        this.producer = producer;
+        this.settings = settings;
+    }
+
+    /** Returns when the brokers have acknowledged every record. One that is too large is written without its content. */
+    void writeRecords(List<InvalidRecord> records) {
+        List<Future<RecordMetadata>> writes =
+                records.stream().map(this::sendCopy).toList();
+        for (int index = 0; index < records.size(); index++) {
+            InvalidRecord invalid = records.get(index);
+            Throwable failure = awaitFailure(writes.get(index));
+            if (failure instanceof RecordTooLargeException) {
+                failure = awaitFailure(sendRecord(new ProducerRecord<>(settings.deadLetterTopic(), null), invalid));
+            }
+            if (failure != null) {
+                throw new KafkaException(
+                        "Cannot write an invalid record (%s) to the topic \"%s\""
+                                .formatted(invalid.describeError(), settings.deadLetterTopic()),
+                        failure);
+            }
+        }
+    }
+
+    private Future<RecordMetadata> sendCopy(InvalidRecord invalid) {
+        ConsumerRecord<byte[], byte[]> original = invalid.original();
+        var copy = new ProducerRecord<>(settings.deadLetterTopic(), original.key(), original.value());
+        original.headers().forEach(copy.headers()::add);
+        return sendRecord(copy, invalid);
+    }
+
+    private Future<RecordMetadata> sendRecord(ProducerRecord<byte[], byte[]> deadLetter, InvalidRecord invalid) {
+        deadLetter
+                .headers()
+                .add("tuvalu.topic", encodeText(invalid.original().topic()))
+                .add("tuvalu.partition", encodeText(invalid.original().partition()))
+                .add("tuvalu.offset", encodeText(invalid.original().offset()))
+                .add("tuvalu.group", encodeText(settings.group()))
+                .add("tuvalu.error", encodeText(invalid.error()));
+        return producer.send(deadLetter);
+    }
+
+    private static byte[] encodeText(Object value) {
+        return value.toString().getBytes(UTF_8);
+    }
+
+    private static @Nullable Throwable awaitFailure(Future<RecordMetadata> write) {
+        try {
+            Uninterruptibles.getUninterruptibly(write);
+            return null;
+        } catch (ExecutionException error) {
+            return error.getCause();
+        }
+    }
+}

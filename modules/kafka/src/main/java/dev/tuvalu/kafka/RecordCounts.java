@@ -1,0 +1,9 @@
+package dev.tuvalu.kafka;
+
+/**
+ * The work of one process. A record that two processes have read may count in both.
+ *
+ * @param eventCount the events that the cluster has acknowledged
+ * @param invalidCount the records that were written to the dead-letter topic
+ */
+public record RecordCounts(long eventCount, long invalidCount) {}
