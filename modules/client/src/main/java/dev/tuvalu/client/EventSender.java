@@ -8,9 +8,11 @@ import dev.tuvalu.api.IdColumns;
 import dev.tuvalu.api.Limits;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.api.v1.Column;
+import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.Topology;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
@@ -70,7 +72,8 @@ public final class EventSender implements AutoCloseable {
     }
 
     /**
-     * Adds an event to the open batch. The result is a token that covers the event, once the batch is saved.
+     * Adds an event to the open batch. The result is a token that covers the event, once the batch is saved, or a
+     * {@link FailedBatchException}.
      *
      * @throws IllegalArgumentException for an invalid event, which would otherwise fail the other callers' events too
      */
@@ -182,15 +185,18 @@ public final class EventSender implements AutoCloseable {
     }
 
     private void sendBatch(Batch batch) {
-        var unused = client.sendEvents(batch.events().build(UUID.randomUUID().toString()))
+        SendEventsRequest request = batch.events().build(UUID.randomUUID().toString());
+        var unused = client.sendEvents(request)
                 .thenApply(response -> Token.parse(response.getToken(), "token"))
                 .whenComplete((token, error) -> {
                     if (error == null) {
                         batch.token().complete(token);
                         batch.reported().complete(token);
                     } else {
-                        batch.token().completeExceptionally(error);
-                        batch.reported().completeExceptionally(error);
+                        // thenApply wraps each error in a CompletionException.
+                        var failure = new FailedBatchException(request, Objects.requireNonNull(error.getCause()));
+                        batch.token().completeExceptionally(failure);
+                        batch.reported().completeExceptionally(failure);
                     }
                     unacknowledged.remove(batch);
                 });

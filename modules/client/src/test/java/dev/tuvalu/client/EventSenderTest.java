@@ -110,4 +110,23 @@ class EventSenderTest {
                     .hasFieldOrPropertyWithValue("code", ErrorCode.INTERNAL);
         }
     }
+
+    @Test
+    void failureCarriesTheRequestThatTheClusterReceived() {
+        ingest.errorCode = ErrorCode.INTERNAL;
+        try (var sender = new EventSender(client, FEATURES, 2, LONG_LINGER)) {
+            var first = sender.sendEvent("view", 1, 10);
+            var second = sender.sendEvent("view", 2, 20);
+            assertThat(first).failsWithin(TIMEOUT);
+            assertThat(second).failsWithin(TIMEOUT);
+            assertThat(second.exceptionNow()).isSameAs(first.exceptionNow());
+            SendEventsRequest request = ((FailedBatchException) first.exceptionNow()).getRequest();
+
+            ingest.errorCode = null;
+
+            assertThat(client.sendEvents(request)).succeedsWithin(TIMEOUT);
+            assertThat(request.getColumns(0).getIdsList()).containsExactly(1L, 2L);
+            assertThat(ingest.batches).hasSizeGreaterThan(1).containsOnly(request);
+        }
+    }
 }
