@@ -26,7 +26,7 @@ public final class BackwardPass {
     private final float[] pairScales;
     private @Nullable DenseNetwork transposedNetwork;
 
-    /** Creates a pass that adds the dense network's gradient of every block to {@code denseGradient}. */
+    /** Creates a pass that adds the dense network's gradient to {@code denseGradient}. */
     public BackwardPass(ForwardPass forward, DenseGradient denseGradient) {
         this.denseGradient = denseGradient;
         block = forward.getBlock();
@@ -43,7 +43,7 @@ public final class BackwardPass {
     }
 
     /**
-     * Propagates the errors of a block. Embeddings that were set after the prediction are used with their new values: two
+     * Propagates the errors of a block to its inputs and the global biases. Embeddings that were set after the prediction are used with their new values: two
      * absent rows read as zeros, which would give neither a gradient, so the caller sets their initial values first.
      *
      * <p>For a block of one event nothing of {@code network} is kept, so the caller may change it afterwards.
@@ -58,11 +58,19 @@ public final class BackwardPass {
             losses[objective].computeDerivatives(objective, probabilities[objective], labels, first, count);
             computeJacobians(network, objective, count);
             inputGradients.addObjective(objective, inputJacobians);
+            scaleGradients.addGlobalBiasGradient(network, objective, losses[objective], count);
+        }
+
+        denseGradient.addEvents(count, weightSum);
+        return inputGradients;
+    }
+
+    /** Adds the gradient of the layers and scales for the block of the latest {@link #propagateErrors}. */
+    public void addDenseGradient(DenseNetwork network, int count) {
+        for (int objective = 0; objective < losses.length; objective++) {
             scaleGradients.addGradients(network, objective, losses[objective], count);
         }
         layerGradients.addGradients(losses, count);
-        denseGradient.addEvents(count, weightSum);
-        return inputGradients;
     }
 
     private void computeJacobians(DenseNetwork network, int objective, int count) {

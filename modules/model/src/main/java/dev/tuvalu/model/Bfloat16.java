@@ -17,6 +17,9 @@ import jdk.incubator.vector.VectorSpecies;
 final class Bfloat16 {
     static final VarHandle INT16_LE = MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.LITTLE_ENDIAN);
 
+    /** A row has four values after its embedding, and the JIT unrolls a loop of constant length completely. */
+    private static final int TAIL_GROUP = 4;
+
     private static final int ROUNDING_BIAS = 0x8000;
     private static final VectorSpecies<Byte> BYTES = SHORTS.withLanes(byte.class);
     private static final VectorSpecies<Integer> INTS = FLOATS.withLanes(int.class);
@@ -34,7 +37,12 @@ final class Bfloat16 {
                     .reinterpretAsBytes()
                     .intoArray(target, targetOffset + index * Short.BYTES);
         }
-        for (; index < length; index++) {
+        for (; index != (length & -TAIL_GROUP); index += TAIL_GROUP) {
+            for (int lane = 0; lane < TAIL_GROUP; lane++) {
+                writeValue(source[sourceOffset + index + lane], target, targetOffset + (index + lane) * Short.BYTES);
+            }
+        }
+        for (; index != length; index++) {
             writeValue(source[sourceOffset + index], target, targetOffset + index * Short.BYTES);
         }
     }
@@ -50,7 +58,12 @@ final class Bfloat16 {
                     .add(FloatVector.fromArray(FLOATS, target, targetOffset + index))
                     .intoArray(target, targetOffset + index);
         }
-        for (; index < length; index++) {
+        for (; index != (length & -TAIL_GROUP); index += TAIL_GROUP) {
+            for (int lane = 0; lane < TAIL_GROUP; lane++) {
+                target[targetOffset + index + lane] += readValue(source, sourceOffset + (index + lane) * Short.BYTES);
+            }
+        }
+        for (; index != length; index++) {
             target[targetOffset + index] += readValue(source, sourceOffset + index * Short.BYTES);
         }
     }

@@ -34,8 +34,10 @@ final class Damping {
     }
 
     /** Returns the damping for a gradient of an embedding that may be up to 10 steps old. */
-    static Damping createForDelayedGradients(int featureCount) {
-        return new Damping(DELAYED_PER_FEATURE * featureCount, DELAYED_HALF_LIMIT_EVENTS);
+    static Damping createForDelayedGradients(int featureCount, int objectiveCount) {
+        // With several objectives, the estimate of the curvature along the gradient is less reliable.
+        int margin = objectiveCount > 1 ? 2 : 1;
+        return new Damping(margin * DELAYED_PER_FEATURE * featureCount, DELAYED_HALF_LIMIT_EVENTS);
     }
 
     /** Returns the damping of a dense layer, which takes part in every step and need not change quickly. */

@@ -1,6 +1,7 @@
 package dev.tuvalu.model;
 
 import com.google.protobuf.ByteString;
+import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.Schema;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -104,6 +105,11 @@ public final class DenseNetwork {
                 .putInt(shape.hiddenUnitCount())
                 .putInt(shape.objectiveCount());
         return BinaryFormat.finishMessage(message, parameters);
+    }
+
+    /** Returns a pseudorandom number that changes with nearly every training step. */
+    public long computeSamplingHash() {
+        return KeyBatch.hashKey(0, Float.floatToRawIntBits(getGlobalBias(0)));
     }
 
     /** Returns the backing array, which the caller must not modify. */

@@ -23,6 +23,11 @@ public final class InputGradients {
     private final float[][] squaredGradients;
     private final float[] squaredNorms = new float[BLOCK_SIZE];
     private final float[] weights = new float[BLOCK_SIZE];
+
+    // For each ID of one feature in the block: its event, and 1 over the length of its list.
+    private int[] idEvents = new int[BLOCK_SIZE];
+    private float[] idShares = new float[BLOCK_SIZE];
+
     private int firstEvent;
     private int eventCount;
 
@@ -41,28 +46,58 @@ public final class InputGradients {
         int position = order.getPosition(feature);
         int column = position * shape.getPaddedDimension();
         int[] indexes = rowIndexes.getIndexes();
-        int index = rowIndexes.getStart(feature, firstEvent);
-        for (int event = 0; event < eventCount; event++) {
-            int end = rowIndexes.getStart(feature, firstEvent + event + 1);
-            float share = 1f / (end - index);
-            for (; index != end; index++) {
-                int row = indexes[index];
-                target.addEmbeddingGradient(
-                        row,
-                        share,
-                        weights[event],
-                        gradients.values(),
-                        gradients.getOffset(event, column),
-                        squaredGradients[position][event],
-                        curvatures[position][event]);
-                for (int objective = 0; objective != losses.length; objective++) {
-                    float scale = biasScales[objective][position];
-                    LossDerivatives loss = losses[objective];
-                    target.addBiasGradient(
-                            row, objective, share, scale * loss.errors[event], scale * scale * loss.curvatures[event]);
-                }
+        float[] positionSquares = squaredGradients[position];
+        float[] positionCurvatures = curvatures[position];
+        int start = rowIndexes.getStart(feature, firstEvent);
+        int idCount = listShares(feature, rowIndexes);
+        for (int index = 0; index < idCount; index++) {
+            int event = idEvents[index];
+            target.addEmbeddingGradient(
+                    indexes[start + index],
+                    idShares[index],
+                    weights[event],
+                    gradients.values(),
+                    gradients.getOffset(event, column),
+                    positionSquares[event],
+                    positionCurvatures[event]);
+        }
+        for (int objective = 0; objective < losses.length; objective++) {
+            float scale = biasScales[objective][position];
+            LossDerivatives loss = losses[objective];
+            for (int index = 0; index < idCount; index++) {
+                int event = idEvents[index];
+                target.addBiasGradient(
+                        indexes[start + index],
+                        objective,
+                        idShares[index],
+                        scale * loss.errors[event],
+                        scale * scale * loss.curvatures[event]);
             }
         }
+    }
+
+    /** Fills {@code idEvents} and {@code idShares} for one feature, and returns its number of IDs in the block. */
+    private int listShares(int feature, RowIndexes rowIndexes) {
+        int start = rowIndexes.getStart(feature, firstEvent);
+        int idCount = rowIndexes.getStart(feature, firstEvent + eventCount) - start;
+        if (idCount > idEvents.length) {
+            idEvents = new int[2 * idCount];
+            idShares = new float[2 * idCount];
+        }
+        if (rowIndexes.hasOneIdPerEvent(feature)) {
+            Arrays.fill(idShares, 0, idCount, 1);
+            for (int event = 0; event < idCount; event++) {
+                idEvents[event] = event;
+            }
+            return idCount;
+        }
+        for (int event = 0; event < eventCount; event++) {
+            int from = rowIndexes.getStart(feature, firstEvent + event) - start;
+            int to = rowIndexes.getStart(feature, firstEvent + event + 1) - start;
+            Arrays.fill(idEvents, from, to, event);
+            Arrays.fill(idShares, from, to, 1f / (to - from));
+        }
+        return idCount;
     }
 
     /** Returns the sum of the block's weights. */

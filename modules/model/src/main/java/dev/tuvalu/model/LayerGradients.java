@@ -54,7 +54,6 @@ final class LayerGradients {
         return jacobians[objective];
     }
 
-    /** Must precede the {@link DenseGradient#addEvents} of the block. */
     void addGradients(LossDerivatives[] losses, int count) {
         addHiddenGradient(losses, count);
         MatrixMath.computeDotProducts(activations, activations, squaredNorms, count, unitCount);
@@ -65,7 +64,7 @@ final class LayerGradients {
             MatrixMath.addWeightedSum(loss.errors, activations, outputGradients, count, unitCount);
             float curvature = VectorMath.computeDotProduct(loss.curvatures, 0, squaredNorms, 0, count);
             int group = shape.getOutputGroup(objective);
-            if (gradient.getEventCount() == 0) {
+            if (gradient.getTotalCurvature(group) == 0) {
                 MatrixMath.computeDotProducts(activations, outputGradients, products, count, unitCount);
                 setAlignment(group, loss.sumCurvatures(products, count), curvature, offset, unitCount);
             }
@@ -89,7 +88,7 @@ final class LayerGradients {
         MatrixMath.addWeightedSum(ones, unitValues, hiddenBiasGradients, count, unitCount);
         MatrixMath.addTransposedProduct(
                 inputs, unitValues, hiddenWeightGradients, shape.getInputCount(), count, unitCount);
-        if (gradient.getEventCount() == 0) {
+        if (gradient.getTotalCurvature(ModelShape.HIDDEN_GROUP) == 0) {
             measureHiddenAlignment(losses, curvature, count);
         }
         gradient.addCurvatures(ModelShape.HIDDEN_GROUP, curvature, alignments[ModelShape.HIDDEN_GROUP] * curvature);

@@ -40,7 +40,7 @@ public final class RowOptimizer {
         biasRates = new LearningRate[featureCount];
         embeddingRates = new LearningRate[featureCount];
         currentDamping = Damping.createForCurrentGradients(featureCount);
-        delayedDamping = Damping.createForDelayedGradients(featureCount);
+        delayedDamping = Damping.createForDelayedGradients(featureCount, objectiveCount);
         for (int feature = 0; feature < featureCount; feature++) {
             ModelSettings.FeatureSettings row = settings.features().get(feature);
             initialMagnitudes[feature] = (short) (row.initialNorm() / Math.sqrt(dimension) / RowBatch.WEIGHT_UNIT);

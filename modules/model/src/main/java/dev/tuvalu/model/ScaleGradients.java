@@ -41,10 +41,13 @@ final class ScaleGradients {
         dimensionDerivatives = Matrix.allocate(BLOCK_SIZE, shape.getPaddedDimension());
     }
 
-    void addGradients(DenseNetwork network, int objective, LossDerivatives loss, int count) {
+    void addGlobalBiasGradient(DenseNetwork network, int objective, LossDerivatives loss, int count) {
         gradient.getValues()[shape.getGlobalBiasOffset(objective)] +=
                 VectorMath.computeDotProduct(loss.errors, 0, ones, 0, count);
         gradient.addGlobalBiasCurvature(objective, loss.sumCurvatures(ones, count), network.getGlobalBias(objective));
+    }
+
+    void addGradients(DenseNetwork network, int objective, LossDerivatives loss, int count) {
         Arrays.fill(logitChanges, 0);
         separateCurvature = 0;
         for (int position = 0; position < shape.featureCount(); position++) {

@@ -23,7 +23,7 @@ final class ScalePriors {
 
     private static final float BIAS_SCALE_VARIANCE = 1;
     private static final float PAIR_SCALE_VARIANCE = 0.2f;
-    private static final float DIMENSION_SCALE_VARIANCE = 0.01f;
+    private static final float DIMENSION_SCALE_VARIANCE = 0.03f;
 
     record Prior(float initialValue, float variance, float minimum) {}
 
@@ -47,7 +47,8 @@ final class ScalePriors {
                 }
             }
             for (int column = 0; shape.hasDimensionScales() && column < shape.getPaddedDimension(); column++) {
-                // Objectives start on disjoint dimensions, and take up the others where their interactions agree.
+                // Objectives start on disjoint dimensions, and take up the others where their interactions
+                // agree.
                 int period = Math.min(shape.objectiveCount(), shape.dimension());
                 float initialValue = column % period == objective % period ? 1 : 0;
                 priors[index++] = new Prior(initialValue, DIMENSION_SCALE_VARIANCE, -MAX_SCALE);

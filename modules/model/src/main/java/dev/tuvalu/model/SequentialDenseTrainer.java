@@ -33,6 +33,7 @@ public final class SequentialDenseTrainer {
     public InputGradients learnEvent(float[][] probabilities, EventLabels labels, int index) {
         gradient.clear();
         InputGradients inputGradients = backward.propagateErrors(network, probabilities, labels, index, 1);
+        backward.addDenseGradient(network, 1);
         optimizer.updateInPlace(network, evidence, gradient);
         return inputGradients;
     }

@@ -75,6 +75,7 @@ class BackwardPassTest {
             }
             forward.predictEvents(network, count, probabilities, first);
             InputGradients gradients = backward.propagateErrors(network, probabilities, labels, first, count);
+            backward.addDenseGradient(network, count);
             for (int feature = 0; feature < model.schema().getFeatureCount(); feature++) {
                 gradients.addRowGradients(feature, rowIndexes, rowGradients);
             }

@@ -16,7 +16,9 @@ public record TableSettings(int segmentCount, long maxRows, long maxMemoryBytes,
     public static TableSettings fromConfig(Config config) {
         String encodingName = config.getString("table.update_encoding");
         UpdateEncoding encoding = switch (encodingName) {
-            case "int2" -> UpdateEncoding.INT2;
+            // INT2 keeps only a row's last bias precise. The others would share the scale of the embedding, and
+            // oscillate.
+            case "int2" -> config.getList("model.objectives").size() > 1 ? UpdateEncoding.INT4 : UpdateEncoding.INT2;
             case "int4" -> UpdateEncoding.INT4;
             case "int8" -> UpdateEncoding.INT8;
             case "absolute" -> UpdateEncoding.ABSOLUTE;

@@ -27,6 +27,14 @@ import java.util.stream.IntStream;
  * {@link #recordPredictions}. The encoded results are copies and stay valid when the batch is reused.
  */
 public final class TrainingBatch {
+    /**
+     * A large batch trains the dense layers and the scales on every second to eighth block only, and on about this many or more
+     * events. Their damping averages over dozens of steps, so more events would not make them learn faster.
+     */
+    private static final int MIN_DENSE_SAMPLE_EVENTS = 2 * InputBlock.BLOCK_SIZE;
+
+    private static final int MAX_DENSE_BLOCK_STRIDE = 8;
+
     private final int featureCount;
 
     /** Whether one event can name a row several times, or with a share below 1. */
@@ -110,6 +118,9 @@ public final class TrainingBatch {
         rowGradients.clear();
         rowGradients.growTo(keys.getSize());
         countEvents();
+        int denseStride = Math.clamp(labels.getSize() / MIN_DENSE_SAMPLE_EVENTS, 1, MAX_DENSE_BLOCK_STRIDE);
+        // A fixed phase would bias the sample if clients order their batches, such as by label.
+        int densePhase = Math.floorMod(network.computeSamplingHash(), denseStride);
         for (int first = 0; first < labels.getSize(); first += InputBlock.BLOCK_SIZE) {
             int count = Math.min(InputBlock.BLOCK_SIZE, labels.getSize() - first);
             for (int feature = 0; feature < featureCount; feature++) {
@@ -120,6 +131,9 @@ public final class TrainingBatch {
                 initializeAbsentRows(feature, first, count);
             }
             InputGradients inputGradients = backward.propagateErrors(network, probabilities, labels, first, count);
+            if (first / InputBlock.BLOCK_SIZE % denseStride == densePhase) {
+                backward.addDenseGradient(network, count);
+            }
             for (int feature = 0; feature < featureCount; feature++) {
                 inputGradients.addRowGradients(feature, rowIndexes, rowGradients);
             }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 import dev.tuvalu.core.data.EventBatch;
 import java.util.Arrays;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -37,11 +38,30 @@ class HotRowTest {
 
             trainer.trainSteps(stepCount / 2, events -> addEvents(events, hotFeatures, stepEvents, positiveRate));
 
-            Quality quality = trainer.takeQuality();
-            double rate = quality.positiveRate();
-            double entropy = -rate * Math.log(rate) - (1 - rate) * Math.log(1 - rate);
-            assertThat(quality.meanPrediction()).isCloseTo(rate, within(0.015));
-            assertThat(quality.logLoss() - entropy).isLessThan(0.03);
+            assertCalibrated(trainer.takeQuality());
+        }
+    }
+
+    @ParameterizedTest(name = "{0} events a step, weight {1}")
+    @CsvSource({"300, 1", "30, 1", "300, 1000000"})
+    void staysCalibratedWhenTheHotClipAlsoFillsEveryHistory(int stepEvents, float weight) {
+        Consumer<EventBatch> source = events -> {
+            for (int event = 0; event < stepEvents; event++) {
+                for (int index = 0; index < 24; index++) {
+                    events.addId(Math.min(index, 4), HOT_ID);
+                }
+                events.finishEvent((random.nextDouble() < 0.3 ? 1 : 0) | random.nextInt(4) << 1, 0, weight);
+            }
+        };
+        try (var trainer = new TestTrainer("""
+     model { features = [user, clip, author, category, history], objectives = [finish, like, share] }
+     features.history { side = request, table = clip, max_ids = 20 }
+     """, 10)) {
+            trainer.trainSteps(400, source);
+            trainer.takeQuality();
+            trainer.trainSteps(300, source);
+
+            assertCalibrated(trainer.takeQuality());
         }
     }
 
@@ -63,6 +83,13 @@ class HotRowTest {
 
             assertThat(trainer.scoreEvent(HOT_ID, HOT_ID, HOT_ID, HOT_ID)).isCloseTo(0.2f, within(0.05f));
         }
+    }
+
+    private static void assertCalibrated(Quality quality) {
+        double rate = quality.positiveRate();
+        double entropy = -rate * Math.log(rate) - (1 - rate) * Math.log(1 - rate);
+        assertThat(quality.meanPrediction()).isCloseTo(rate, within(0.015));
+        assertThat(quality.logLoss() - entropy).isLessThan(0.03);
     }
 
     private void addEvents(EventBatch events, String hotFeatures, int count, double positiveRate) {
