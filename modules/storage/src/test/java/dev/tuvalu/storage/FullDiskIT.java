@@ -12,10 +12,13 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.core.storage.LedgerStore;
 import dev.tuvalu.core.storage.LedgerStore.LedgerWriter;
+import dev.tuvalu.core.storage.MetadataStore;
+import dev.tuvalu.core.storage.Storage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,7 +31,8 @@ class FullDiskIT {
     void nodesResumeWithTheirEntriesOnceSpaceReturns(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
             throws Exception {
         Path disk = Files.createDirectory(directory.resolve("disk"));
-        assumeTrue(new ProcessBuilder("mount", "-t", "tmpfs", "-o", "size=400m", "tmpfs", disk.toString())
+        // RocksDB preallocates 142 MiB per storage node, and a restart needs 64 MiB beyond that.
+        assumeTrue(new ProcessBuilder("mount", "-t", "tmpfs", "-o", "size=700m", "tmpfs", disk.toString())
                         .start()
                         .waitFor()
                 == 0);
@@ -38,18 +42,26 @@ class FullDiskIT {
                 Files.createSymbolicLink(
                         dataDirectory, Files.createDirectory(disk.resolve(dataDirectory.getFileName())));
             }
-            LedgerStore ledgers = cluster.startAll().connect().ledgers();
+            Storage storage = cluster.startAll().connect();
+            LedgerStore ledgers = storage.ledgers();
             long ledgerId = createLedger(ledgers, 100).getLedgerId();
-            LedgerWriter failingWriter = createLedger(ledgers, 1);
 
             Path filler = disk.resolve("filler");
+            NodeProcess failingNode = cluster.getStorageNodes().getFirst();
+            // A write fails only if it precedes the disk check that makes the node read-only, so the fault is repeated.
             waitUntil(() -> {
-                // A node fails only if it has accepted an entry that needs new blocks before it turns read-only.
-                var _ = failingWriter.append(ONE_MIB);
+                Files.deleteIfExists(filler);
+                LedgerWriter writer = createLedger(ledgers, 1);
+                assertThat(cluster.readEnsemble(writer.getLedgerId())).contains(failingNode);
                 assertThatIOException().isThrownBy(() -> fillDisk(filler));
-                var _ = failingWriter.append(ONE_MIB);
-                assertThat(cluster.getStorageNodes())
-                        .anySatisfy(node -> assertThat(node.readLog()).contains("Restarting once"));
+                writer.append(ONE_MIB).handle((_, _) -> true).join();
+                assertThat(failingNode.readLog()).contains("Restarting once");
+            });
+            waitUntil(() -> {
+                assertThatIOException().isThrownBy(() -> fillDisk(filler));
+                var _ = storage.metadata()
+                        .compareAndSet(
+                                "/test/" + UUID.randomUUID(), MetadataStore.ABSENT_VERSION, ONE_MIB.substring(0, 8192));
                 assertThat(cluster.getCoordinators())
                         .anySatisfy(node -> assertThat(node.readLog()).contains("Restarting once"));
             });
