@@ -35,6 +35,11 @@ public final class StorageMonitor implements AutoCloseable {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
     private static final long DISK_FLAGS = Flags.FREE_DISK_SPACE_VALUE | Flags.TOTAL_DISK_CAPACITY_VALUE;
 
+    /** Writes of 1 GiB/s take at most an eighth of a node's spare space between two requests for its free space. */
+    private static final long SPARE_BYTES_PER_UPDATE = 2L << 30;
+
+    private static final long MAX_UPDATES_PER_DISK_REQUEST = 8;
+
     /** BookKeeper's default {@code diskUsageThreshold} leaves this fraction of an external bookie's disk. */
     private static final double EXTERNAL_MIN_FREE_FRACTION = 0.05;
 
@@ -52,6 +57,7 @@ public final class StorageMonitor implements AutoCloseable {
     private final Map<BookieId, BookieInfo> disks = new ConcurrentHashMap<>();
     private final Set<BookieId> pendingDiskRequests = ConcurrentHashMap.newKeySet();
     private final List<PeriodicTask> tasks;
+    private long updateCount;
     private volatile @Nullable Metadata metadata;
     private volatile @Nullable List<StorageStatus.Node> nodes;
     private volatile @Nullable MultiGauge freeSpaceGauges;
@@ -129,6 +135,7 @@ public final class StorageMonitor implements AutoCloseable {
         if (latest == null) {
             return;
         }
+        updateCount++;
         List<StorageStatus.Node> latestNodes = describeNodes(connection.resultNow(), latest.members());
         nodes = latestNodes;
         if (freeSpaceGauges != null) {
@@ -158,7 +165,6 @@ public final class StorageMonitor implements AutoCloseable {
             if (registered.contains(bookie)) {
                 node.setState(writable.contains(bookie) ? "writable" : "read_only")
                         .setSlow(bookKeeper.placement().getSuspectedBookies().contains(bookie));
-                requestDiskSpace(bookKeeper, bookie);
             }
             BookieInfo disk = disks.get(bookie);
             if (disk != null) {
@@ -172,6 +178,9 @@ public final class StorageMonitor implements AutoCloseable {
                         .setAddress(member.getAddress())
                         .setMinFreeBytes(member.getMinFreeBytes());
             }
+            if (registered.contains(bookie)) {
+                requestDiskSpace(bookKeeper, bookie, node.getFreeBytes() - node.getMinFreeBytes());
+            }
             described.add(node.build());
         }
         described.sort(Comparator.comparing(StorageStatus.Node::getName));
@@ -179,8 +188,9 @@ public final class StorageMonitor implements AutoCloseable {
     }
 
     /** The response serves the next poll, so that a slow bookie does not delay this one. */
-    private void requestDiskSpace(BookKeeperConnection bookKeeper, BookieId bookie) {
-        if (pendingDiskRequests.add(bookie)) {
+    private void requestDiskSpace(BookKeeperConnection bookKeeper, BookieId bookie, long spareBytes) {
+        long updatesPerRequest = Math.clamp(spareBytes / SPARE_BYTES_PER_UPDATE, 1, MAX_UPDATES_PER_DISK_REQUEST);
+        if (updateCount % updatesPerRequest == 0 && pendingDiskRequests.add(bookie)) {
             bookKeeper
                     .client()
                     .getClientCtx()

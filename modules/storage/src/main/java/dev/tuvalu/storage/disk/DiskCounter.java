@@ -19,6 +19,7 @@ public final class DiskCounter {
     private final Path directory;
     private final MetadataStore metadata;
     private DiskRecord record;
+    private boolean lastIncrementSucceeded;
 
     public DiskCounter(Path directory, DiskRecord record, MetadataStore metadata) {
         this.directory = directory;
@@ -37,12 +38,12 @@ public final class DiskCounter {
 
     /** Continues from ZooKeeper's value, so the caller must have classified the disk. */
     public synchronized void increment() throws Exception {
-        incrementFrom(readRecordedCounter(metadata, record.node()));
+        incrementFrom(readOwnCounter());
     }
 
     /** Increments only when the disk and ZooKeeper still agree, and returns whether they do. */
     public synchronized boolean verifyAndIncrement() throws Exception {
-        long recorded = readRecordedCounter(metadata, record.node());
+        long recorded = readOwnCounter();
         boolean agrees = record.counter() == recorded || record.counter() == recorded + 1;
         if (agrees) {
             incrementFrom(recorded);
@@ -59,9 +60,23 @@ public final class DiskCounter {
         writeRecord(record.counter(), true);
     }
 
+    /**
+     * A linearizable read costs a synced transaction on every coordinator. A plain read suffices if it confirms this
+     * process's own latest write, because the next write is conditional on that value.
+     */
+    private long readOwnCounter() throws Exception {
+        boolean expectsOwnWrite = lastIncrementSucceeded;
+        lastIncrementSucceeded = false;
+        return expectsOwnWrite
+                        && await(metadata.read(getMetadataPath(record.node()))).version() == record.counter()
+                ? record.counter()
+                : readRecordedCounter(metadata, record.node());
+    }
+
     private void incrementFrom(long recorded) throws Exception {
         writeRecord(recorded + 1, false);
         await(metadata.compareAndSet(getMetadataPath(record.node()), recorded, ByteString.EMPTY));
+        lastIncrementSucceeded = true;
     }
 
     private void writeRecord(long counter, boolean stopped) throws IOException {
