@@ -40,3 +40,6 @@ nodes and two of three coordinators exited. Two storage nodes crashed in RocksDB
 
 The same run then acknowledged again 15 s after the space returned. It also showed that a short write tears a journal record
 exactly as a power loss does, so the full disk depends on the journal's repair at the start.
+
+RocksDB preallocates two logs of 71 MiB per storage node. On a volume of 400 MiB, three nodes can therefore use so much that none
+finds the 64 MiB for which a restart waits, so `FullDiskIT` mounts 700 MiB.
