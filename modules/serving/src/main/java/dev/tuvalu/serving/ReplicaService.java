@@ -24,11 +24,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** Scores candidates on a replica. */
 public final class ReplicaService implements ScoringService {
-    /** One thread's reusable buffers. */
-    private final class Scratch {
-        final Scorer scorer = new Scorer(schema, modelSettings);
-        final ColumnDeduplicator deduplicator = new ColumnDeduplicator();
-    }
+    /** One thread's reusable buffers. A reference to the service would keep a stopped node in memory as long as the thread. */
+    private record Scratch(Scorer scorer, ColumnDeduplicator deduplicator) {}
 
     private final NodeContext context;
     private final Schema schema;
@@ -38,7 +35,7 @@ public final class ReplicaService implements ScoringService {
     private final Counter staleResponses;
 
     @SuppressWarnings("ThreadLocalUsage") // The buffers depend on this node's schema.
-    private final ThreadLocal<Scratch> scratches = ThreadLocal.withInitial(() -> new Scratch());
+    private final ThreadLocal<Scratch> scratches;
 
     ReplicaService(NodeContext context, ShardReader reader) {
         this.context = context;
@@ -46,6 +43,8 @@ public final class ReplicaService implements ScoringService {
         this.modelSettings = ModelSettings.fromConfig(context.config());
         this.reader = reader;
         this.pool = new RowReadPool(schema);
+        this.scratches =
+                ThreadLocal.withInitial(() -> new Scratch(new Scorer(schema, modelSettings), new ColumnDeduplicator()));
         this.staleResponses = Counter.builder("tuvalu.serving.stale.responses")
                 .description("Scoring responses that were flagged as stale")
                 .register(context.metrics());
