@@ -81,9 +81,110 @@ These runs predate routed and hedged scoring, the cheaper request path and check
 
 The overload case accepted 579,000 events/s and refused 223,236 attempts in 10 s, with scoring at 0.8 / 5.7 ms.
 
+## Runs at `8913874`
+
+Every run on three VMs, with routed and hedged scoring and timed intervals of 20 s.
+
+### End to end
+
+```sh
+scripts/benchmarks/cases.sh '--replicas 3' '--rows 20000000 --seconds 20' \
+  '--event-rate 1000000 --score-rate 30000 --warmup-seconds 30' \
+  '--event-rate 500000 --score-rate 15000 --warmup-seconds 20'
+```
+
+The targets at 1M events/s are a p99 of 100 ms for freshness, 25 ms for acknowledgement and 10 ms for scoring. **No run met all
+three.** Of six runs with default settings, three met the freshness target, one the acknowledgement target, and none the scoring
+target. At half the load, all three runs met the targets, one of them with scoring at the limit.
+
+These runs alternated on one VM with the tag [`baseline`](baseline.md), which used its own load generator:
+
+| Offered events/s, requests/s | Version | Achieved events/s | Freshness | Acknowledgement | Scoring | Failed requests | Replica vCPUs |
+|---|---|---|---|---|---|---|---|
+| 1M, 30,000 | `8913874` | 998,700 | 45 / 120 | 8.4 / 72 | 3.0 / 26 | 0 | 7.9 |
+| | | 992,425 | 49 / 244 | 10 / 181 | 3.3 / 32 | 0 | 8.2 |
+| | | 1,000,000 | 36 / 80 | 7.1 / 30 | 3.3 / 26 | 0 | 8.1 |
+| | Baseline | 932,425 | 502 / inf | 131 / 1,933 | 40 / inf | 12,101 | 9.6 |
+| | | 997,875 | 283 / inf | 44 / 193 | 35 / inf | 6,495 | 10.5 |
+| | | 982,025 | 131 / 418 | 34 / 379 | 9.5 / 117 | 0 | 10.1 |
+| 500,000, 15,000 | `8913874` | 499,975 | 21 / 42 | 4.5 / 22 | 1.1 / 10 | 0 | 5.6 |
+| | | 500,000 | 19 / 38 | 3.8 / 21 | 0.9 / 3.3 | 0 | 5.6 |
+| | | 499,950 | 19 / 40 | 3.5 / 23 | 0.9 / 3.6 | 0 | 5.6 |
+| | Baseline | 500,000 | 23 / 47 | 4.6 / 21 | 1.2 / 8.4 | 0 | 7.0 |
+| | | 500,000 | 24 / 53 | 4.7 / 24 | 1.2 / 8.1 | 0 | 7.2 |
+| | | 500,000 | 22 / 49 | 4.6 / 26 | 0.9 / 5.0 | 0 | 6.8 |
+
+At 1M events/s, every latency is below the baseline's range. At 500,000, freshness is lower and the replicas use 20% less CPU,
+but the acknowledgement and scoring tails overlap the baseline's.
+
+#### Tuned settings
+
+On another VM, the 1M case alternated between the defaults and this configuration:
+
+```sh
+export TUVALU_{INGEST,TRAINER,REPLICA}_JAVA_OPTS='-Xms2g -Xmx2g -XX:+AlwaysPreTouch'
+scripts/benchmarks/cases.sh '--replicas 3 --set frontend.io_threads=4 --set trainer.step_interval=20ms' \
+  '--rows 20000000 --seconds 20' '--event-rate 1000000 --score-rate 30000 --warmup-seconds 30'
+```
+
+| Settings | Achieved events/s | Freshness | Acknowledgement | Scoring | Failed requests | Replica vCPUs |
+|---|---|---|---|---|---|---|
+| Default, while the host withheld about one vCPU | 1,000,000 | 71 / 352 | 14 / 233 | 9.9 / 807 | 5,072 | 7.5 |
+| Default | 1,000,000 | 32 / 67 | 5.9 / 26 | 2.3 / 19 | 0 | 8.0 |
+| | 999,950 | 30 / 59 | 5.3 / 22 | 2.1 / 13 | 0 | 8.0 |
+| Tuned | 1,000,000 | 34 / 58 | 4.2 / 22 | 1.3 / 13 | 0 | 7.3 |
+| | 998,000 | 39 / 189 | 6.1 / 123 | 1.4 / 10 | 0 | 7.5 |
+| | 999,250 | 41 / 228 | 6.7 / 147 | 1.4 / 12 | 0 | 7.2 |
+
+Tuning lowers the scoring latency. It shows no gain in freshness or acknowledgement, whose tails were long in two runs of three.
+
+#### Higher rates
+
+With default settings and 30 s of warm-up, neither of these loads holds:
+
+| Offered events/s, requests/s | Achieved events/s | Freshness | Acknowledgement | Scoring |
+|---|---|---|---|---|
+| 1.5M, 45,000 | 1,500,000 | 111 / 336 | 21 / 93 | 17 / 532, with 8,579 failed requests |
+| 2M, none | 1,404,050 | 330 / 803 | 3,326 / inf | |
+| | 2,000,000 | 189 / 1,212 | 12 / 1,589 | |
+| The same, while the host withheld about one vCPU | 1,760,475 | 420 / 3,015 | 705 / inf | |
+
+### Other workloads
+
+Two runs each, as cases of the first command with `--warmup-seconds 20`. Every run achieved its rates without an error.
+
+| Workload | Events/s | Requests/s | Freshness | Acknowledgement | Scoring |
+|---|---|---|---|---|---|
+| `--viral-rate 500000 --popularity shifting` | 1M | 15,000 | 21 / 43 | 3.7 / 21 | 0.9 / 105 |
+| | | | 22 / 40 | 3.8 / 19 | 0.9 / 4.1 |
+| `--popularity uniform` | 500,000 | 15,000 | 21 / 155 | 4.5 / 257 | 0.8 / 6.0 |
+| | | | 18 / 37 | 3.3 / 20 | 0.8 / 2.4 |
+| `--batch-size 1 --candidates 1` | 20,000 | 30,000 | 16 / 26 | 3.4 / 17 | 0.9 / 6.0 |
+| | | | 16 / 25 | 3.2 / 12 | 0.8 / 5.9 |
+| `--batch-size 50000 --candidates 5000` | 1M | 600 | 103 / 179 | 35 / 76 | 4.3 / 13 |
+| | | | 99 / 169 | 32 / 47 | 4.4 / 11 |
+
+In the first viral run, the load generator started its operations 99 ms late at p99, and that delay counts as latency.
+
+`scripts/benchmarks/http-and-files.sh 5000000` gives these rates, with the start of each command included:
+
+| Work | Median of three runs | Range |
+|---|---|---|
+| `tuvalu evaluate` | 379,000 events/s | 377,000-391,000 |
+| `tuvalu replay` | 425,000 events/s | 421,000-462,000 |
+| Events over HTTP/JSON, 400 batches of 5,000, with `frontend.io_threads=1` | 978,000 events/s | 841,000-985,000 |
+| One repeated 200-candidate request over HTTP/JSON, with `frontend.io_threads=1`, second round | 6,030 requests/s, p99 2 ms | 5,540-6,040 |
+
+### Planned hand-overs
+
+`scripts/benchmarks/hand-over.sh 500000 11` drains and restarts a trainer and an ingest node at 500,000 events/s and 1M rows. In three
+runs at commit `3520b60` on an otherwise idle 32-core machine, no request failed. The worst freshness of a run was 200 to 281 ms,
+and its slowest acknowledgement 153 to 194 ms. With the same nodes on five cores at 50,000 events/s, freshness reached 1.7 s in
+one run, which **misses** the target of 1 s.
+
 ## Open questions at `8913874`
 
-The [current figures](../docs/performance-single-machine.md) have much shorter scoring tails. They were not alternated with the
+These runs have much shorter scoring tails. They were not alternated with the
 earlier ones, so a difference can also come from the VM or the longer run.
 
 - **Long acknowledgement tails coincide with a slow `log` stage.** At 1M events/s, its mean was 15 to 24 ms in the three
@@ -92,3 +193,25 @@ earlier ones, so a difference can also come from the VM or the longer run.
   suspect, despite the single tmpfs run above; it was not measured.
 - **2M events/s without scoring held once before, and in none of three runs now.** The `log` stage took 0.2 to 2.2 s.
 - **The overload case accepts about 20% fewer events.** The cause was not examined.
+
+## Version 0.2.0 beside 0.1.0
+
+The targets are now 50 ms of freshness and 10 ms of scoring at p99. The [figures](../docs/performance-single-machine.md) miss both.
+
+**Slow appends after the first minute are unexplained.** In the second and third case on each cluster, the `log` stage took 12 to
+42 ms in all six measurements of `ea51d10`, and 4 to 8 ms in those of 0.1.0. The `commit` stage was slower too, 6 to 13 ms against
+4 to 7, which points to the storage nodes or the disk. To test that I sampled `/proc/diskstats` and the bookies' compaction threads:
+800,000 events/s without scoring for 85 s, on 12 cores of a busy machine, two alternating runs of each version.
+
+| Guess | Result |
+|---|---|
+| 0.2.0 writes more. | No: about 330 MB/s against 390, at a similar 1,500 to 2,900 flushes/s. |
+| Smaller steps leave entry logs below the minor compaction's threshold. | No: compaction wrote under 10 MB/s for the first two minutes. |
+| Major compaction | It starts after 120 s and copies 135 MB/s in both versions, which is later than the slow cases. |
+| Two appends in flight instead of four lengthen each stall of the disk. | Not tested. It would not explain the `commit` stage. |
+
+Acknowledgements did not become slower with time in those runs. Nor did they in one continuous minute at 1M events/s, but the host
+withheld 2.5 vCPUs in that run. So repeated `tuvalu bench` runs on one cluster may be part of the cause.
+
+**Training per core is slower:** 587,000 (520,000-658,000) events per CPU second against 691,000 (690,000-750,000), three rounds in one
+process each. The log loss fell from 0.6250 to 0.6119. The difference was not profiled.
