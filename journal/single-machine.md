@@ -214,4 +214,6 @@ Acknowledgements did not become slower with time in those runs. Nor did they in 
 withheld 2.5 vCPUs in that run. So repeated `tuvalu bench` runs on one cluster may be part of the cause.
 
 **Training per core is slower:** 587,000 (520,000-658,000) events per CPU second against 691,000 (690,000-750,000), three rounds in one
-process each. The log loss fell from 0.6250 to 0.6119. The difference was not profiled.
+process each. The log loss fell from 0.6250 to 0.6119. Side by side on a busy machine, six rounds each gave 529,000
+(480,000-610,000) against 676,000 (542,000-711,000). Neither `int4` updates nor turning off the responsive features restored the
+speed, in two noisy rounds each. The difference was not profiled.
