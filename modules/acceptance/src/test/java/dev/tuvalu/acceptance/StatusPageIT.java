@@ -174,7 +174,7 @@ class StatusPageIT {
                 {"collector": "%1$s", "refresh_interval_ms": 100,
                  "roles": [{"role": "replica", "ready_count": %2$d, "node_count": %3$d}],
                  "health": {"verdict": "degraded", "reasons": [{"severity": "degraded", "message": "Not ready: %1$s"}]},
-                 "activity": {"rates": {}, "latencies": {}}, "backlog_bytes": 0, "memory_bytes": {},
+                 "activity": {"rates": {}, "latencies": {}, "objectives": []}, "backlog_bytes": 0, "memory_bytes": {},
                  "shard_count": %4$d, "replicas": %5$s}
                 """.formatted(unreadyNode, replicaCount - 1, replicaCount, SHARD_COUNT, replicas);
     }
