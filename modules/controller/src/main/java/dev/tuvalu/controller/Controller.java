@@ -217,11 +217,11 @@ public final class Controller {
         }
     }
 
-    /** A slow controller names another one, which acts as soon as it learns of that placement. */
+    /** A slow controller names another one, which acts as soon as it learns of that placement. Probation alone is no reason, because two controllers that each had themselves on probation would alternate. */
     private String selectController(List<LiveNode> nodes, Set<String> slowNames) {
+        boolean isSlow = slowNames.contains(name) && slowNodes.isOutlier(name);
         return nodes.stream()
-                .filter(node ->
-                        slowNames.contains(name) && node.getMember().getRole() == Role.COORDINATOR && !node.isSlow())
+                .filter(node -> isSlow && node.getMember().getRole() == Role.COORDINATOR && !node.isSlow())
                 .map(LiveNode::getName)
                 .findFirst()
                 .orElse(name);

@@ -65,6 +65,10 @@ final class SlowNodeDetector {
         return found;
     }
 
+    boolean isOutlier(String name) {
+        return healthByGroup.values().stream().anyMatch(health -> health.isOutlier(name));
+    }
+
     private PeerHealth<String> getHealth(PeerGroup group) {
         return healthByGroup.computeIfAbsent(group, _ -> new PeerHealth<>(minExcessDelay));
     }

@@ -84,6 +84,12 @@ public final class PeerHealth<K> {
         return Duration.ofNanos(state == null ? 0 : Math.max(0, state.delayNanos));
     }
 
+    /** Returns whether the peer was an outlier in the latest update, and not merely on probation. */
+    public boolean isOutlier(K peer) {
+        Peer state = peers.get(peer);
+        return state != null && state.outlier;
+    }
+
     /** Evaluates the current {@code group}, and returns its quarantined peers. Call it a few times per second. */
     public Set<K> updateQuarantines(List<K> group, long nowNanos) {
         peers.values().forEach(peer -> updatePeer(peer, nowNanos));
