@@ -121,6 +121,8 @@ final class PushChannel {
         unsent.add(push);
         keptBytes += push.getBatchBytes();
         heapBytes += countHeapBytes(push);
+        // A shard that is ahead of a recomputed range would otherwise hold the worker until its next idle report.
+        removeCommitted(unsent);
         sendPushes();
     }
 
