@@ -1,0 +1,45 @@
+# Streams, a common tick, and work beside the commits
+
+## Problem
+
+In release 0.1.0, events and steps traveled by long polls, and workers and owners had unrelated timers. At the peak, 19 ms of the 52 ms of mean stages only waited for a timer.
+
+## What was kept
+
+Streams with credits, the common tick, and computing on events whose append is in flight were built in one commit (`65f28f4`), so only the stages
+show their separate gains. These are the means on the same 350 cores; the updates also shrank from 13 to 8 bytes.
+
+| Stage, ms | 0.1.0 | Now | Change that affects it |
+|---|--:|--:|---|
+| Worker | 7.7 | 5.1 | A tick of 10 ms. It and the pull now overlap the event append, which takes 6.5 ms. |
+| Pull | 9.0 | 11.9 | Worse: all workers now pull at the same moment. |
+| Push | 4.9 | 3.6 | Streams |
+| Step | 11.7 | 8.9 | The owner steps when the tick's pushes have arrived. |
+| Relay | 31.6 | 6.0 | Streams, fewer bytes, and the CPU that batched scoring frees |
+| Apply | 1.9 | 0.5 | Smaller steps, and fewer cache misses |
+
+The first replica's freshness fell from 92 to 63 ms at p50, and did not fall at p99 (133 and 136 ms). The p99 gain at the last replica is therefore the relay's.
+
+## Relaying a step before its commit
+
+Commit `3d7e683` sends a step down the tree while its append is in flight, and then a short confirmation. It passed 150 simulated seeds. A mutation that
+confirms by version and not by content violated `EqualVersionsEqualRows` at seed 39.
+
+It was switched every 10 s in one run at a quarter of the peak. Next-swipe p50 was 41.2, 39.4, 40.8 and 39.4 ms without it, and 42.9, 39.7, 39.3 and 39.3 ms with it. A step
+fits in one packet on that network, so the confirmation takes as long as the step. It was removed.
+
+## Other constants
+
+Trainers cycled through six settings, 5 s each, three times in one run at the peak. None beat the defaults in the first row. The guess was that a longer tick
+would gain by sending fewer packets.
+
+| Tick, ms | Wait for late pushes | Hedge a pull after, ms | Freshness p50 of each round, ms | p99 of the median second |
+|--:|--:|--:|---|--:|
+| 10 | 50% of the tick | 10 | 81, 78, 74 | 117 |
+| 14 | 50% | 14 | 83, 84, 85 | 129 |
+| 20 | 50% | 20 | 89, 88, 81 | 125 |
+| 10 | 50% | 30 | 85, 95, 82 | 120 |
+| 10 | 90% | 10 | 109, 90, 88 | 129 |
+| 14 | 80% | 30 | 92, 90, 93 | 136 |
+
+Not tried: a shorter wait for late pushes, 16-bit gradients, and fewer, larger trainers.
