@@ -16,6 +16,7 @@ from checker.history import CheckerError
 from checker.recording.connection import ClusterAccess
 from checker.recording.final_read import retry_until_success
 
+SCORER_NAMES = ("replica-0", "replica-1")
 _PORT_COUNT = 200
 _COMMAND_TIMEOUT_S = 400
 _EXIT_TIMEOUT_S = 60
@@ -70,6 +71,9 @@ class LocalCluster:
         self.run_command("drain", name)
 
     def get_node_names(self, role: str | None = None) -> list[str]:
+        """The roles "scorer" and "holder" divide the replicas of the scorers topology."""
+        if role in ("scorer", "holder"):
+            return [name for name in self.get_node_names("replica") if (name in SCORER_NAMES) == (role == "scorer")]
         return [node["name"] for node in _read_description(self.directory)["nodes"] if role in (None, node["role"])]
 
     def get_url(self, name: str) -> str:

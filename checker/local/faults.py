@@ -30,7 +30,7 @@ class FaultInjector:
         self._timeout_s = timeout_s
         self._joined_count = 0
 
-    def get_faults(self) -> dict[str, Callable[[Fault], None]]:
+    def get_faults(self, has_scorers: bool) -> dict[str, Callable[[Fault], None]]:
         faults: dict[str, Callable[[Fault], None]] = {
             "kill-everything": functools.partial(self._kill_all, None),
             "kill-several": self._kill_several,
@@ -50,6 +50,8 @@ class FaultInjector:
             ("slow", self._slow_node, _ROLES),
         ):
             faults |= {f"{action}-{role}": functools.partial(inject_fault, role) for role in roles}
+            if has_scorers and "replica" in roles and action != "join":
+                faults |= {f"{action}-{role}": functools.partial(inject_fault, role) for role in ("scorer", "holder")}
         return faults
 
     def _kill_node(self, role: str, fault: Fault) -> None:
