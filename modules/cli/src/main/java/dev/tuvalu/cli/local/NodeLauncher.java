@@ -75,6 +75,11 @@ final class NodeLauncher {
         environment.put("JAVA_HOME", System.getProperty("java.home"));
         environment.put("TUVALU_LOG_FILE", directory.getLogFile(name).toString());
         environment.merge("TUVALU_JAVA_OPTS", getSharedMachineFlags(slot.role()), (user, local) -> local + " " + user);
+        if (Files.isDirectory(directory.root().resolve(TemporaryCluster.TEMPORARY_DIRECTORY))) {
+            environment.put(
+                    "TUVALU_JAVA_OPTS",
+                    environment.get("TUVALU_JAVA_OPTS") + " -Djava.io.tmpdir=" + TemporaryCluster.TEMPORARY_DIRECTORY);
+        }
         long pid = builder.start().pid();
         String scheme = security.tls().isPresent() ? "https" : "http";
         String url = slot.role().isStateful() ? null : "%s://%s:%d".formatted(scheme, NodeSlot.HOST, port + 1);
