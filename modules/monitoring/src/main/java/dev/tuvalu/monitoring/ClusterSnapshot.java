@@ -109,11 +109,11 @@ final class ClusterSnapshot {
                 .build();
     }
 
-    /** Counts each shard once, by its latest complete copy. */
+    /** Counts each shard once, by its latest complete copy. A scorer's copy lacks the dormant rows. */
     private OptionalLong countRows() {
         Map<Integer, ShardStatus> latestCopies = samples.values().stream()
                 .flatMap(sample -> sample.getStatus().getShardsList().stream())
-                .filter(copy -> !CopyState.LOADING.matches(copy))
+                .filter(copy -> !CopyState.LOADING.matches(copy) && copy.getActiveRowLimit() == 0)
                 .collect(Collectors.toMap(
                         ShardStatus::getShard,
                         copy -> copy,

@@ -5,6 +5,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.Token;
 import dev.tuvalu.api.v1.ClusterHealth;
 import dev.tuvalu.api.v1.StorageStatus;
 import dev.tuvalu.api.v1.Topology;
@@ -17,6 +18,7 @@ import dev.tuvalu.monitoring.HealthCause;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -245,6 +247,18 @@ class HealthTest {
                     .setFreeBytes(state.equals("read_only") ? 100 << 20 : 1L << 40);
         }
         scenario.simulator.getLedgerStore().setStatus(status.build());
+    }
+
+    @Test
+    void rowCountIncludesTheRowsThatScorersLack() {
+        scenario = Scenario.startIdle(ClusterSpec.DEFAULT.withOverrides(
+                "serving.copies=1", "serving.scorers=replica-0", "serving.active_rows=4"));
+        Token token = scenario.sendBatch(LongStream.range(0, 100).toArray());
+        scenario.cluster.runUntil(
+                "the batch is trained", () -> scenario.cluster.getHistory().isTrained(token), Scenario.TIMEOUT);
+        scenario.simulator.runFor(ofSeconds(3));
+
+        assertThat(collectOverview().getHealth().getRowCount()).isEqualTo(400);
     }
 
     private void awaitHealthy() {
