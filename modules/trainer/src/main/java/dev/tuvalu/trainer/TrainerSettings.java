@@ -14,6 +14,9 @@ public record TrainerSettings(
         Duration checkpointInterval) {
     private static final Duration MAX_STEP_INTERVAL = Duration.ofMillis(200);
 
+    /** The smallest size that the simulation covers. */
+    private static final long MIN_STEP_BYTES = 3 << 10;
+
     /** With one more push and its tombstones, a step stays well within a ledger entry. */
     private static final long MAX_STEP_BYTES = 16 << 20;
 
@@ -24,9 +27,10 @@ public record TrainerSettings(
                 stepInterval.toMillis(),
                 MAX_STEP_INTERVAL.toMillis());
         checkArgument(
-                stepBytes > 0 && stepBytes <= MAX_STEP_BYTES,
-                "trainer.step_size is %s; expected 1 to %s bytes",
+                stepBytes >= MIN_STEP_BYTES && stepBytes <= MAX_STEP_BYTES,
+                "trainer.step_size is %s; expected %s to %s bytes",
                 stepBytes,
+                MIN_STEP_BYTES,
                 MAX_STEP_BYTES);
         checkArgument(
                 resendBufferBytes > 0, "trainer.resend_buffer_size is %s; expected a positive size", resendBufferBytes);
