@@ -71,3 +71,16 @@ probability, here the one that the activation limit leaves, gives these shares o
 | 2 billion | 230M | 32% | 14% | 65% | 92 |
 
 So B removes the fan-out only while the rows in use fit one scorer. Beyond that it is A with a quarter of the keys.
+
+## A billion rows on separate machines
+
+[Four runs](../docs/performance-cluster.md#a-billion-rows) passed their audits and missed the scoring bound. The hit rate was as computed. The estimate from five holders per copy
+was wrong about the cost of a miss. None of these causes has been confirmed by a change:
+
+- A scorer moved 19,000 to 26,000 packets a second, three times a full replica's. With two dormant keys per request and 24 holders, most calls carry about one read, so batching saves little.
+- Its data threads, which have a lowered priority, took 1.1 to 1.4 cores and waited as long for a CPU. On a scorer without requests they took 0.6 cores, so the reads from holders appear to run on them, behind the steps.
+- Scoring p99 alternated between about 40 and 60 ms every second. Release 0.1.0 had the same period with serving groups.
+- With 5% uniform IDs, the refusals begin too late: the admitted requests took about a second.
+
+Freshness rose to 5.8 s and then to 3.2 s in the first run. Both peaks began when a trainer's probation ended and work returned to it. Its shards changed hands within a second, so the
+worker is the suspect.

@@ -36,6 +36,8 @@ slot on an owner (333), a push stream that delivered in one direction only (986)
 its shards lagged (2335). A mass restart also made followers leave sources that had merely not received the placement yet. Waiting 50 ms before a new
 copy's first stream cut the busiest replica from 551 to 34 messages a second.
 
+Two controllers that each had themselves on probation passed the role back and forth (seed 651), so a controller now resigns only while it is an outlier.
+
 ## On separate machines
 
 [Performance on a cluster](../docs/performance-cluster.md#slow-machines) has the second run. The first, with two ingest nodes, passed
@@ -45,5 +47,6 @@ its audit but could not be judged: the hosts slowed one ingest node, one replica
 ## What remains
 
 - A preload saturates the replicas unevenly, through page faults. Up to a quarter of them are then marked, and ingest partitions move a few times, until the load falls.
+- With a billion rows, [the return of work to a trainer](active-set.md#a-billion-rows-on-separate-machines) twice delayed freshness by seconds.
 - A replica with 2% loss sends few packets, so its signal is near the limit, and its children were late for 4 s.
 - Just after both trainers of a heavily loaded machine had restarted, one detection in five took 7 s.
