@@ -43,3 +43,8 @@ would gain by sending fewer packets.
 | 14 | 80% | 30 | 92, 90, 93 | 136 |
 
 Not tried: a shorter wait for late pushes, 16-bit gradients, and fewer, larger trainers.
+
+## The ten-minute runs
+
+The first missed the scoring bound with 53 ms, because one load generator was short of CPU. A second ran with six generators replaced, but
+only 6 of its 40 partial reports were copied before the machines were released. It has no audit result and no figures.
