@@ -19,7 +19,7 @@
     </dependency>
     <dependency>
       <groupId>dev.tuvalu</groupId>
-      <artifactId>tuvalu-frontend</artifactId>
+      <artifactId>tuvalu-core</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -83,7 +83,7 @@ class ArchitectureTest {
                 .whereLayer("simulation")
                 .mayNotBeAccessedByAnyLayer()
                 .whereLayer("kafka")
-                .mayOnlyAccessLayers("api", "client", "adapters")
+                .mayOnlyAccessLayers("api", "client", "core")
                 .whereLayer("tools")
                 .mayOnlyAccessLayers("api", "client", "core", "computation")
                 .check(CLASSES);

@@ -1,6 +1,7 @@
 package dev.tuvalu.frontend;
 
 import com.google.protobuf.Message;
+import dev.tuvalu.core.request.JsonReader;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.function.Supplier;

@@ -1,6 +1,6 @@
 package dev.tuvalu.frontend;
 
-import static dev.tuvalu.frontend.JsonRequests.createEmptyDecoder;
+import static dev.tuvalu.core.request.JsonRequests.createEmptyDecoder;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.POST;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -14,6 +14,7 @@ import dev.tuvalu.api.v1.DrainRequest;
 import dev.tuvalu.api.v1.HealthRequest;
 import dev.tuvalu.api.v1.StatusRequest;
 import dev.tuvalu.api.v1.TopologyRequest;
+import dev.tuvalu.core.request.JsonRequests;
 import dev.tuvalu.core.service.AdminService;
 import dev.tuvalu.frontend.AccessControl.Level;
 import dev.tuvalu.frontend.HttpRoute.Call;

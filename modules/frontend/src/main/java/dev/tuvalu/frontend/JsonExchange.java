@@ -5,6 +5,7 @@ import com.google.protobuf.Message;
 import dev.tuvalu.api.ErrorMessages;
 import dev.tuvalu.api.Limits;
 import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.core.request.JsonReader;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;

@@ -36,6 +36,7 @@ import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.api.v1.TopologyRequest;
 import dev.tuvalu.core.proto.Overview;
+import dev.tuvalu.core.request.RequestValidator;
 import dev.tuvalu.core.service.AdminService;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.CompletableFuture;

@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.tuvalu.api.ByteBudget;
 import dev.tuvalu.core.data.Schema;
+import dev.tuvalu.core.request.JsonRequests;
+import dev.tuvalu.core.request.RequestValidator;
 import dev.tuvalu.core.service.IngestService;
 import io.grpc.Server;
 import io.grpc.ServerServiceDefinition;

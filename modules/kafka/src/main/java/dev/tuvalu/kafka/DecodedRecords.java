@@ -3,7 +3,7 @@ package dev.tuvalu.kafka;
 import com.google.common.collect.Lists;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.SourceRange;
-import dev.tuvalu.frontend.JsonEventDecoder;
+import dev.tuvalu.core.request.JsonEventDecoder;
 import dev.tuvalu.kafka.DeadLetterWriter.InvalidRecord;
 import java.util.List;
 import java.util.Objects;

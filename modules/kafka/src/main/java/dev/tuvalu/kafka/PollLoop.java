@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.RateLimiter;
 import dev.tuvalu.api.v1.Topology;
-import dev.tuvalu.frontend.JsonEventDecoder;
+import dev.tuvalu.core.request.JsonEventDecoder;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;

@@ -11,7 +11,7 @@ import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.core.data.Schema;
-import dev.tuvalu.frontend.JsonEventDecoder;
+import dev.tuvalu.core.request.JsonEventDecoder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,4 +1,4 @@
-package dev.tuvalu.frontend;
+package dev.tuvalu.core.request;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;

@@ -1,4 +1,4 @@
-package dev.tuvalu.frontend;
+package dev.tuvalu.core.request;
 
 import static dev.tuvalu.api.ErrorMessages.createActionIndexError;
 import static dev.tuvalu.api.ErrorMessages.createInvalidArgument;

@@ -1,4 +1,4 @@
-package dev.tuvalu.frontend;
+package dev.tuvalu.core.request;
 
 import static dev.tuvalu.api.ErrorMessages.createInvalidArgument;
 import static dev.tuvalu.api.ErrorMessages.createTooLarge;
@@ -21,13 +21,13 @@ import java.util.Set;
 import java.util.function.Supplier;
 
 /** Checks decoded requests of both protocols against the schema and the limits. Thread-safe. */
-final class RequestValidator {
+public final class RequestValidator {
     private final Schema schema;
     private final RequestLimits limits;
     private final ColumnValidator columnValidator;
     private final OutcomeValidator outcomeValidator;
 
-    RequestValidator(Schema schema, Supplier<Set<String>> actionNames) {
+    public RequestValidator(Schema schema, Supplier<Set<String>> actionNames) {
 
         this.schema = schema;
         limits = RequestLimits.fromSchema(schema);
@@ -35,7 +35,7 @@ final class RequestValidator {
         outcomeValidator = new OutcomeValidator(schema.objectives(), actionNames);
     }
 
-    void validateEvents(SendEventsRequest request) {
+    public void validateEvents(SendEventsRequest request) {
         if (request.hasSource()) {
             validateSource(request.getSource());
         } else {
@@ -51,7 +51,7 @@ final class RequestValidator {
         validateToken(request.getPreviousToken(), "previous_token");
     }
 
-    void validateScore(ScoreRequest request) {
+    public void validateScore(ScoreRequest request) {
         Column[] columns = columnValidator.sortColumns(request.getColumnsList());
         int candidateCount = schema.countCandidates(request);
         validateCount("candidates", candidateCount, limits.maxCandidates());
@@ -66,30 +66,30 @@ final class RequestValidator {
         validateWait(request.getMinToken(), request.getMaxWaitMs());
     }
 
-    void validateRows(RowsRequest request) {
+    public void validateRows(RowsRequest request) {
         columnValidator.validateRowIds(
                 request.getFeature(), request.getIdsCount(), request.getStringIdsList(), limits.maxRowIds());
         validateWait(request.getMinToken(), request.getMaxWaitMs());
     }
 
-    void validateDeletion(DeleteRowsRequest request) {
+    public void validateDeletion(DeleteRowsRequest request) {
         validateBatchId(request.getBatchId());
         columnValidator.validateRowIds(
                 request.getFeature(), request.getIdsCount(), request.getStringIdsList(), limits.maxRowIds());
     }
 
-    void validateSnapshotPart(SnapshotPartRequest request) {
+    public void validateSnapshotPart(SnapshotPartRequest request) {
         validateRange("shard", Integer.toUnsignedLong(request.getShard()), schema.getDenseShard());
         validateRange("first_segment", Integer.toUnsignedLong(request.getFirstSegment()), Integer.MAX_VALUE);
         validateToken(request.getMinToken(), "min_token");
     }
 
-    void validateDigest(DigestRequest request) {
+    public void validateDigest(DigestRequest request) {
         validateRange("shard", Integer.toUnsignedLong(request.getShard()), schema.getDenseShard());
         validateRange("start_version", request.getStartVersion(), Long.MAX_VALUE);
     }
 
-    void validateExport(ExportShardRequest request) {
+    public void validateExport(ExportShardRequest request) {
         validateRange("shard", Integer.toUnsignedLong(request.getShard()), schema.shardCount() - 1);
         validateRange("first_segment", Integer.toUnsignedLong(request.getFirstSegment()), Integer.MAX_VALUE);
         validateRange("version", request.getVersion(), Long.MAX_VALUE);
@@ -115,7 +115,7 @@ final class RequestValidator {
         }
     }
 
-    static void validateBatchId(String batchId) {
+    public static void validateBatchId(String batchId) {
         validateLength("batch_id", batchId, Limits.MAX_BATCH_ID_LENGTH);
     }
 

@@ -1,4 +1,4 @@
-package dev.tuvalu.frontend;
+package dev.tuvalu.core.request;
 
 import static dev.tuvalu.api.ErrorMessages.createInvalidArgument;
 import static dev.tuvalu.api.ErrorMessages.quoteValue;
@@ -25,7 +25,7 @@ import java.util.function.IntPredicate;
  * A strict streaming reader of one request body. Each read method consumes the value at the current token. Every error
  * is {@code INVALID_ARGUMENT} or {@code TOO_LARGE} and names the path of the value, such as {@code events[3].clip}.
  */
-final class JsonReader {
+public final class JsonReader {
     /** Far above the longest token. It bounds what a small compressed body can make the parser allocate. */
     private static final int MAX_STRING_LENGTH = 1 << 20;
 
@@ -38,7 +38,7 @@ final class JsonReader {
     private static final long MAX_VALUE_BEFORE_DIGIT = Long.divideUnsigned(MAX_UNSIGNED_LONG, 10);
     private static final int MAX_LAST_DIGIT = (int) Long.remainderUnsigned(MAX_UNSIGNED_LONG, 10);
 
-    interface Decoder<Q> {
+    public interface Decoder<Q> {
         Q readRequest(JsonReader reader) throws IOException;
     }
 
@@ -74,7 +74,7 @@ final class JsonReader {
         this.parser = parser;
     }
 
-    static <Q> Q decodeBody(InputStream body, Decoder<Q> decoder) throws IOException {
+    public static <Q> Q decodeBody(InputStream body, Decoder<Q> decoder) throws IOException {
         try (JsonParser parser = FACTORY.createParser(body)) {
             var reader = new JsonReader(parser);
             try {

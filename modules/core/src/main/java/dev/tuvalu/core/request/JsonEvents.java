@@ -1,11 +1,11 @@
-package dev.tuvalu.frontend;
+package dev.tuvalu.core.request;
 
 import static dev.tuvalu.api.ErrorMessages.createInvalidArgument;
 
 import dev.tuvalu.api.EventOutcomes;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.core.data.Schema;
-import dev.tuvalu.frontend.JsonReader.Fields;
+import dev.tuvalu.core.request.JsonReader.Fields;
 import java.io.IOException;
 import java.util.List;
 

@@ -1,4 +1,4 @@
-package dev.tuvalu.frontend;
+package dev.tuvalu.core.request;
 
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.SendEventsRequest;

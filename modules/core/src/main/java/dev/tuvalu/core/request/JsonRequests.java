@@ -1,4 +1,4 @@
-package dev.tuvalu.frontend;
+package dev.tuvalu.core.request;
 
 import dev.tuvalu.api.Limits;
 import dev.tuvalu.api.v1.DeleteRowsRequest;
@@ -8,13 +8,13 @@ import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.core.data.RequestLimits;
 import dev.tuvalu.core.data.Schema;
-import dev.tuvalu.frontend.JsonReader.Fields;
+import dev.tuvalu.core.request.JsonReader.Fields;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
 
 /** Decodes JSON bodies into the columnar messages of the gRPC interface, without an object per row. Thread-safe. */
-final class JsonRequests {
+public final class JsonRequests {
     private static final List<String> BATCH_FIELDS = List.of("batch_id", "events", "previous_token");
     private static final List<String> ROWS_FIELDS =
             List.of("feature", "ids", "min_token", "max_wait_ms", "allow_stale");
@@ -30,7 +30,7 @@ final class JsonRequests {
     private final List<String> eventFields;
     private final List<String> scoreFields;
 
-    JsonRequests(Schema schema, RequestValidator validator) {
+    public JsonRequests(Schema schema, RequestValidator validator) {
         this.validator = validator;
         limits = RequestLimits.fromSchema(schema);
         this.schema = schema;
@@ -41,11 +41,11 @@ final class JsonRequests {
         scoreFields = listFieldNames(requestFeatures, List.of("candidates", "min_token", "max_wait_ms", "allow_stale"));
     }
 
-    Schema getSchema() {
+    public Schema getSchema() {
         return schema;
     }
 
-    SendEventsRequest readEvents(JsonReader reader) throws IOException {
+    public SendEventsRequest readEvents(JsonReader reader) throws IOException {
         var events = new JsonEvents(schema, eventFields, validator);
         var header = SendEventsRequest.newBuilder();
         reader.readObject(new Fields(BATCH_FIELDS, 2), field -> {
@@ -58,7 +58,7 @@ final class JsonRequests {
         return events.buildRequest().mergeFrom(header.build()).build();
     }
 
-    ScoreRequest readScore(JsonReader reader) throws IOException {
+    public ScoreRequest readScore(JsonReader reader) throws IOException {
         var request = ScoreRequest.newBuilder();
         var fields = new Fields(
                 scoreFields,
@@ -81,7 +81,7 @@ final class JsonRequests {
         return request.build();
     }
 
-    RowsRequest readRows(JsonReader reader) throws IOException {
+    public RowsRequest readRows(JsonReader reader) throws IOException {
         var request = RowsRequest.newBuilder();
         var ids = new JsonRowIds(schema);
         reader.readObject(new Fields(ROWS_FIELDS, 2), field -> {
@@ -97,7 +97,7 @@ final class JsonRequests {
         return request.build();
     }
 
-    DeleteRowsRequest readDeletion(JsonReader reader) throws IOException {
+    public DeleteRowsRequest readDeletion(JsonReader reader) throws IOException {
         var request = DeleteRowsRequest.newBuilder();
         var ids = new JsonRowIds(schema);
         reader.readObject(new Fields(DELETION_FIELDS, 3), field -> {
@@ -111,7 +111,7 @@ final class JsonRequests {
         return request.build();
     }
 
-    static DigestRequest readDigest(JsonReader reader) throws IOException {
+    public static DigestRequest readDigest(JsonReader reader) throws IOException {
         var request = DigestRequest.newBuilder();
         reader.readObject(new Fields(DIGEST_FIELDS, 2), field -> {
             if (DIGEST_FIELDS.get(field).equals("shard")) {
@@ -124,7 +124,7 @@ final class JsonRequests {
     }
 
     /** Returns a decoder that accepts an empty object or no body, and yields {@code request}. */
-    static <Q> JsonReader.Decoder<Q> createEmptyDecoder(Q request) {
+    public static <Q> JsonReader.Decoder<Q> createEmptyDecoder(Q request) {
         return reader -> {
             if (!reader.isBodyEmpty()) {
                 reader.readObject(new Fields(List.of(), 0), _ -> {});

@@ -1,4 +1,4 @@
-package dev.tuvalu.frontend;
+package dev.tuvalu.core.request;
 
 import com.google.common.primitives.ImmutableLongArray;
 import dev.tuvalu.api.TuvaluException;
