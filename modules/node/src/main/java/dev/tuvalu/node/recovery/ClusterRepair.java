@@ -5,14 +5,17 @@ import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.log.LogEditor;
 import dev.tuvalu.log.StoredNames;
+import dev.tuvalu.shard.LogPosition;
 import dev.tuvalu.shard.ShardCopy;
 import dev.tuvalu.shard.ShardStore;
 import dev.tuvalu.shard.proto.Step;
 import dev.tuvalu.table.TableMemory;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** One inspection of all logs and checkpoints, and the repair that follows from it. */
 final class ClusterRepair {
@@ -41,12 +44,7 @@ final class ClusterRepair {
             shards.add(new ShardDiagnosis(context, shard, trainers));
         }
         for (int partition = 0; partition < partitionCount; partition++) {
-            long highestWatermark = 0;
-            for (ShardDiagnosis shard : shards) {
-                highestWatermark = Math.max(highestWatermark, getWatermark(shard.getLatestStep(), partition));
-                highestWatermark = Math.max(
-                        highestWatermark, getWatermark(shard.getBaseStep().orElse(shard.getLatestStep()), partition));
-            }
+            LogPosition highestWatermark = findHighestWatermark(partition);
             partitions.add(new PartitionRepair(context, partition, eventStartOffsets.get(partition), highestWatermark));
         }
     }
@@ -80,7 +78,7 @@ final class ClusterRepair {
         List<ShardDiagnosis> replacedShards = shards.stream()
                 .filter(shard -> replacesEverything
                         || !shard.getFindings().isEmpty()
-                        || !listTruncations(shard).isEmpty())
+                        || !listResumePositions(shard).equals(listBaseWatermarks(shard)))
                 .toList();
         for (int partition = 0; partition < partitions.size(); partition++) {
             if (!replacedShards.isEmpty() || !listPartitionFindings(partition).isEmpty()) {
@@ -95,13 +93,10 @@ final class ClusterRepair {
         try (var memory = new TableMemory()) {
             var store = new ShardStore(context.node(), memory, /* hasOptimizerState= */ true);
             for (ShardDiagnosis shard : replacedShards) {
-                List<Long> watermarks = IntStream.range(0, partitions.size())
-                        .mapToObj(partition ->
-                                Math.max(getBaseWatermark(shard, partition), eventStartOffsets.get(partition)))
-                        .toList();
                 long clockMillis = shard.getBaseStep().map(Step::getClockMillis).orElse(latestClockMillis);
                 ShardCopy copy = store.addCopy(shard.getShard());
-                String result = new ShardRepair(context, shard, copy).replaceShard(watermarks, clockMillis);
+                String result =
+                        new ShardRepair(context, shard, copy).replaceShard(listResumePositions(shard), clockMillis);
                 copy.discardState();
                 output.accept("Shard %d: %s".formatted(shard.getShard(), result));
             }
@@ -115,27 +110,46 @@ final class ClusterRepair {
     /** Describes the events that the shard's remaining state lacks and that cannot be trained again. */
     private List<String> listTruncations(ShardDiagnosis shard) {
         return IntStream.range(0, partitions.size())
-                .filter(partition -> getBaseWatermark(shard, partition) < eventStartOffsets.get(partition))
+                .filter(partition -> getBaseWatermark(shard, partition).offset() < eventStartOffsets.get(partition))
                 .mapToObj(partition -> "LOST: the effect on this shard of partition %d's offsets %d to %d."
-                        .formatted(partition, getBaseWatermark(shard, partition), eventStartOffsets.get(partition) - 1))
+                        .formatted(
+                                partition,
+                                getBaseWatermark(shard, partition).offset(),
+                                eventStartOffsets.get(partition) - 1))
                 .toList();
     }
 
     private long findLowestWatermark(List<ShardDiagnosis> candidates, int partition) {
         return candidates.stream()
-                .mapToLong(shard -> getBaseWatermark(shard, partition))
+                .mapToLong(shard -> getBaseWatermark(shard, partition).offset())
                 .min()
                 .orElse(Long.MAX_VALUE);
     }
 
     /** A state with unknown watermarks may have any event, and none may be trained twice. */
-    private long getBaseWatermark(ShardDiagnosis shard, int partition) {
+    private LogPosition getBaseWatermark(ShardDiagnosis shard, int partition) {
         return shard.getBaseStep()
-                .map(step -> getWatermark(step, partition))
-                .orElse(partitions.get(partition).getKnownEndOffset());
+                .map(step -> LogPosition.readWatermark(step, partition))
+                .orElse(LogPosition.fromOffset(partitions.get(partition).getKnownEndOffset()));
     }
 
-    private static long getWatermark(Step step, int partition) {
-        return partition < step.getWatermarksCount() ? step.getWatermarks(partition) : 0;
+    private LogPosition findHighestWatermark(int partition) {
+        return shards.stream()
+                .flatMap(shard -> Stream.concat(Stream.of(shard.getLatestStep()), shard.getBaseStep().stream()))
+                .map(step -> LogPosition.readWatermark(step, partition))
+                .max(Comparator.naturalOrder())
+                .orElseThrow();
+    }
+
+    private List<LogPosition> listBaseWatermarks(ShardDiagnosis shard) {
+        return IntStream.range(0, partitions.size())
+                .mapToObj(partition -> getBaseWatermark(shard, partition))
+                .toList();
+    }
+
+    private List<LogPosition> listResumePositions(ShardDiagnosis shard) {
+        return IntStream.range(0, partitions.size())
+                .mapToObj(partition -> partitions.get(partition).findResumePosition(getBaseWatermark(shard, partition)))
+                .toList();
     }
 }

@@ -1,5 +1,6 @@
 package dev.tuvalu.node.recovery;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.protobuf.ByteString;
@@ -12,6 +13,7 @@ import dev.tuvalu.log.LogEditor;
 import dev.tuvalu.log.StoredNames;
 import dev.tuvalu.log.proto.LogLedger;
 import dev.tuvalu.node.recovery.LogScan.LedgerSpan;
+import dev.tuvalu.shard.LogPosition;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -36,18 +38,27 @@ final class PartitionRepair {
     private long pendingBytes;
 
     /** {@code startOffset} and {@code highestWatermark} were read earlier, so a running leader causes no finding. */
-    PartitionRepair(RecoveryContext context, int partition, long startOffset, long highestWatermark) throws Exception {
+    PartitionRepair(RecoveryContext context, int partition, long startOffset, LogPosition highestWatermark)
+            throws Exception {
         this.context = context;
         editor = context.openLog(StoredNames.getEventLogName(partition));
         fingerprintStore = context.openCheckpoints(StoredNames.getFingerprintCheckpointName(partition));
         fingerprints = new CheckpointScan(context, fingerprintStore);
         log = new LogScan(context, editor);
         lacksFingerprints = fingerprints.getLostFragmentCount() > 0 || fingerprints.getOldestVersion() < startOffset;
-        knownEndOffset = Math.max(log.getEndOffset(), Math.max(highestWatermark, fingerprints.getOldestVersion()));
+        long trainedEndOffset = highestWatermark.offset() + (highestWatermark.eventIndex() > 0 ? 1 : 0);
+        knownEndOffset = Math.max(log.getEndOffset(), Math.max(trainedEndOffset, fingerprints.getOldestVersion()));
     }
 
     long getKnownEndOffset() {
         return knownEndOffset;
+    }
+
+    /** Returns {@code watermark}, or the next position if that is truncated or inside a lost entry. */
+    LogPosition findResumePosition(LogPosition watermark) {
+        return watermark.eventIndex() > 0 && listLostOffsets().contains(watermark.offset())
+                ? LogPosition.fromOffset(watermark.offset() + 1)
+                : Comparators.max(watermark, LogPosition.fromOffset(log.getStartOffset()));
     }
 
     /** Returns one sentence per kind of damage. Every shard keeps the effect of the entries below {@code trainedOffset}. */

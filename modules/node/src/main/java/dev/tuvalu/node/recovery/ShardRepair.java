@@ -10,6 +10,7 @@ import dev.tuvalu.model.DenseNetwork;
 import dev.tuvalu.model.ModelSettings;
 import dev.tuvalu.node.recovery.ShardDiagnosis.Source;
 import dev.tuvalu.shard.DenseState;
+import dev.tuvalu.shard.LogPosition;
 import dev.tuvalu.shard.ShardCopy;
 import dev.tuvalu.shard.ShardFormat;
 import dev.tuvalu.shard.ShardState;
@@ -38,18 +39,18 @@ final class ShardRepair {
     }
 
     /** Requires that the log is locked. Returns a sentence about the result. */
-    String replaceShard(List<Long> watermarks, long clockMillis) throws Exception {
+    String replaceShard(List<LogPosition> watermarks, long clockMillis) throws Exception {
         long highestVersion = Math.max(
                 Math.max(
                         diagnosis.getLog().getEndOffset(),
                         diagnosis.getLatestStep().getVersion()),
                 diagnosis.getCheckpoint().getNewestVersion());
-        Step step = Step.newBuilder()
+        Step.Builder builder = Step.newBuilder()
                 .setFormatVersion(ShardFormat.VERSION)
                 .setVersion(highestVersion + VERSION_GAP)
-                .setClockMillis(clockMillis)
-                .addAllWatermarks(watermarks)
-                .build();
+                .setClockMillis(clockMillis);
+        LogPosition.writeWatermarks(builder, watermarks);
+        Step step = builder.build();
         loadState();
         copy.getState().skipToVersion(step.getVersion());
         LogEditor log = context.openLog(StoredNames.getDeltaLogName(copy.getShard()));

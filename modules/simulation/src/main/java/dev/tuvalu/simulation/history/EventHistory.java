@@ -10,6 +10,7 @@ import dev.tuvalu.core.data.EventBatch;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.core.storage.EventEntryCodec;
+import dev.tuvalu.shard.LogPosition;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -70,29 +71,31 @@ public final class EventHistory {
         return entry;
     }
 
-    /** Lists the batches between two vectors of watermarks and event indexes, without their events outside that range. */
-    List<CommittedBatch> listBatches(long[] fromOffsets, int[] fromIndexes, long[] toOffsets, int[] toIndexes) {
+    /** Lists the batches between two vectors of watermarks, without their events outside that range. */
+    List<CommittedBatch> listBatches(List<LogPosition> fromPositions, List<LogPosition> toPositions) {
         var covered = new ArrayList<CommittedBatch>();
-        for (int partition = 0; partition < toOffsets.length; partition++) {
+        for (int partition = 0; partition < toPositions.size(); partition++) {
+            LogPosition from = fromPositions.get(partition);
+            LogPosition to = toPositions.get(partition);
             List<List<CommittedBatch>> entries = entriesByPartition.get(partition);
             verify(
-                    fromOffsets[partition] != toOffsets[partition] || fromIndexes[partition] <= toIndexes[partition],
+                    from.offset() != to.offset() || from.eventIndex() <= to.eventIndex(),
                     "An event index fell: partition=%s, offset=%s",
                     partition,
-                    toOffsets[partition]);
+                    to.offset());
             verify(
-                    fromOffsets[partition] <= toOffsets[partition] && toOffsets[partition] <= entries.size(),
+                    from.offset() <= to.offset() && to.offset() <= entries.size(),
                     "A watermark fell or passed the log's end: partition=%s, fromOffset=%s, toOffset=%s, endOffset=%s",
                     partition,
-                    fromOffsets[partition],
-                    toOffsets[partition],
+                    from.offset(),
+                    to.offset(),
                     entries.size());
-            long endOffset = toOffsets[partition] + (toIndexes[partition] > 0 ? 1 : 0);
-            for (long offset = fromOffsets[partition]; offset < endOffset; offset++) {
+            long endOffset = to.offset() + (to.eventIndex() > 0 ? 1 : 0);
+            for (long offset = from.offset(); offset < endOffset; offset++) {
                 covered.addAll(selectEvents(
                         entries.get((int) offset),
-                        offset == fromOffsets[partition] ? fromIndexes[partition] : 0,
-                        offset == toOffsets[partition] ? toIndexes[partition] : Integer.MAX_VALUE));
+                        offset == from.offset() ? from.eventIndex() : 0,
+                        offset == to.offset() ? to.eventIndex() : Integer.MAX_VALUE));
             }
         }
         return covered;

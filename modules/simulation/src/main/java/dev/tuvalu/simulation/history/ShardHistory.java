@@ -3,13 +3,12 @@ package dev.tuvalu.simulation.history;
 import static com.google.common.base.Verify.verify;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.api.v1.KeyRange;
+import dev.tuvalu.shard.LogPosition;
 import dev.tuvalu.shard.proto.Step;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -26,12 +25,12 @@ public final class ShardHistory {
     /** Null for the dense shard. */
     private final @Nullable RowHistory rows;
 
-    private int[] lastEventIndexes;
+    private List<LogPosition> lastWatermarks;
 
     ShardHistory(int shard, int partitionCount, @Nullable RowHistory rows) {
         this.shard = shard;
         this.rows = rows;
-        lastEventIndexes = new int[partitionCount];
+        lastWatermarks = LogPosition.readWatermarks(Step.getDefaultInstance(), partitionCount);
         watermarksByVersion.add(new long[partitionCount]);
     }
 
@@ -68,12 +67,10 @@ public final class ShardHistory {
                 shard,
                 step.getVersion(),
                 getHead());
-        long[] watermarks = Longs.toArray(step.getWatermarksList());
-        int[] eventIndexes = Arrays.copyOf(Ints.toArray(step.getEventIndexesList()), watermarks.length);
-        List<CommittedBatch> batches =
-                events.listBatches(watermarksByVersion.getLast(), lastEventIndexes, watermarks, eventIndexes);
-        lastEventIndexes = eventIndexes;
-        watermarksByVersion.add(watermarks);
+        List<LogPosition> watermarks = LogPosition.readWatermarks(step, step.getWatermarksCount());
+        List<CommittedBatch> batches = events.listBatches(lastWatermarks, watermarks);
+        lastWatermarks = watermarks;
+        watermarksByVersion.add(Longs.toArray(step.getWatermarksList()));
         heads.recordValue(nanos, step.getVersion());
         if (rows == null && !step.getRows().isEmpty()) {
             denseSteps.put(step.getVersion(), step);

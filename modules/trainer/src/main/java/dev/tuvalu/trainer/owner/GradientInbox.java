@@ -1,13 +1,8 @@
 package dev.tuvalu.trainer.owner;
 
-import static dev.tuvalu.trainer.EventPositions.createPosition;
-import static dev.tuvalu.trainer.EventPositions.getEventIndex;
-import static dev.tuvalu.trainer.EventPositions.getFromPosition;
-import static dev.tuvalu.trainer.EventPositions.getOffset;
-import static dev.tuvalu.trainer.EventPositions.getToPosition;
-
 import com.google.protobuf.ByteString;
 import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.shard.LogPosition;
 import dev.tuvalu.trainer.owner.PushQueue.QueuedPush;
 import dev.tuvalu.trainer.proto.Push;
 import dev.tuvalu.trainer.proto.PushProgress;
@@ -26,34 +21,33 @@ final class GradientInbox {
     /** A worker learns of a commit before this fraction of its window is committed but unreported. */
     private static final int REPORTS_PER_WINDOW = 8;
 
-    /** For each partition, an offset, an event index, and the total size of the batches that this owner has taken below them. */
-    @SuppressWarnings("ArrayRecordComponent") // Positions are never compared.
-    record Position(long[] watermarks, int[] eventIndexes, long[] batchBytes) {
-        Position copyPosition() {
-            return new Position(watermarks.clone(), eventIndexes.clone(), batchBytes.clone());
+    /** For each partition, a watermark, and the total size of the batches that this owner has taken below it. */
+    @SuppressWarnings("ArrayRecordComponent") // Instances are never compared.
+    record Progress(LogPosition[] watermarks, long[] batchBytes) {
+        Progress copyProgress() {
+            return new Progress(watermarks.clone(), batchBytes.clone());
         }
     }
 
     private final EventLoop loop;
     private final long maxUnreportedBytes;
-    private final long[] acceptedPositions;
+    private final LogPosition[] acceptedPositions;
     private final PushQueue queue = new PushQueue();
     private final List<PushSession> sessions = new ArrayList<>();
-    private final Position added;
-    private Position committed;
+    private final Progress added;
+    private Progress committed;
     private long committedVersion;
     private boolean throttled;
 
     /** The push of a row operation that follows the drained pushes. No further push is drained before it. */
     private @Nullable QueuedPush dueOperation;
 
-    GradientInbox(EventLoop loop, long[] watermarks, int[] eventIndexes, long version, long windowBytes) {
+    GradientInbox(EventLoop loop, List<LogPosition> watermarks, long version, long windowBytes) {
         this.loop = loop;
         this.maxUnreportedBytes = windowBytes / REPORTS_PER_WINDOW;
-        this.acceptedPositions = new long[watermarks.length];
-        Arrays.setAll(acceptedPositions, index -> createPosition(watermarks[index], eventIndexes[index]));
-        this.committed = new Position(watermarks, eventIndexes, new long[watermarks.length]);
-        this.added = committed.copyPosition();
+        this.acceptedPositions = watermarks.toArray(LogPosition[]::new);
+        this.committed = new Progress(acceptedPositions.clone(), new long[watermarks.size()]);
+        this.added = committed.copyProgress();
         this.committedVersion = version;
     }
 
@@ -74,13 +68,13 @@ final class GradientInbox {
     /** Returns whether the push is accepted. If it is not, the session closes, and its worker learns the watermark anew. */
     boolean acceptPush(PushSession session, Push push) {
         int partition = session.getPartition();
-        if (getFromPosition(push) != acceptedPositions[partition]) {
-            session.close("The push starts at position %d; expected %d"
-                    .formatted(getFromPosition(push), acceptedPositions[partition]));
+        LogPosition fromPosition = LogPosition.decodePosition(push.getFromPosition());
+        if (!fromPosition.equals(acceptedPositions[partition])) {
+            session.close("The push starts at %s; expected %s".formatted(fromPosition, acceptedPositions[partition]));
             removeSession(session);
             return false;
         }
-        acceptedPositions[partition] = getToPosition(push);
+        acceptedPositions[partition] = LogPosition.decodePosition(push.getToPosition());
         queue.addPush(partition, push);
         return true;
     }
@@ -116,13 +110,19 @@ final class GradientInbox {
         dueOperation = null;
     }
 
-    /** Returns the position of a step that has every push that was drained. */
-    Position getAddedPosition() {
-        return added.copyPosition();
+    /** Returns the progress of a step that has every push that was drained. */
+    Progress getAddedProgress() {
+        return added.copyProgress();
     }
 
-    void recordCommit(Position position, long version) {
-        committed = position;
+    long[] getAddedOffsets() {
+        var offsets = new long[acceptedPositions.length];
+        Arrays.setAll(offsets, partition -> added.watermarks()[partition].offset());
+        return offsets;
+    }
+
+    void recordCommit(Progress progress, long version) {
+        committed = progress;
         committedVersion = version;
         sendDueReports();
     }
@@ -139,8 +139,8 @@ final class GradientInbox {
     }
 
     private void advancePosition(QueuedPush queued) {
-        added.watermarks()[queued.partition()] = queued.push().getToOffset();
-        added.eventIndexes()[queued.partition()] = queued.push().getToEventIndex();
+        added.watermarks()[queued.partition()] =
+                LogPosition.decodePosition(queued.push().getToPosition());
         added.batchBytes()[queued.partition()] += queued.push().getBatchBytes();
     }
 
@@ -157,10 +157,8 @@ final class GradientInbox {
     private void reportProgress(PushSession session) {
         int partition = session.getPartition();
         var progress = PushProgress.newBuilder()
-                .setAcceptedOffset(getOffset(acceptedPositions[partition]))
-                .setAcceptedEventIndex(getEventIndex(acceptedPositions[partition]))
-                .setCommittedOffset(committed.watermarks()[partition])
-                .setCommittedEventIndex(committed.eventIndexes()[partition])
+                .setAcceptedPosition(acceptedPositions[partition].encodePosition())
+                .setCommittedPosition(committed.watermarks()[partition].encodePosition())
                 .setVersion(committedVersion)
                 .setThrottled(throttled);
         session.reportProgress(progress.build(), committed.batchBytes()[partition], loop.getNanos());

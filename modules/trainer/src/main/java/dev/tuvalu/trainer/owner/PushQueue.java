@@ -1,5 +1,6 @@
 package dev.tuvalu.trainer.owner;
 
+import dev.tuvalu.shard.LogPosition;
 import dev.tuvalu.trainer.proto.Push;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -25,7 +26,7 @@ final class PushQueue {
 
     /** Removes the next push that may follow {@code watermarks}; returns null if there is none. */
     @Nullable
-    QueuedPush pollPush(long[] watermarks) {
+    QueuedPush pollPush(LogPosition[] watermarks) {
         for (var iterator = waitingByPartition.values().iterator(); iterator.hasNext(); ) {
             Deque<QueuedPush> waiting = iterator.next();
             if (isReady(waiting.element().push(), watermarks)) {
@@ -47,9 +48,9 @@ final class PushQueue {
         return null;
     }
 
-    private static boolean isReady(Push push, long[] watermarks) {
+    private static boolean isReady(Push push, LogPosition[] watermarks) {
         for (int partition = 0; partition < push.getAfterOffsetsCount(); partition++) {
-            if (watermarks[partition] < push.getAfterOffsets(partition)) {
+            if (watermarks[partition].offset() < push.getAfterOffsets(partition)) {
                 return false;
             }
         }

@@ -2,8 +2,6 @@ package dev.tuvalu.trainer.owner;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.common.primitives.Ints;
-import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
@@ -13,12 +11,13 @@ import dev.tuvalu.core.runtime.Scope;
 import dev.tuvalu.core.runtime.Timing;
 import dev.tuvalu.core.storage.EventEntryCodec;
 import dev.tuvalu.log.LogWriter;
+import dev.tuvalu.shard.LogPosition;
 import dev.tuvalu.shard.ShardCopy;
 import dev.tuvalu.shard.ShardFormat;
 import dev.tuvalu.shard.proto.LagReport;
 import dev.tuvalu.shard.proto.Step;
 import dev.tuvalu.trainer.TrainerContext;
-import dev.tuvalu.trainer.owner.GradientInbox.Position;
+import dev.tuvalu.trainer.owner.GradientInbox.Progress;
 import dev.tuvalu.trainer.proto.Push;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Timer;
@@ -102,17 +101,14 @@ final class ShardOwner {
         this.builder = currentBuilder.get();
         Step lastStep = copy.getLastStep();
         int partitionCount = context.getSchema().partitionCount();
-        long[] watermarks = Arrays.copyOf(Longs.toArray(lastStep.getWatermarksList()), partitionCount);
-        int[] eventIndexes = Arrays.copyOf(Ints.toArray(lastStep.getEventIndexesList()), partitionCount);
-        this.takeoverWatermarks = watermarks.clone();
         this.inbox = new GradientInbox(
                 scope,
-                watermarks,
-                eventIndexes,
+                LogPosition.readWatermarks(lastStep, partitionCount),
                 copy.getVersion(),
                 context.settings().resendBufferBytes());
+        this.takeoverWatermarks = inbox.getAddedOffsets();
         this.trigger = new StepTrigger(partitionCount, context.settings().stepInterval());
-        this.clock = new ShardClock(lastStep.getClockMillis(), watermarks, scope.getNanos());
+        this.clock = new ShardClock(lastStep.getClockMillis(), inbox.getAddedOffsets(), scope.getNanos());
         this.checkpointer = new Checkpointer(context, copy, writer, scope);
         this.throttle = new FanOutThrottle(copy.getWindowBytes());
         this.heartbeatInterval = context.node().liveConfig().followConfig(Timing::getHeartbeatInterval);
@@ -218,7 +214,7 @@ final class ShardOwner {
         Step lastStep = copy.getLastStep();
         return IntStream.range(0, takeoverWatermarks.length)
                 .anyMatch(partition -> lastStep.getWatermarks(partition) == takeoverWatermarks[partition]
-                        && inbox.getAddedPosition().watermarks()[partition] > takeoverWatermarks[partition]);
+                        && inbox.getAddedOffsets()[partition] > takeoverWatermarks[partition]);
     }
 
     private void appendStep() {
@@ -230,13 +226,10 @@ final class ShardOwner {
         Step.Builder next = Step.newBuilder()
                 .setFormatVersion(ShardFormat.VERSION)
                 .setVersion(copy.getVersion() + 1)
-                .setClockMillis(clock.advanceClock(inbox.getAddedPosition().watermarks(), lastStepNanos));
+                .setClockMillis(clock.advanceClock(inbox.getAddedOffsets(), lastStepNanos));
         buildColumns(next);
-        Position position = inbox.getAddedPosition();
-        next.addAllWatermarks(Longs.asList(position.watermarks()));
-        if (Ints.max(position.eventIndexes()) > 0) {
-            next.addAllEventIndexes(Ints.asList(position.eventIndexes()));
-        }
+        Progress progress = inbox.getAddedProgress();
+        LogPosition.writeWatermarks(next, Arrays.asList(progress.watermarks()));
         // New settings apply from the next step, because a builder is empty only now.
         builder = currentBuilder.get();
         Step step = next.build();
@@ -249,7 +242,7 @@ final class ShardOwner {
                     if (hasEvents) {
                         commitStage.record(scope.getNanos() - appendNanos, TimeUnit.NANOSECONDS);
                     }
-                    commitStep(step, position, headReadCount);
+                    commitStep(step, progress, headReadCount);
                 },
                 onFailure);
         eventPushNanos.forEach(pushNanos -> stepStage.record(appendNanos - pushNanos, TimeUnit.NANOSECONDS));
@@ -267,14 +260,14 @@ final class ShardOwner {
         }
     }
 
-    private void commitStep(Step step, Position position, int headReadCount) {
+    private void commitStep(Step step, Progress progress, int headReadCount) {
         appending = false;
         copy.addStep(step);
         for (int index = 0; index < headReadCount; index++) {
             HeadRead read = headReads.remove();
             read.result().complete(read.version());
         }
-        inbox.recordCommit(position, step.getVersion());
+        inbox.recordCommit(progress, step.getVersion());
         throttle.recordStep(step.getVersion(), step.getRows().size());
         checkpointer.recordStep(step.getSerializedSize());
         updateThrottle();

@@ -1,9 +1,6 @@
 package dev.tuvalu.trainer.worker;
 
-import static dev.tuvalu.trainer.EventPositions.createPosition;
-import static dev.tuvalu.trainer.EventPositions.getEventIndex;
-import static dev.tuvalu.trainer.EventPositions.getOffset;
-
+import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.api.Backoff;
 import dev.tuvalu.api.Token;
@@ -17,6 +14,7 @@ import dev.tuvalu.core.runtime.FreshnessStage;
 import dev.tuvalu.core.storage.EventEntryCodec;
 import dev.tuvalu.model.learning.QualityMonitor;
 import dev.tuvalu.model.learning.TrainingBatch;
+import dev.tuvalu.shard.LogPosition;
 import dev.tuvalu.shard.read.PeerRowReader;
 import dev.tuvalu.shard.read.ReadOptions;
 import dev.tuvalu.shard.read.RowRead;
@@ -69,7 +67,7 @@ final class BatchPipeline {
     private final Timer pullStage;
     private final Timer computeStage;
     private final Counter computedEvents;
-    private long nextPosition;
+    private LogPosition nextPosition;
     private boolean tickScheduled;
 
     /** Creates a pipeline whose feed starts at the pusher's end offset. */
@@ -136,19 +134,19 @@ final class BatchPipeline {
     /** Takes whole entries, or the next part of one that exceeds {@code maxBatchEvents}. */
     private void cutBatch() {
         long startNanos = scope.getNanos();
-        long fromPosition = nextPosition;
-        long endPosition = pusher.findNextWatermark(fromPosition);
+        LogPosition fromPosition = nextPosition;
+        LogPosition endPosition = pusher.findNextWatermark(fromPosition);
         events.clear();
         QueuedEntry first = feed.peekEntry();
         Token predecessors = first == null ? Token.EMPTY : first.predecessors();
         ByteString operation = first == null ? ByteString.EMPTY : first.getOperation();
         for (QueuedEntry queued = feed.peekEntry();
-                queued != null && nextPosition < endPosition;
+                queued != null && endPosition.isAfter(nextPosition);
                 queued = feed.peekEntry()) {
             if (events.getSize() > 0 && events.getSize() + queued.eventCount() > maxBatchEvents) {
                 break;
             }
-            if (nextPosition > fromPosition && (queued.startsRange() || !operation.isEmpty())) {
+            if (nextPosition.isAfter(fromPosition) && (queued.startsRange() || !operation.isEmpty())) {
                 break;
             }
             if (!takeEvents(queued, endPosition)) {
@@ -177,13 +175,14 @@ final class BatchPipeline {
     }
 
     /** Adds the entry's next events below {@code endPosition} to the batch, and returns whether they were its last. */
-    private boolean takeEvents(QueuedEntry entry, long endPosition) {
-        long offset = getOffset(nextPosition);
-        int fromIndex = getEventIndex(nextPosition);
-        int toIndex = getEventIndex(Math.min(endPosition, createPosition(offset, findPartEnd(entry, fromIndex))));
+    private boolean takeEvents(QueuedEntry entry, LogPosition endPosition) {
+        long offset = nextPosition.offset();
+        int fromIndex = nextPosition.eventIndex();
+        int toIndex = Comparators.min(endPosition, new LogPosition(offset, findPartEnd(entry, fromIndex)))
+                .eventIndex();
         events.addRange(entry.batches(), fromIndex, toIndex);
         boolean isLast = toIndex == entry.eventCount();
-        nextPosition = isLast ? createPosition(offset + 1, 0) : createPosition(offset, toIndex);
+        nextPosition = isLast ? LogPosition.fromOffset(offset + 1) : new LogPosition(offset, toIndex);
         return isLast;
     }
 
@@ -235,7 +234,7 @@ final class BatchPipeline {
         while (!batchesInFlight.isEmpty()) {
             Batch batch = batchesInFlight.element();
             ComputedRange range = batch.range;
-            if (range == null || range.toPosition() > createPosition(feed.getCommittedOffset(), 0)) {
+            if (range == null || range.toPosition().isAfter(LogPosition.fromOffset(feed.getCommittedOffset()))) {
                 return;
             }
             pusher.addRange(range);

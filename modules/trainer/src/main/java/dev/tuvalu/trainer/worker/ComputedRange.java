@@ -2,6 +2,7 @@ package dev.tuvalu.trainer.worker;
 
 import com.google.protobuf.ByteString;
 import dev.tuvalu.api.Token;
+import dev.tuvalu.shard.LogPosition;
 import java.util.List;
 import java.util.OptionalLong;
 
@@ -13,8 +14,8 @@ import java.util.OptionalLong;
  * @param tick see {@code Push.tick}
  */
 record ComputedRange(
-        long fromPosition,
-        long toPosition,
+        LogPosition fromPosition,
+        LogPosition toPosition,
         List<ByteString> parts,
         boolean isOperation,
         Token predecessors,

@@ -1,19 +1,21 @@
 package dev.tuvalu.trainer.worker;
 
 import static com.google.common.base.Preconditions.checkState;
-import static dev.tuvalu.trainer.EventPositions.getEventIndex;
-import static dev.tuvalu.trainer.EventPositions.getOffset;
 
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.Timing;
+import dev.tuvalu.shard.LogPosition;
 import dev.tuvalu.shard.read.RowRead;
 import dev.tuvalu.trainer.TrainerContext;
 import dev.tuvalu.trainer.proto.Push;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
@@ -38,7 +40,7 @@ final class GradientPusher {
     private final long[] exemptBytes;
 
     private final long[] previousKeptBytes;
-    private long endPosition = PushChannel.UNKNOWN;
+    private LogPosition endPosition = PushChannel.UNKNOWN;
 
     GradientPusher(TrainerContext context, int partition, EventLoop loop, Runnable onProgress, Runnable onMismatch) {
         this.context = context;
@@ -60,18 +62,23 @@ final class GradientPusher {
     }
 
     /** Returns the position at which the next range must start; empty until every shard has reported its watermark. */
-    OptionalLong getEndPosition() {
-        return endPosition == PushChannel.UNKNOWN ? OptionalLong.empty() : OptionalLong.of(endPosition);
+    Optional<LogPosition> getEndPosition() {
+        return endPosition.equals(PushChannel.UNKNOWN) ? Optional.empty() : Optional.of(endPosition);
     }
 
     long getTrainedOffset() {
-        return findMinimum(channel -> channel.getProgress().getCommittedOffset());
+        return findMinimum(channel -> channel.getCommittedPosition().offset());
     }
 
     /** Returns the lowest watermark above {@code position}, at which a range must end for its shard to continue. */
-    long findNextWatermark(long position) {
-        return findMinimum(
-                channel -> channel.getNextPosition() > position ? channel.getNextPosition() : Long.MAX_VALUE);
+    LogPosition findNextWatermark(LogPosition position) {
+        LogPosition lowest = LogPosition.fromOffset(Long.MAX_VALUE);
+        for (PushChannel channel : channels) {
+            if (channel.getNextPosition().isAfter(position)) {
+                lowest = Comparators.min(lowest, channel.getNextPosition());
+            }
+        }
+        return lowest;
     }
 
     /** Requires each shard of {@code read} at the latest version that its owner has reported. */
@@ -97,16 +104,14 @@ final class GradientPusher {
 
     void addRange(ComputedRange range) {
         checkState(
-                range.fromPosition() == endPosition,
+                range.fromPosition().equals(endPosition),
                 "Gap between ranges: fromPosition=%s, endPosition=%s",
                 range.fromPosition(),
                 endPosition);
         endPosition = range.toPosition();
         Push.Builder push = Push.newBuilder()
-                .setFromOffset(getOffset(range.fromPosition()))
-                .setFromEventIndex(getEventIndex(range.fromPosition()))
-                .setToOffset(getOffset(range.toPosition()))
-                .setToEventIndex(getEventIndex(range.toPosition()))
+                .setFromPosition(range.fromPosition().encodePosition())
+                .setToPosition(range.toPosition().encodePosition())
                 .setReleasedNanos(
                         context.cluster().getClock().convertNanos(context.node().getNanos()))
                 .setBatchBytes(
@@ -142,8 +147,8 @@ final class GradientPusher {
         long keptBytes = channels.get(shard).getKeptBytes();
         exemptBytes[shard] = Math.clamp(exemptBytes[shard] - (previousKeptBytes[shard] - keptBytes) / 2, 0, keptBytes);
         previousKeptBytes[shard] = keptBytes;
-        if (endPosition == PushChannel.UNKNOWN) {
-            endPosition = findMinimum(PushChannel::getNextPosition);
+        if (endPosition.equals(PushChannel.UNKNOWN)) {
+            endPosition = Collections.min(Lists.transform(channels, PushChannel::getNextPosition));
         }
         onProgress.run();
     }

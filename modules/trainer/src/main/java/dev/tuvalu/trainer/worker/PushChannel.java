@@ -1,13 +1,11 @@
 package dev.tuvalu.trainer.worker;
 
-import static dev.tuvalu.trainer.EventPositions.getAcceptedPosition;
-import static dev.tuvalu.trainer.EventPositions.getCommittedPosition;
-import static dev.tuvalu.trainer.EventPositions.getFromPosition;
-import static dev.tuvalu.trainer.EventPositions.getToPosition;
+import static dev.tuvalu.shard.LogPosition.decodePosition;
 
 import dev.tuvalu.core.cluster.StreamClient;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.Timing;
+import dev.tuvalu.shard.LogPosition;
 import dev.tuvalu.trainer.TrainerContext;
 import dev.tuvalu.trainer.proto.Push;
 import dev.tuvalu.trainer.proto.PushProgress;
@@ -24,7 +22,7 @@ import java.util.Deque;
  */
 final class PushChannel {
 
-    static final long UNKNOWN = -1;
+    static final LogPosition UNKNOWN = LogPosition.fromOffset(-1);
 
     /** The memory of a kept push apart from its gradients. */
     private static final long PUSH_OVERHEAD_BYTES = 96;
@@ -43,10 +41,10 @@ final class PushChannel {
     private PushProgress progress = PushProgress.getDefaultInstance();
 
     /** The position that the owner accepts after the sent pushes; unknown until the stream's first message. */
-    private long nextPosition = UNKNOWN;
+    private LogPosition nextPosition = UNKNOWN;
 
     /** The latest reported watermark, and the last time at which it rose or had reached the sent pushes. */
-    private long acceptedPosition;
+    private LogPosition acceptedPosition = LogPosition.fromOffset(0);
 
     private long acceptedNanos;
     private long sentBytes;
@@ -85,8 +83,12 @@ final class PushChannel {
         stream.close();
     }
 
-    long getNextPosition() {
+    LogPosition getNextPosition() {
         return nextPosition;
+    }
+
+    LogPosition getCommittedPosition() {
+        return decodePosition(progress.getCommittedPosition());
     }
 
     /** Returns the latest progress that any owner has reported. */
@@ -109,8 +111,8 @@ final class PushChannel {
     }
 
     void addPush(Push push) {
-        if (getFromPosition(push) == getToPosition(push)) {
-            if (unsent.isEmpty() && getFromPosition(push) == nextPosition) {
+        if (push.getFromPosition() == push.getToPosition()) {
+            if (unsent.isEmpty() && decodePosition(push.getFromPosition()).equals(nextPosition)) {
                 stream.send(push);
             }
             return;
@@ -140,19 +142,21 @@ final class PushChannel {
     }
 
     private void handleProgress(PushProgress reported) {
-        boolean isFirstReport = nextPosition == UNKNOWN;
+        LogPosition reportedPosition = decodePosition(reported.getAcceptedPosition());
+        boolean isFirstReport = nextPosition.equals(UNKNOWN);
         if (isFirstReport) {
-            nextPosition = getAcceptedPosition(reported);
+            nextPosition = reportedPosition;
         }
-        if (getAcceptedPosition(reported) >= nextPosition || getAcceptedPosition(reported) != acceptedPosition) {
-            acceptedPosition = getAcceptedPosition(reported);
+        if (!nextPosition.isAfter(reportedPosition) || !reportedPosition.equals(acceptedPosition)) {
+            acceptedPosition = reportedPosition;
             acceptedNanos = loop.getNanos();
         } else if (loop.getNanos() - acceptedNanos > MAX_ACCEPTANCE_DELAY.toNanos()) {
             // The stream delivers the owner's messages, but not the pushes.
             retryStream();
             return;
         }
-        if (getCommittedPosition(reported) > getCommittedPosition(progress) || progress.getThrottled()) {
+        if (decodePosition(reported.getCommittedPosition()).isAfter(getCommittedPosition())
+                || progress.getThrottled()) {
             // A stream's first report may be that of a commit before the stall.
             waitingSinceNanos = isFirstReport ? waitingSinceNanos : loop.getNanos();
             stream.resetBackoff();
@@ -169,7 +173,8 @@ final class PushChannel {
 
     private long removeCommitted(Deque<Push> pushes) {
         long removedBytes = 0;
-        while (!pushes.isEmpty() && getToPosition(pushes.element()) <= getCommittedPosition(progress)) {
+        while (!pushes.isEmpty()
+                && !decodePosition(pushes.element().getToPosition()).isAfter(getCommittedPosition())) {
             Push push = pushes.remove();
             removedBytes += push.getBatchBytes();
             heapBytes -= countHeapBytes(push);
@@ -180,14 +185,14 @@ final class PushChannel {
 
     /** The window bounds what the owner holds for this partition. */
     private void sendPushes() {
-        while (nextPosition != UNKNOWN
+        while (!nextPosition.equals(UNKNOWN)
                 && !unsent.isEmpty()
                 && sentBytes < context.settings().resendBufferBytes()) {
             Push push = unsent.element();
-            if (getFromPosition(push) == nextPosition) {
+            if (decodePosition(push.getFromPosition()).equals(nextPosition)) {
                 stream.send(push);
-                nextPosition = getToPosition(push);
-            } else if (getToPosition(push) > nextPosition) {
+                nextPosition = decodePosition(push.getToPosition());
+            } else if (decodePosition(push.getToPosition()).isAfter(nextPosition)) {
                 onMismatch.run();
                 return;
             }

@@ -1,6 +1,5 @@
 package dev.tuvalu.trainer.worker;
 
-import static dev.tuvalu.trainer.EventPositions.getOffset;
 import static java.util.Objects.requireNonNull;
 
 import dev.tuvalu.core.cluster.IngestMethods;
@@ -10,8 +9,9 @@ import dev.tuvalu.core.proto.EventRequest;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.Scope;
 import dev.tuvalu.model.learning.QualityMonitor;
+import dev.tuvalu.shard.LogPosition;
 import dev.tuvalu.trainer.TrainerContext;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -88,11 +88,11 @@ public final class Worker {
 
     private void handleProgress() {
         trainedOffset = pusher.getTrainedOffset();
-        OptionalLong endPosition = pusher.getEndPosition();
+        Optional<LogPosition> endPosition = pusher.getEndPosition();
         if (endPosition.isEmpty()) {
             return;
         }
-        if (trainedOffset > getOffset(endPosition.getAsLong())) {
+        if (trainedOffset > endPosition.get().offset()) {
             // Another worker has trained the next entries, which may be truncated by now.
             requestReplacement();
         } else if (!started) {
@@ -109,7 +109,7 @@ public final class Worker {
                 events,
                 getLeader(),
                 partition,
-                getOffset(pusher.getEndPosition().orElseThrow()),
+                pusher.getEndPosition().orElseThrow().offset(),
                 trainedOffset);
         pipeline = new BatchPipeline(context, events.getAttempt(), feed, pusher, quality);
     }

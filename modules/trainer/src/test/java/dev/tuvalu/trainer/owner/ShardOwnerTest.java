@@ -1,8 +1,10 @@
 package dev.tuvalu.trainer.owner;
 
+import static dev.tuvalu.shard.LogPosition.decodePosition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tuvalu.core.runtime.NodeContext;
+import dev.tuvalu.shard.LogPosition;
 import dev.tuvalu.shard.ShardCopy;
 import dev.tuvalu.shard.ShardStore;
 import dev.tuvalu.table.TableMemory;
@@ -35,7 +37,9 @@ class ShardOwnerTest {
 
         assertThat(copy.getLastStep().getWatermarksList()).containsExactly(2L);
         fixture.runForMillis(700);
-        assertThat(worker.messages.getLast().getCommittedOffset()).isEqualTo(2);
+        assertThat(decodePosition(worker.messages.getLast().getCommittedPosition())
+                        .offset())
+                .isEqualTo(2);
     }
 
     @Test
@@ -49,7 +53,9 @@ class ShardOwnerTest {
         assertThat(first.closed).isFalse();
         assertThat(second.closed).isTrue();
         assertThat(copy.getLastStep().getWatermarksList()).containsExactly(2L);
-        assertThat(openStream().messages.getFirst().getAcceptedOffset()).isEqualTo(2);
+        assertThat(decodePosition(openStream().messages.getFirst().getAcceptedPosition())
+                        .offset())
+                .isEqualTo(2);
     }
 
     @Test
@@ -66,7 +72,9 @@ class ShardOwnerTest {
 
         assertThat(worker.closed).isTrue();
         // The failed append may have committed the first range.
-        assertThat(openStream().messages.getFirst().getAcceptedOffset()).isIn(0L, 2L);
+        assertThat(decodePosition(openStream().messages.getFirst().getAcceptedPosition())
+                        .offset())
+                .isIn(0L, 2L);
     }
 
     private RecordedStream<Push, PushProgress> openStream() {
@@ -80,8 +88,8 @@ class ShardOwnerTest {
 
     private void pushRange(RecordedStream<Push, PushProgress> worker, long fromOffset, long toOffset) {
         worker.stream.send(Push.newBuilder()
-                .setFromOffset(fromOffset)
-                .setToOffset(toOffset)
+                .setFromPosition(LogPosition.fromOffset(fromOffset).encodePosition())
+                .setToPosition(LogPosition.fromOffset(toOffset).encodePosition())
                 .setBatchBytes(1)
                 .build());
         fixture.runForMillis(50);

@@ -1,5 +1,6 @@
 package dev.tuvalu.trainer.worker;
 
+import static dev.tuvalu.shard.LogPosition.decodePosition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -8,6 +9,7 @@ import dev.tuvalu.core.proto.EventMessage;
 import dev.tuvalu.core.proto.EventRequest;
 import dev.tuvalu.core.storage.EventEntryCodec;
 import dev.tuvalu.model.learning.QualityMonitor;
+import dev.tuvalu.shard.LogPosition;
 import dev.tuvalu.trainer.TrainerContext;
 import dev.tuvalu.trainer.TrainerFixture;
 import dev.tuvalu.trainer.TrainerFixture.RecordedStream;
@@ -127,8 +129,10 @@ class WorkerTest {
         owners.get(streamIndex)
                 .stream
                 .send(PushProgress.newBuilder()
-                        .setAcceptedOffset(acceptedOffset)
-                        .setCommittedOffset(committedOffset)
+                        .setAcceptedPosition(
+                                LogPosition.fromOffset(acceptedOffset).encodePosition())
+                        .setCommittedPosition(
+                                LogPosition.fromOffset(committedOffset).encodePosition())
                         .setVersion(committedOffset)
                         .build());
         fixture.runForMillis(10);
@@ -147,7 +151,8 @@ class WorkerTest {
     private List<String> listRanges(int streamIndex) {
         return owners.get(streamIndex).messages.stream()
                 .skip(1)
-                .map(push -> push.getFromOffset() + "-" + push.getToOffset())
+                .map(push -> decodePosition(push.getFromPosition()).offset() + "-"
+                        + decodePosition(push.getToPosition()).offset())
                 .toList();
     }
 }
