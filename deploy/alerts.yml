@@ -97,6 +97,13 @@ groups:
         annotations:
           summary: Nodes have a value of a shared setting that is not in effect
           runbook: Differing settings
+      - alert: TuvaluTokenFileInvalid
+        expr: max by (job) (tuvalu_cluster_unhealthy{cause="token_file_invalid"} == 1)
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: A node's API token file is missing, invalid or not private
+          runbook: Invalid token file
 
   - name: tuvalu-storage
     rules:

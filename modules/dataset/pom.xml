@@ -49,7 +49,6 @@
     <dependency>
       <groupId>org.apache.commons</groupId>
       <artifactId>commons-compress</artifactId>
-      <version>1.28.0</version>
     </dependency>
     <!-- The codecs that the two libraries above load on demand. -->
     <dependency>

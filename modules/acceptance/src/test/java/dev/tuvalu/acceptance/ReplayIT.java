@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -97,7 +98,8 @@ class ReplayIT {
         assertServedRows(jsonLines);
         cluster.runCommand("export", csv, "--feature", "clips").assertFailure("--feature is \"clips\"");
         cluster.runCommand("export", "clips.txt", "--feature", "clip").assertFailure(".csv or .jsonl");
-        assertThat(Path.of(csv + ".partial")).doesNotExist();
+        assertThat(csv.getParent()).isDirectoryNotContaining("glob:**.tmp");
+        assertThat(Files.getPosixFilePermissions(csv)).isEqualTo(PosixFilePermissions.fromString("rw-------"));
     }
 
     @Test

@@ -6,6 +6,8 @@ public enum ErrorCode {
     INVALID_ARGUMENT,
     /** The credentials are missing or wrong. */
     UNAUTHENTICATED,
+    /** The call is outside the scope of the API token. */
+    PERMISSION_DENIED,
     /** The request exceeds a stated limit; nothing was saved. */
     TOO_LARGE,
     /** A bounded queue is full; retry after a delay. */

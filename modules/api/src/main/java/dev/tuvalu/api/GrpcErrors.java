@@ -17,6 +17,7 @@ public final class GrpcErrors {
         Status status = switch (error.getCode()) {
             case INVALID_ARGUMENT, TOO_LARGE -> Status.INVALID_ARGUMENT;
             case UNAUTHENTICATED -> Status.UNAUTHENTICATED;
+            case PERMISSION_DENIED -> Status.PERMISSION_DENIED;
             case OVERLOADED -> Status.RESOURCE_EXHAUSTED;
             case STALE, UNAVAILABLE -> Status.UNAVAILABLE;
             case INTERNAL -> Status.INTERNAL;
@@ -48,7 +49,8 @@ public final class GrpcErrors {
     private static ErrorCode toErrorCode(Status.Code code) {
         return switch (code) {
             case INVALID_ARGUMENT, UNIMPLEMENTED -> ErrorCode.INVALID_ARGUMENT;
-            case UNAUTHENTICATED, PERMISSION_DENIED -> ErrorCode.UNAUTHENTICATED;
+            case UNAUTHENTICATED -> ErrorCode.UNAUTHENTICATED;
+            case PERMISSION_DENIED -> ErrorCode.PERMISSION_DENIED;
             case RESOURCE_EXHAUSTED -> ErrorCode.OVERLOADED;
             // gRPC reports a closed connection or a reset stream as UNAVAILABLE, CANCELLED, INTERNAL or UNKNOWN.
             default -> ErrorCode.UNAVAILABLE;

@@ -2,7 +2,7 @@ package dev.tuvalu.cli;
 
 import dev.tuvalu.cli.local.ClusterEndpoint;
 import dev.tuvalu.cli.local.LocalCluster;
-import dev.tuvalu.core.security.SecretFiles;
+import dev.tuvalu.core.security.ApiTokenFile;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -62,7 +62,7 @@ public final class ClusterOptions {
         }
         return new ClusterEndpoint(
                 List.copyOf(urls),
-                SecretFiles.readTokens(apiTokenFile).getFirst(),
+                ApiTokenFile.readFirstToken(apiTokenFile),
                 caCertificateFile == null ? null : loadTrustManagers(caCertificateFile));
     }
 

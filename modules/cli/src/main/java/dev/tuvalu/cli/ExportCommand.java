@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import dev.tuvalu.api.v1.Topology;
+import dev.tuvalu.core.security.SecretFiles;
 import dev.tuvalu.dataset.EmbeddingWriter;
 import dev.tuvalu.dataset.ShardDownloader;
 import dev.tuvalu.loadgen.audit.ShardCopies;
@@ -44,7 +45,7 @@ final class ExportCommand extends Subcommand {
     @Override
     public Integer call() throws IOException {
         EmbeddingWriter.Format format = EmbeddingWriter.selectFormat(file);
-        Path partialFile = Path.of(file + ".partial");
+        Path partialFile = SecretFiles.createPrivateSibling(file);
         partialFile.toFile().deleteOnExit();
         long rowCount;
         try (GrpcConnection connection = cluster.resolveEndpoint().openConnection();

@@ -144,7 +144,7 @@ final class RetryingCall<R> {
             switch (error.getCode()) {
                 case UNAVAILABLE, STALE -> endpoint.markSuspected();
                 case OVERLOADED -> policy.feedback().recordRefusal(endpoint);
-                case INVALID_ARGUMENT, UNAUTHENTICATED, TOO_LARGE, INTERNAL -> throw error;
+                case INVALID_ARGUMENT, UNAUTHENTICATED, PERMISSION_DENIED, TOO_LARGE, INTERNAL -> throw error;
             }
             scheduleRetry(endpoint, error);
         } catch (TuvaluException permanentError) {

@@ -2,18 +2,24 @@ package dev.tuvalu.frontend;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.RateLimiter;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.core.data.EnumNames;
+import dev.tuvalu.core.security.ApiTokenFile;
 import dev.tuvalu.core.security.SecuritySettings;
+import dev.tuvalu.core.security.TokenScope;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.security.MessageDigest;
-import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Decides which calls need the API token, and checks it. Thread-safe. */
+/** Decides which calls need an API token, and checks the token and its scope. Thread-safe. */
 final class AccessControl {
     enum Level {
         /** Health checks and static files, which reveal nothing about the model. */
@@ -30,65 +36,95 @@ final class AccessControl {
     /** Limits the reads of the token file that unknown tokens cause. */
     private static final double MAX_RELOADS_PER_SECOND = 10;
 
-    private final SecuritySettings security;
+    private final Path tokenPath;
     private final boolean isLoopbackListener;
     private final RateLimiter reloadLimiter = RateLimiter.create(MAX_RELOADS_PER_SECOND);
-    private volatile List<byte[]> apiTokens;
-    private boolean isFileInvalid;
+    private volatile Map<String, TokenScope> scopesByToken;
+    private volatile boolean isFileInvalid;
 
     AccessControl(SecuritySettings security, boolean isLoopbackListener) {
-        this.security = security;
+        this.tokenPath = security.requireApiTokenFile();
         this.isLoopbackListener = isLoopbackListener;
-        apiTokens = readTokens();
+        ApiTokenFile file = ApiTokenFile.readFile(tokenPath);
+        file.validateFile();
+        scopesByToken = file.getScopesByToken();
     }
 
-    /** Reads the token file again. The previous tokens stay valid while it is missing or invalid, as during an edit. */
+    /**
+     * Reads the token file again. An invalid file revokes what it no longer lists, but grants nothing. A missing or blank
+     * one changes nothing, because an editor that saves the file passes through those states.
+     */
     synchronized void reloadTokens() {
         try {
-            apiTokens = readTokens();
+            ApiTokenFile file = ApiTokenFile.readFile(tokenPath);
+            if (!file.isBlank()) {
+                revokeUnlisted(file.getScopesByToken());
+            }
+            file.validateFile();
+            scopesByToken = file.getScopesByToken();
             isFileInvalid = false;
         } catch (IllegalArgumentException | UncheckedIOException error) {
             if (!isFileInvalid) {
-                LOGGER.warn("Keeping the previous API tokens: {}", error.getMessage());
+                LOGGER.warn("Accepting no new API token: {}", error.getMessage());
             }
             isFileInvalid = true;
         }
     }
 
+    boolean isFileInvalid() {
+        return isFileInvalid;
+    }
+
     /** Throws {@code UNAUTHENTICATED} unless the value of the authorization header satisfies {@code level}. */
     void checkAccess(Level level, @Nullable String authorization) {
-        if (level == Level.OPEN || (level == Level.OPEN_ON_LOOPBACK && isLoopbackListener)) {
-            return;
+        if (level == Level.TOKEN || (level == Level.OPEN_ON_LOOPBACK && !isLoopbackListener)) {
+            checkScope(TokenScope.READ, authorization);
         }
+    }
+
+    /** Throws {@code UNAUTHENTICATED} without a valid token, and {@code PERMISSION_DENIED} if its scope is too narrow. */
+    void checkScope(TokenScope requiredScope, @Nullable String authorization) {
         if (authorization == null || !authorization.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
             throw new TuvaluException(
                     ErrorCode.UNAUTHENTICATED, "authorization: expected a header of the form \"Bearer <api_token>\"");
         }
         byte[] presented = authorization.substring(SCHEME.length()).strip().getBytes(UTF_8);
-        if (isValid(presented)) {
+        TokenScope scope = findScope(presented);
+        if (scope != null && scope.includesScope(requiredScope)) {
             return;
         }
         // A command uses a new first line at once, before the periodic reload has seen it.
         if (reloadLimiter.tryAcquire()) {
             reloadTokens();
         }
-        if (!isValid(presented)) {
+        scope = findScope(presented);
+        if (scope == null) {
             throw new TuvaluException(ErrorCode.UNAUTHENTICATED, "authorization: not this cluster's API token");
         }
-    }
-
-    private boolean isValid(byte[] presented) {
-        boolean isValid = false;
-        for (byte[] token : apiTokens) {
-            // The comparison time depends only on the length of its first argument.
-            isValid |= MessageDigest.isEqual(presented, token);
+        if (!scope.includesScope(requiredScope)) {
+            throw new TuvaluException(
+                    ErrorCode.PERMISSION_DENIED,
+                    "authorization: the API token has the scope %s, and this call needs %s"
+                            .formatted(EnumNames.formatName(scope), EnumNames.formatName(requiredScope)));
         }
-        return isValid;
     }
 
-    private List<byte[]> readTokens() {
-        return security.readApiTokens().stream()
-                .map(token -> token.getBytes(UTF_8))
-                .toList();
+    private @Nullable TokenScope findScope(byte[] presented) {
+        TokenScope scope = null;
+        for (Map.Entry<String, TokenScope> entry : scopesByToken.entrySet()) {
+            // The comparison time depends only on the length of its first argument.
+            if (MessageDigest.isEqual(presented, entry.getKey().getBytes(UTF_8))) {
+                scope = entry.getValue();
+            }
+        }
+        return scope;
+    }
+
+    private void revokeUnlisted(Map<String, TokenScope> listedScopes) {
+        Map<String, TokenScope> remaining = new HashMap<>(scopesByToken);
+        remaining.keySet().retainAll(listedScopes.keySet());
+        listedScopes.forEach((token, listedScope) ->
+                remaining.computeIfPresent(token, (_, scope) -> Comparators.min(scope, listedScope)));
+        scopesByToken = remaining;
     }
 }

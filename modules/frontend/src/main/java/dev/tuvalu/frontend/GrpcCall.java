@@ -2,11 +2,10 @@ package dev.tuvalu.frontend;
 
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
-import com.google.protobuf.WireFormat;
 import dev.tuvalu.api.ErrorMessages;
 import dev.tuvalu.api.GrpcErrors;
 import dev.tuvalu.api.TuvaluException;
@@ -14,19 +13,15 @@ import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
 import java.io.IOException;
-import java.io.InputStream;
 
 /** Serves one call of an operation as a unary gRPC method. Its body is one length-prefixed message. */
 final class GrpcCall<Q extends Message, R extends Message> extends OperationCall<Q, R> {
     /** A uint8 that is 1 for a compressed message, and the message's big-endian uint32 length. */
     private static final int PREFIX_BYTES = Byte.BYTES + Integer.BYTES;
 
-    /** Above the columns and action names of any valid request. An empty field takes 30 times its size once parsed. */
-    private static final int MAX_DELIMITED_FIELDS = 1024;
-
-    /** An operation with the parser and the size limit of its request. */
+    /** An operation with the type, the parser and the size limit of its request. */
     record Method<Q extends Message, R extends Message>(
-            Operation<Q, R> operation, Parser<Q> parser, int maxMessageBytes) {
+            Operation<Q, R> operation, Descriptor requestType, Parser<Q> parser, int maxMessageBytes) {
         Method {
             parser = DiscardUnknownFieldsParser.wrap(parser);
         }
@@ -75,11 +70,9 @@ final class GrpcCall<Q extends Message, R extends Message> extends OperationCall
         }
         ByteString message = completeBody.substring(PREFIX_BYTES);
         if (isCompressed(completeBody)) {
-            try (InputStream input = decompressBody(message, method.maxMessageBytes())) {
-                message = ByteString.readFrom(input);
-            }
+            message = decompressBody(message, method.maxMessageBytes());
         }
-        validateFieldCount(message.newCodedInput());
+        reserveBytes(ParsedSize.estimateBytes(message, method.requestType(), method.maxMessageBytes()));
         return method.parser().parseFrom(message);
     }
 
@@ -107,16 +100,5 @@ final class GrpcCall<Q extends Message, R extends Message> extends OperationCall
                 ? 0
                 : Integer.toUnsignedLong(
                         Ints.fromBytes(body.byteAt(1), body.byteAt(2), body.byteAt(3), body.byteAt(4)));
-    }
-
-    private static void validateFieldCount(CodedInputStream input) throws IOException {
-        int fieldCount = 0;
-        for (int tag = input.readTag(); tag != 0 && input.skipField(tag); tag = input.readTag()) {
-            if (WireFormat.getTagWireType(tag) == WireFormat.WIRETYPE_LENGTH_DELIMITED
-                    && ++fieldCount > MAX_DELIMITED_FIELDS) {
-                throw ErrorMessages.createTooLarge(
-                        "request", "has more than %d columns and strings".formatted(MAX_DELIMITED_FIELDS));
-            }
-        }
     }
 }

@@ -99,7 +99,8 @@ final class GrpcServices {
             MethodDescriptor<Q, R> descriptor, Operation<Q, R> operation, int maxRequestBytes) {
         Q prototype = Objects.requireNonNull(
                 ((PrototypeMarshaller<Q>) descriptor.getRequestMarshaller()).getMessagePrototype());
-        var method = new GrpcCall.Method<>(operation, (Parser<Q>) prototype.getParserForType(), maxRequestBytes);
+        var method = new GrpcCall.Method<>(
+                operation, prototype.getDescriptorForType(), (Parser<Q>) prototype.getParserForType(), maxRequestBytes);
         if (operation.isSheddable()) {
             sheddableOperations.put("/" + descriptor.getFullMethodName(), operation);
         }

@@ -100,7 +100,7 @@ final class GrpcStreams extends Http2FrameListenerDecorator {
     <Q extends Message, R extends Message> void startCall(
             GrpcCall.Method<Q, R> method, ServerCall<Q, R> call, @Nullable String authorization) {
         try {
-            admission.access.checkAccess(AccessControl.Level.TOKEN, authorization);
+            admission.access.checkScope(method.operation().getScope(), authorization);
         } catch (TuvaluException error) {
             startingStream.isStarted = false;
             GrpcCall.closeWithError(call, method.operation().recordFailure(error));

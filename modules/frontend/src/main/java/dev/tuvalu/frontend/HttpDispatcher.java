@@ -33,7 +33,12 @@ final class HttpDispatcher {
         try {
             AccessControl.Level level =
                     route instanceof HttpRoute.Resource resource ? resource.level() : AccessControl.Level.TOKEN;
-            admission.access.checkAccess(level, request.headers().get(HttpHeaderNames.AUTHORIZATION));
+            String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION);
+            if (route instanceof HttpRoute.Call<?, ?> call) {
+                admission.access.checkScope(call.operation().getScope(), authorization);
+            } else {
+                admission.access.checkAccess(level, authorization);
+            }
             if (level == AccessControl.Level.TOKEN) {
                 connection.markAuthenticated();
             }

@@ -49,6 +49,7 @@ final class HttpResponses {
         return switch (code) {
             case INVALID_ARGUMENT -> HttpResponseStatus.BAD_REQUEST;
             case UNAUTHENTICATED -> HttpResponseStatus.UNAUTHORIZED;
+            case PERMISSION_DENIED -> HttpResponseStatus.FORBIDDEN;
             case TOO_LARGE -> HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
             case OVERLOADED -> HttpResponseStatus.TOO_MANY_REQUESTS;
             case STALE, UNAVAILABLE -> HttpResponseStatus.SERVICE_UNAVAILABLE;

@@ -58,11 +58,9 @@ final class JsonExchange<Q, R extends Message> extends OperationCall<Q, R> imple
 
     @Override
     Q decodeRequest(ByteString completeBody) throws IOException {
-        return JsonReader.decodeBody(
-                isCompressed(completeBody)
-                        ? decompressBody(completeBody, Limits.MAX_REQUEST_BYTES)
-                        : completeBody.newInput(),
-                route.decoder());
+        ByteString json =
+                isCompressed(completeBody) ? decompressBody(completeBody, Limits.MAX_REQUEST_BYTES) : completeBody;
+        return JsonReader.decodeBody(json.newInput(), route.decoder());
     }
 
     @Override

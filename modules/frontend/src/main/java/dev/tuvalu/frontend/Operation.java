@@ -6,6 +6,7 @@ import dev.tuvalu.api.ByteBudget;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.runtime.LatencyHistogram;
+import dev.tuvalu.core.security.TokenScope;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
@@ -28,6 +29,7 @@ final class Operation<Q, R> {
     }
 
     private final String name;
+    private final TokenScope scope;
     private final ByteBudget budget;
     private final boolean isSheddable;
     private final Validator<Q> validator;
@@ -37,12 +39,14 @@ final class Operation<Q, R> {
 
     Operation(
             String name,
+            TokenScope scope,
             ByteBudget budget,
             boolean isSheddable,
             MeterRegistry metrics,
             Validator<Q> validator,
             BiFunction<Q, Reservation, CompletableFuture<R>> handler) {
         this.name = name;
+        this.scope = scope;
         this.budget = budget;
         this.isSheddable = isSheddable;
         this.validator = validator;
@@ -59,6 +63,10 @@ final class Operation<Q, R> {
                             .tags("operation", name, "code", code.name())
                             .register(metrics));
         }
+    }
+
+    TokenScope getScope() {
+        return scope;
     }
 
     /** Returns whether a queue in front of the I/O thread refuses this operation's calls. */

@@ -8,11 +8,12 @@ import dev.tuvalu.api.ErrorMessages;
 import dev.tuvalu.api.TuvaluException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 
 /**
  * One authenticated call of an operation, over either protocol.
@@ -28,7 +29,7 @@ import java.util.zip.GZIPInputStream;
  */
 abstract class OperationCall<Q, R extends Message> implements UploadPool.Upload {
     private static final int UPLOAD_OVERHEAD_BYTES = 4 << 10;
-    private static final int INFLATER_BUFFER_BYTES = 8 << 10;
+    private static final int DECOMPRESSED_CHUNK_BYTES = 64 << 10;
 
     private enum State {
         RECEIVING,
@@ -66,22 +67,31 @@ abstract class OperationCall<Q, R extends Message> implements UploadPool.Upload 
 
     abstract void sendError(TuvaluException error);
 
-    /** Decompresses a gzip body. A read throws {@code TOO_LARGE} as soon as the result exceeds {@code maxBytes}. */
-    static InputStream decompressBody(ByteString compressed, int maxBytes) throws IOException {
-        return new GZIPInputStream(compressed.newInput(), INFLATER_BUFFER_BYTES) {
-            private long totalBytes;
-
-            @Override
-            public int read(byte[] buffer, int offset, int length) throws IOException {
-                int byteCount = super.read(buffer, offset, length);
-                totalBytes += Math.max(0, byteCount);
-                if (totalBytes > maxBytes) {
+    /** Decompresses a gzip body and charges the result to the budget. Throws {@code TOO_LARGE} beyond {@code maxBytes}. */
+    final ByteString decompressBody(ByteString compressed, int maxBytes) throws IOException {
+        // The JDK's GZIPInputStream recurses once per empty member, which overflows the stack.
+        try (InputStream input = GzipCompressorInputStream.builder()
+                .setInputStream(new BufferedInputStream(compressed.newInput()))
+                .setDecompressConcatenated(true)
+                .get()) {
+            ByteString result = ByteString.EMPTY;
+            byte[] chunk;
+            do {
+                chunk = input.readNBytes(DECOMPRESSED_CHUNK_BYTES);
+                result = result.concat(UnsafeByteOperations.unsafeWrap(chunk));
+                if (result.size() > maxBytes) {
                     throw ErrorMessages.createTooLarge(
                             "request", "exceeds the limit of %d bytes when decompressed".formatted(maxBytes));
                 }
-                return byteCount;
-            }
-        };
+                reserveBytes(chunk.length);
+            } while (chunk.length == DECOMPRESSED_CHUNK_BYTES);
+            return result;
+        }
+    }
+
+    /** Charges memory that decoding needs to the budget. Throws {@code OVERLOADED}. */
+    final void reserveBytes(long byteCount) {
+        reservation.addBytes(byteCount);
     }
 
     /** Copies a part of the body to the heap, because a retained slice would pin the whole read buffer. */

@@ -37,6 +37,7 @@ import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.api.v1.TopologyRequest;
 import dev.tuvalu.core.proto.Overview;
 import dev.tuvalu.core.request.RequestValidator;
+import dev.tuvalu.core.security.TokenScope;
 import dev.tuvalu.core.service.AdminService;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.CompletableFuture;
@@ -89,6 +90,7 @@ final class Operations {
         this.dataBudget = dataBudget;
         events = createDataOperation(
                 "events",
+                TokenScope.WRITE,
                 (request, _) -> {
                     requireService(services.ingest(), "Events", "an ingest node");
                     validator.validateEvents(request);
@@ -97,6 +99,7 @@ final class Operations {
                 (request, _) -> requireNonNull(services.ingest()).sendEvents(request));
         barrier = createDataOperation(
                 "barrier",
+                TokenScope.WRITE,
                 (_, _) -> {
                     requireService(services.ingest(), "Barrier requests", "an ingest node");
                     return 0;
@@ -104,6 +107,7 @@ final class Operations {
                 (_, _) -> requireNonNull(services.ingest()).createBarrier());
         deletion = createDataOperation(
                 "delete",
+                TokenScope.ADMIN,
                 (request, _) -> {
                     requireService(services.ingest(), "Deletions", "an ingest node");
                     validator.validateDeletion(request);
@@ -112,6 +116,7 @@ final class Operations {
                 (request, _) -> requireNonNull(services.ingest()).deleteRows(request));
         rowOperation = createDataOperation(
                 "row_operation",
+                TokenScope.ADMIN,
                 (request, _) -> {
                     requireService(services.ingest(), "Row operations", "an ingest node");
                     RequestValidator.validateBatchId(request.getBatchId());
@@ -120,6 +125,7 @@ final class Operations {
                 (request, _) -> requireNonNull(services.ingest()).sendOperation(request));
         score = createDataOperation(
                 "score",
+                TokenScope.READ,
                 (request, _) -> {
                     requireService(services.scoring(), "Score requests", "a replica");
                     validator.validateScore(request);
@@ -129,13 +135,15 @@ final class Operations {
                         waits.scoreCandidates(requireNonNull(services.scoring()), request, reservation));
         scoreBatch = createDataOperation(
                 "score_batch",
+                TokenScope.READ,
                 (request, _) -> {
-                    ScoreBatchHandler.validateBatch(request);
+                    ScoreBatchHandler.validateBatch(memory.schema(), request);
                     return 0;
                 },
                 new ScoreBatchHandler(score)::scoreBatch);
         rows = createDataOperation(
                 "rows",
+                TokenScope.READ,
                 (request, isJson) -> {
                     requireService(services.rows(), "Row requests", "a replica or a trainer");
                     validator.validateRows(request);
@@ -144,6 +152,7 @@ final class Operations {
                 (request, reservation) -> waits.getRows(requireNonNull(services.rows()), request, reservation));
         snapshot = createDataOperation(
                 "snapshot",
+                TokenScope.ADMIN,
                 (request, _) -> {
                     validator.validateSnapshotPart(request);
                     return Limits.MAX_OPERATION_BYTES;
@@ -151,36 +160,43 @@ final class Operations {
                 (request, _) -> admin.readSnapshotPart(request));
         export = createDataOperation(
                 "export",
+                TokenScope.ADMIN,
                 (request, _) -> {
                     validator.validateExport(request);
                     return EXPORT_RESPONSE_BYTES;
                 },
                 (request, _) -> admin.exportShard(request));
 
-        status = createAdminOperation("status", _ -> completedFuture(admin.getStatus()));
-        topology = createAdminOperation("topology", _ -> completedFuture(admin.getTopology()));
-        overview = createAdminOperation("overview", _ -> admin.getOverview());
-        drain = createAdminOperation("drain", _ -> completedFuture(admin.drainNode()));
-        health = createAdminOperation("health", _ -> admin.collectHealth());
+        status = createAdminOperation("status", TokenScope.READ, _ -> completedFuture(admin.getStatus()));
+        topology = createAdminOperation("topology", TokenScope.READ, _ -> completedFuture(admin.getTopology()));
+        overview = createAdminOperation("overview", TokenScope.READ, _ -> admin.getOverview());
+        drain = createAdminOperation("drain", TokenScope.ADMIN, _ -> completedFuture(admin.drainNode()));
+        health = createAdminOperation("health", TokenScope.READ, _ -> admin.collectHealth());
         remove = createAdminOperation(
                 "remove",
+                TokenScope.ADMIN,
                 request -> completedFuture(RemoveNodeResponse.newBuilder()
                         .setRemoved(admin.removeNode(request.getName()))
                         .build()));
-        digest = createAdminOperation("digest", request -> {
+        digest = createAdminOperation("digest", TokenScope.ADMIN, request -> {
             validator.validateDigest(request);
             return admin.getDigest(request);
         });
     }
 
     private <Q, R> Operation<Q, R> createDataOperation(
-            String name, Operation.Validator<Q> validator, BiFunction<Q, Reservation, CompletableFuture<R>> handler) {
-        return new Operation<>(name, dataBudget, true, metrics, validator, handler);
+            String name,
+            TokenScope scope,
+            Operation.Validator<Q> validator,
+            BiFunction<Q, Reservation, CompletableFuture<R>> handler) {
+        return new Operation<>(name, scope, dataBudget, true, metrics, validator, handler);
     }
 
-    private <Q, R> Operation<Q, R> createAdminOperation(String name, Function<Q, CompletableFuture<R>> handler) {
+    private <Q, R> Operation<Q, R> createAdminOperation(
+            String name, TokenScope scope, Function<Q, CompletableFuture<R>> handler) {
         return new Operation<>(
                 name,
+                scope,
                 adminBudget,
                 false,
                 metrics,

@@ -61,6 +61,9 @@ public final class PublicServer implements AutoCloseable {
                 .description("The memory of running requests and of partly received bodies")
                 .baseUnit("bytes")
                 .register(metrics);
+        Gauge.builder("tuvalu.api.token.file.invalid", () -> access.isFileInvalid() ? 1 : 0)
+                .description("1 while the API token file is missing or invalid, otherwise 0")
+                .register(metrics);
         IngestService ingest = services.ingest();
         var validator =
                 new RequestValidator(schema, ingest == null ? schema.actionLabels()::keySet : ingest::getActionNames);

@@ -9,18 +9,14 @@ import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.core.data.RequestLimits;
 import dev.tuvalu.core.data.Schema;
-import java.util.List;
 
-/** Estimates the memory that a valid request takes beside its body, from its decoding until its response is sent. */
+/** Estimates the memory that a valid request takes beside its body and its parsed form, from its decoding until its response is sent. */
 record RequestMemory(Schema schema) {
     /** The decoded ID, and a read's key, hash, shard, index and presence flag. */
     private static final int KEY_BYTES = 40;
 
     /** The floats of a response are in a list that grows by half, and then in the serialized message. */
     private static final int RESPONSE_WEIGHT_BYTES = 14;
-
-    /** The objects of a decoded string ID, without its characters. */
-    private static final int STRING_OVERHEAD_BYTES = 56;
 
     /** Above the batch_id, token and names of any valid request. */
     private static final int MAX_TEXT_BYTES = 1 << 20;
@@ -48,7 +44,7 @@ record RequestMemory(Schema schema) {
 
     /** The stored form of the batch is not included, because ingest.max_pending bounds it. */
     static long estimateEvents(SendEventsRequest request) {
-        return request.getSerializedSize() + estimateStringColumns(request.getColumnsList());
+        return request.getSerializedSize();
     }
 
     /** The decoded request and its stored form, which waits for a barrier before ingest.max_pending counts it. */
@@ -57,38 +53,24 @@ record RequestMemory(Schema schema) {
     }
 
     long estimateScore(ScoreRequest request) {
+        long scoreCount = (long) schema.objectives().size() * schema.countCandidates(request);
+        return countIds(request) * computeReadBytes() + scoreCount * RESPONSE_WEIGHT_BYTES;
+    }
+
+    /** Counts a missing value as one ID. */
+    static long countIds(ScoreRequest request) {
         long idCount = 0;
         for (Column column : request.getColumnsList()) {
             idCount += Math.max(IdColumns.countIds(column), column.getIdCountsCount());
         }
-        long scoreCount = (long) schema.objectives().size() * schema.countCandidates(request);
-        return idCount * computeReadBytes()
-                + scoreCount * RESPONSE_WEIGHT_BYTES
-                + estimateStringColumns(request.getColumnsList());
+        return idCount;
     }
 
     /** JSON is encoded into chunks, which are then joined. */
     long estimateRows(RowsRequest request, boolean isJson) {
         long responseBytes = (schema.getTableDimension() + 1L) * RESPONSE_WEIGHT_BYTES
                 + (isJson ? 2 * RequestLimits.computeMaxJsonRowBytes(schema) : 0);
-        return (request.getIdsCount() + request.getStringIdsCount()) * (computeReadBytes() + responseBytes)
-                + estimateStrings(request.getStringIdsList());
-    }
-
-    private static long estimateStringColumns(List<Column> columns) {
-        long bytes = 0;
-        for (Column column : columns) {
-            bytes += estimateStrings(column.getStringIdsList());
-        }
-        return bytes;
-    }
-
-    private static long estimateStrings(List<String> ids) {
-        return ids.isEmpty()
-                ? 0
-                : ids.stream()
-                        .mapToLong(id -> STRING_OVERHEAD_BYTES + (long) id.length() * Character.BYTES)
-                        .sum();
+        return (request.getIdsCount() + request.getStringIdsCount()) * (computeReadBytes() + responseBytes);
     }
 
     private int computeReadBytes() {

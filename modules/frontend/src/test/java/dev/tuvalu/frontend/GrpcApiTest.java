@@ -138,7 +138,7 @@ class GrpcApiTest {
         SendEventsRequest emptyColumns = BATCH.toBuilder()
                 .addAllColumns(Collections.nCopies(1_000_000, Column.getDefaultInstance()))
                 .build();
-        assertThatThrownBy(() -> ingest.sendEvents(emptyColumns)).hasMessageContaining("more than 1024 columns");
+        assertThatThrownBy(() -> ingest.sendEvents(emptyColumns)).hasMessageContaining("too many columns");
         assertThat(fixture.node.requests).containsExactly(BATCH);
     }
 

@@ -55,6 +55,18 @@ class HttpEncodingTest {
     }
 
     @Test
+    void decodesABodyAfterThousandsOfEmptyGzipMembers() throws Exception {
+        var body = new ByteArrayOutputStream();
+        byte[] emptyMember = compressJson("");
+        for (int index = 0; index < 100_000; index++) {
+            body.write(emptyMember);
+        }
+        body.write(compressJson(BATCH));
+
+        assertThat(postEvents("gzip", body.toByteArray()).statusCode()).isEqualTo(200);
+    }
+
+    @Test
     void refusesDamagedGzipAndOtherEncodings() throws Exception {
         byte[] body = compressJson(BATCH);
         assertError(postEvents("br", body), 400, "INVALID_ARGUMENT", "Content-Encoding: is 'br'");

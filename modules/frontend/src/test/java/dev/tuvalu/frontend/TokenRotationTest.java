@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.tuvalu.core.security.SecretFiles;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -32,6 +35,46 @@ class TokenRotationTest {
             SecretFiles.writePrivateFile(tokenFile, NEW_TOKEN);
             await().atMost(TIMEOUT).until(() -> getStatusCode(fixture, API_TOKEN) == 401);
             assertThat(getStatusCode(fixture, NEW_TOKEN)).isEqualTo(200);
+        }
+    }
+
+    @Test
+    void ignoresCommentsAndAByteOrderMark(@TempDir Path directory) throws Exception {
+        try (var fixture = new ServerFixture(directory, Map.of())) {
+            SecretFiles.writePrivateFile(
+                    directory.resolve("api-token"),
+                    "\uFEFF" + NEW_TOKEN + " # scoring\r\n# production API tokens\r\n#" + API_TOKEN
+                            + "\r\n0123456789#abcdef");
+
+            assertThat(getStatusCode(fixture, NEW_TOKEN)).isEqualTo(200);
+            assertThat(getStatusCode(fixture, "0123456789#abcdef")).isEqualTo(200);
+            assertThat(getStatusCode(fixture, "# production API tokens")).isEqualTo(401);
+            assertThat(getStatusCode(fixture, "#" + API_TOKEN)).isEqualTo(401);
+            assertThat(getStatusCode(fixture, API_TOKEN)).isEqualTo(401);
+        }
+    }
+
+    @Test
+    void revokesButGrantsNothingWhenTheFileIsNotPrivate(@TempDir Path directory) throws Exception {
+        Path tokenFile = directory.resolve("api-token");
+        String exposedToken = "exposed-0123456789";
+        try (var fixture = new ServerFixture(directory, Map.of())) {
+            SecretFiles.writePrivateFile(tokenFile, NEW_TOKEN + "\n" + API_TOKEN);
+            assertThat(getStatusCode(fixture, NEW_TOKEN)).isEqualTo(200);
+
+            Path replacement = Files.writeString(directory.resolve("replacement"), NEW_TOKEN + "\n" + exposedToken);
+            Files.setPosixFilePermissions(replacement, PosixFilePermissions.fromString("rw-r--r--"));
+            Files.move(replacement, tokenFile, StandardCopyOption.ATOMIC_MOVE);
+
+            await().atMost(TIMEOUT).until(() -> getStatusCode(fixture, API_TOKEN) == 401);
+            assertThat(getStatusCode(fixture, NEW_TOKEN)).isEqualTo(200);
+            assertThat(getStatusCode(fixture, exposedToken)).isEqualTo(401);
+            await().atMost(TIMEOUT)
+                    .until(() -> fixture.metrics
+                                    .get("tuvalu.api.token.file.invalid")
+                                    .gauge()
+                                    .value()
+                            == 1);
         }
     }
 

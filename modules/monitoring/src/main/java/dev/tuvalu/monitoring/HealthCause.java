@@ -24,7 +24,8 @@ public enum HealthCause {
     TABLE_MEMORY_EXHAUSTED(Severity.DEGRADED),
     ROWS_EVICTED(Severity.DEGRADED),
     REPLICA_LAGGING(Severity.DEGRADED),
-    SETTINGS_DIFFER(Severity.DEGRADED);
+    SETTINGS_DIFFER(Severity.DEGRADED),
+    TOKEN_FILE_INVALID(Severity.DEGRADED);
 
     private final Severity severity;
 

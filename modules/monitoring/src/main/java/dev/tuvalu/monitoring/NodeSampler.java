@@ -95,7 +95,7 @@ public final class NodeSampler {
     }
 
     /** Returns NaN, which is 0 as an integer, when this node has no such gauge. */
-    private static double readGauge(Search search) {
+    static double readGauge(Search search) {
         Gauge gauge = search.gauge();
         return gauge == null ? Double.NaN : gauge.value();
     }

@@ -116,6 +116,11 @@ public final class ProblemDetector {
                     "Checkpoints have failed repeatedly within %d s, which delays log truncation"
                             .formatted(CHECKPOINT_WINDOW));
         }
+        if (NodeSampler.readGauge(context.metrics().find("tuvalu.api.token.file.invalid")) > 0) {
+            details.put(
+                    Problem.Cause.TOKEN_FILE_INVALID,
+                    "security.api_token_file is missing, invalid or not private; the node's log has the error");
+        }
     }
 
     private void checkTables(StatusResponse node, Map<Problem.Cause, String> details) {

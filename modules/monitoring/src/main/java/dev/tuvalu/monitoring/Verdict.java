@@ -171,6 +171,7 @@ final class Verdict {
             case EVENTS_REFUSED -> messages.put(HealthCause.EVENTS_REFUSED, detailWithNodes);
             case TABLE_MEMORY_EXHAUSTED -> messages.put(HealthCause.TABLE_MEMORY_EXHAUSTED, detailWithNodes);
             case REPLICA_LAGGING -> messages.put(HealthCause.REPLICA_LAGGING, detailWithNodes);
+            case TOKEN_FILE_INVALID -> messages.put(HealthCause.TOKEN_FILE_INVALID, detailWithNodes);
             case AGE_HIGH -> {
                 // A high age on only some replicas comes from their lag, which they report too.
                 List<String> readyReplicas = listReadyReplicas();

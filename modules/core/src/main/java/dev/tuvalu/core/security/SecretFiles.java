@@ -10,9 +10,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
-import java.util.Arrays;
 import java.util.HexFormat;
-import java.util.List;
 
 /** Creates and reads files that other users of the machine must not read. */
 public final class SecretFiles {
@@ -33,17 +31,7 @@ public final class SecretFiles {
 
     /** Reads a secret from a private file, without surrounding whitespace. */
     public static String readSecret(Path file) {
-        return validateSecret(readPrivateFile(file), file);
-    }
-
-    /** Reads one or more tokens from a private file: one per line, ignoring blank lines and surrounding whitespace. */
-    public static List<String> readTokens(Path file) {
-        return Arrays.stream(readPrivateFile(file).split("\\s*\\R\\s*", -1))
-                .map(token -> validateSecret(token, file))
-                .toList();
-    }
-
-    private static String validateSecret(String secret, Path file) {
+        String secret = readPrivateFile(file);
         if (secret.length() < MIN_SECRET_CHARACTERS) {
             throw new IllegalArgumentException("The secret in %s has %d characters; the minimum is %d"
                     .formatted(file, secret.length(), MIN_SECRET_CHARACTERS));
@@ -53,18 +41,23 @@ public final class SecretFiles {
 
     /** Atomically replaces {@code file} with a synced file that only its owner can read. */
     public static void writePrivateFile(Path file, String content) {
-        Path target = file.toAbsolutePath();
         try {
-            Path temporary = Files.createTempFile(
-                    Files.createDirectories(target.getParent()),
-                    target.getFileName() + ".",
-                    ".tmp",
-                    PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+            Path temporary = createPrivateSibling(file);
             Files.writeString(temporary, content, UTF_8, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
-            Files.move(temporary, target, StandardCopyOption.ATOMIC_MOVE);
+            Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot write the private file " + file, e);
         }
+    }
+
+    /** Creates an empty temporary file that only its owner can read, and that can be moved to {@code file} atomically. */
+    public static Path createPrivateSibling(Path file) throws IOException {
+        Path target = file.toAbsolutePath();
+        return Files.createTempFile(
+                Files.createDirectories(target.getParent()),
+                target.getFileName() + ".",
+                ".tmp",
+                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
     }
 
     /** Fails when users other than the owner and its group have any access to {@code file}. */
@@ -83,8 +76,12 @@ public final class SecretFiles {
 
     static String readPrivateFile(Path file) {
         requirePrivate(file);
+        return readText(file).strip();
+    }
+
+    static String readText(Path file) {
         try {
-            return Files.readString(file, UTF_8).strip();
+            return new String(Files.readAllBytes(file), UTF_8);
         } catch (IOException e) {
             throw createReadFailure(file, e);
         }

@@ -3,7 +3,6 @@ package dev.tuvalu.core.security;
 import com.typesafe.config.Config;
 import com.typesafe.config.ConfigException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Optional;
 
 /**
@@ -31,14 +30,14 @@ public record SecuritySettings(Optional<Path> secretFile, Optional<Path> apiToke
         return SecretFiles.readSecret(requirePath(secretFile, SECRET_FILE_KEY));
     }
 
-    /** Reads every valid API token; fails when their file is not configured or not private. */
-    public List<String> readApiTokens() {
-        return SecretFiles.readTokens(requirePath(apiTokenFile, API_TOKEN_FILE_KEY));
+    /** Fails when the file is not configured. */
+    public Path requireApiTokenFile() {
+        return requirePath(apiTokenFile, API_TOKEN_FILE_KEY);
     }
 
     /** Reads the API token that commands use, which is the first. */
     public String readApiToken() {
-        return readApiTokens().getFirst();
+        return ApiTokenFile.readFirstToken(requireApiTokenFile());
     }
 
     static Optional<Path> getOptionalPath(Config config, String key) {
