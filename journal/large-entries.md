@@ -27,8 +27,9 @@ A part ends between two callers' batches where it can, so only a batch above a w
 - Splitting alone did not stop the `OutOfMemoryError`, against the first guess. A heap histogram showed 300 MB of batch buffers
   for four workers, and two full step windows: with one shard, the dense shard's window was as large as the whole setting.
   With that window at an eighth, the trainer survived the flood.
-- The simulation first drew a `trainer.step_size` of one byte. Four such seeds missed `BoundedRecovery`, presumably because one
-  event per step is less than the simulated traffic. It now draws 3 KiB, which is 12 events per batch, and sends batches of up to 39.
+- The simulation first drew a `trainer.step_size` of one byte. Four such seeds missed `BoundedRecovery`, and I blamed one
+  event per step. That was wrong: the size divided by a row's bytes gave a limit of zero rows, so every step was full before its first gradient.
+  The limit is now at least one row. The simulation draws 3 KiB, which is 12 events per batch, and sends batches of up to 39.
 
 ## Open
 

@@ -4,6 +4,7 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.ImmutableList;
 import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.core.data.Schema;
+import dev.tuvalu.core.proto.Placement;
 import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.core.proto.ShardAssignment;
 import dev.tuvalu.core.runtime.EventLoop;
@@ -34,7 +35,6 @@ public record TrainerContext(
     private static final Duration TICK_PER_PEER = Duration.ofNanos(400_000);
 
     private static final Duration PULL_TIMEOUT = Duration.ofSeconds(2);
-    private static final int HEAP_PER_STALL_BUFFER = 4;
 
     /** Returns the settings in effect now. */
     public ModelSettings modelSettings() {
@@ -57,12 +57,19 @@ public record TrainerContext(
         return Comparators.max(settings.batchInterval(), TICK_PER_PEER.multipliedBy(peerCount));
     }
 
-    /** Returns the heap that each of this node's workers may fill with the gradients of stalled shards. */
-    public long computeStallBufferBytes() {
-        long workerCount = cluster.getView().getPlacement().getPartitionsList().stream()
-                .filter(partition -> partition.getWorker().equals(node.name()))
-                .count();
-        return Runtime.getRuntime().maxMemory() / HEAP_PER_STALL_BUFFER / Math.max(1, workerCount);
+    /** Returns the limits under the current placement. It scans the placement, so callers keep the result. */
+    public TrainerBudget computeBudget() {
+        Placement placement = cluster.getView().getPlacement();
+        return TrainerBudget.divideHeap(
+                Runtime.getRuntime().maxMemory(),
+                settings,
+                getSchema(),
+                placement.getPartitionsList().stream()
+                        .filter(partition -> partition.getWorker().equals(node.name()))
+                        .count(),
+                placement.getShardsList().stream()
+                        .filter(shard -> shard.getOwner().equals(node.name()))
+                        .count());
     }
 
     /** Lists the trainers of a shard, the owner first. */

@@ -105,7 +105,7 @@ final class ShardOwner {
                 scope,
                 LogPosition.readWatermarks(lastStep, partitionCount),
                 copy.getVersion(),
-                context.settings().resendBufferBytes());
+                context.computeBudget().resendBufferBytes());
         this.takeoverWatermarks = inbox.getAddedOffsets();
         this.trigger = new StepTrigger(partitionCount, context.settings().stepInterval());
         this.clock = new ShardClock(lastStep.getClockMillis(), inbox.getAddedOffsets(), scope.getNanos());

@@ -3,7 +3,6 @@ package dev.tuvalu.trainer.owner;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.api.v1.RowOperation;
 import dev.tuvalu.core.cluster.Cluster;
-import dev.tuvalu.core.data.RequestLimits;
 import dev.tuvalu.model.learning.GradientAccumulator;
 import dev.tuvalu.shard.CapacityReporter;
 import dev.tuvalu.shard.SparseState;
@@ -33,7 +32,7 @@ final class SparseStepBuilder implements StepBuilder {
 
     SparseStepBuilder(TrainerContext context, SparseState state, RandomGenerator random) {
         this.cluster = context.cluster();
-        this.maxRowCount = context.settings().stepBytes() / RequestLimits.computeMaxStepRowBytes(context.getSchema());
+        this.maxRowCount = context.computeBudget().maxStepRows();
         this.state = state;
         this.random = random;
         this.accumulator = new GradientAccumulator(context.getSchema(), context.modelSettings());

@@ -6,7 +6,6 @@ import dev.tuvalu.api.Backoff;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.core.cluster.ClusterClock;
 import dev.tuvalu.core.data.EventBatch;
-import dev.tuvalu.core.data.RequestLimits;
 import dev.tuvalu.core.data.RowOperations;
 import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.core.runtime.EventLoop;
@@ -18,6 +17,7 @@ import dev.tuvalu.shard.LogPosition;
 import dev.tuvalu.shard.read.PeerRowReader;
 import dev.tuvalu.shard.read.ReadOptions;
 import dev.tuvalu.shard.read.RowRead;
+import dev.tuvalu.trainer.TrainerBudget;
 import dev.tuvalu.trainer.TrainerContext;
 import dev.tuvalu.trainer.worker.BatchTicker.Queued;
 import dev.tuvalu.trainer.worker.EventFeed.QueuedEntry;
@@ -37,8 +37,7 @@ import org.jspecify.annotations.Nullable;
  * committed, and in log order. Whatever is still here when the feed ends is discarded with it. Confined to its scope.
  */
 final class BatchPipeline {
-    private static final int MAX_BATCHES_IN_FLIGHT = 4;
-    private static final int MAX_BATCH_EVENTS = 8192;
+
     private static final Duration MIN_PULL_RETRY_DELAY = Duration.ofMillis(4);
     private static final Duration MAX_PULL_RETRY_DELAY = Duration.ofMillis(100);
 
@@ -46,6 +45,9 @@ final class BatchPipeline {
     private final class Batch {
         final TrainingBatch training = new TrainingBatch(context.getSchema(), context.modelSettings());
         final RowRead read = new RowRead(context.getSchema(), training.getKeys(), training.getRows());
+
+        /** The buffers never shrink, so a batch is reused only under the same limit. */
+        final int eventLimit = maxBatchEvents;
 
         @Nullable
         ComputedRange range;
@@ -60,7 +62,7 @@ final class BatchPipeline {
     private final BatchTicker ticker = new BatchTicker();
     private final Backoff pullRetryDelays;
     private final EventBatch events;
-    private final int maxBatchEvents;
+
     private final Deque<Batch> batchesInFlight = new ArrayDeque<>();
     private final Deque<Batch> idleBatches = new ArrayDeque<>();
     private final Timer workerStage;
@@ -68,6 +70,7 @@ final class BatchPipeline {
     private final Timer computeStage;
     private final Counter computedEvents;
     private LogPosition nextPosition;
+    private int maxBatchEvents;
     private boolean tickScheduled;
 
     /** Creates a pipeline whose feed starts at the pusher's end offset. */
@@ -82,10 +85,7 @@ final class BatchPipeline {
         this.rowReader = context.createRowReader(scope);
         this.pullRetryDelays = new Backoff(MIN_PULL_RETRY_DELAY, MAX_PULL_RETRY_DELAY, scope.getRandom());
         this.events = new EventBatch(context.getSchema());
-        this.maxBatchEvents = Math.clamp(
-                context.settings().stepBytes() / 2 / RequestLimits.computeMaxStepBytes(context.getSchema(), 1),
-                1,
-                MAX_BATCH_EVENTS);
+
         this.workerStage = FreshnessStage.WORKER.createTimer(context.getMetrics());
         this.pullStage = FreshnessStage.PULL.createTimer(context.getMetrics());
         this.computeStage = FreshnessStage.COMPUTE.createTimer(context.getMetrics());
@@ -102,8 +102,12 @@ final class BatchPipeline {
     void advanceBatches() {
         ClusterClock clock = context.cluster().getClock();
         Duration interval = context.getTickInterval();
+        if (maxBatchEvents != pusher.getBudget().maxBatchEvents()) {
+            maxBatchEvents = pusher.getBudget().maxBatchEvents();
+            idleBatches.clear();
+        }
         releaseBatches();
-        while (batchesInFlight.size() < MAX_BATCHES_IN_FLIGHT
+        while (batchesInFlight.size() < TrainerBudget.MAX_BATCHES_IN_FLIGHT
                 && !pusher.isFull()
                 && ticker.tryCutBatch(clock.getTick(scope.getNanos(), interval), classifyQueue())) {
             cutBatch();
@@ -240,7 +244,10 @@ final class BatchPipeline {
             pusher.addRange(range);
             batch.training.recordPredictions(quality);
             batch.range = null;
-            idleBatches.push(batchesInFlight.remove());
+            batchesInFlight.remove();
+            if (batch.eventLimit == maxBatchEvents) {
+                idleBatches.push(batch);
+            }
         }
     }
 }

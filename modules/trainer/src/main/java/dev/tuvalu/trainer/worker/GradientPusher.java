@@ -9,6 +9,7 @@ import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.Timing;
 import dev.tuvalu.shard.LogPosition;
 import dev.tuvalu.shard.read.RowRead;
+import dev.tuvalu.trainer.TrainerBudget;
 import dev.tuvalu.trainer.TrainerContext;
 import dev.tuvalu.trainer.proto.Push;
 import java.time.Duration;
@@ -23,7 +24,7 @@ import java.util.stream.IntStream;
  * Delivers one partition's ranges to every shard, and limits how far the worker runs ahead of their commits.
  *
  * <p>Gradients that are applied long after they were computed make hot rows oscillate, so the worker normally pauses
- * while any shard has {@code trainer.resend_buffer_size} of batches to commit. A <em>stalled</em> shard, which commits
+ * while any shard has the {@link TrainerBudget}'s resend buffer of batches to commit. A <em>stalled</em> shard, which commits
  * nothing while another does, is exempt: its gradients are kept, within a share of the heap and twice {@code
  * serving.max_lag}. When it resumes, its excess must shrink by half of what it commits, so the other shards continue at
  * no less than half of its speed. Confined to its loop.
@@ -40,21 +41,29 @@ final class GradientPusher {
     private final long[] exemptBytes;
 
     private final long[] previousKeptBytes;
+
+    private TrainerBudget budget;
     private LogPosition endPosition = PushChannel.UNKNOWN;
 
     GradientPusher(TrainerContext context, int partition, EventLoop loop, Runnable onProgress, Runnable onMismatch) {
         this.context = context;
         this.onProgress = onProgress;
+        this.budget = context.computeBudget();
 
         IntStream.rangeClosed(0, context.getSchema().getDenseShard())
-                .forEach(shard -> channels.add(
-                        new PushChannel(context, shard, partition, loop, () -> handleProgress(shard), onMismatch)));
+                .forEach(shard -> channels.add(new PushChannel(
+                        context, shard, partition, loop, this::getBudget, () -> handleProgress(shard), onMismatch)));
         this.exemptBytes = new long[channels.size()];
         this.previousKeptBytes = new long[channels.size()];
     }
 
     void applyPlacement() {
+        budget = context.computeBudget();
         channels.forEach(PushChannel::applyPlacement);
+    }
+
+    TrainerBudget getBudget() {
+        return budget;
     }
 
     void stop() {
@@ -89,7 +98,7 @@ final class GradientPusher {
     }
 
     boolean isFull() {
-        long limitBytes = context.settings().resendBufferBytes();
+        long limitBytes = budget.resendBufferBytes();
         for (int shard = 0; shard < channels.size(); shard++) {
             PushChannel channel = channels.get(shard);
             if (channel.getKeptBytes() - exemptBytes[shard] >= limitBytes) {
@@ -139,8 +148,8 @@ final class GradientPusher {
         long stallNanos = channel.getStallNanos();
         return stallNanos >= MIN_STALL.toNanos()
                 && stallNanos < 2 * Timing.getMaxLag(context.node().config()).toNanos()
-                && findMinimum(PushChannel::getKeptBytes) < context.settings().resendBufferBytes()
-                && channels.stream().mapToLong(PushChannel::getHeapBytes).sum() < context.computeStallBufferBytes();
+                && findMinimum(PushChannel::getKeptBytes) < budget.resendBufferBytes()
+                && channels.stream().mapToLong(PushChannel::getHeapBytes).sum() < budget.stallBufferBytes();
     }
 
     private void handleProgress(int shard) {

@@ -6,12 +6,14 @@ import dev.tuvalu.core.cluster.StreamClient;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.Timing;
 import dev.tuvalu.shard.LogPosition;
+import dev.tuvalu.trainer.TrainerBudget;
 import dev.tuvalu.trainer.TrainerContext;
 import dev.tuvalu.trainer.proto.Push;
 import dev.tuvalu.trainer.proto.PushProgress;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.Supplier;
 
 /**
  * Delivers one partition's gradients to one shard.
@@ -33,6 +35,7 @@ final class PushChannel {
     private final int shard;
     private final Push firstMessage;
     private final EventLoop loop;
+    private final Supplier<TrainerBudget> budget;
     private final Runnable onProgress;
     private final Runnable onMismatch;
     private final StreamClient<Push, PushProgress> stream;
@@ -57,6 +60,7 @@ final class PushChannel {
             int shard,
             int partition,
             EventLoop loop,
+            Supplier<TrainerBudget> budget,
             Runnable onProgress,
             Runnable onMismatch) {
         this.context = context;
@@ -64,6 +68,7 @@ final class PushChannel {
         this.firstMessage =
                 Push.newBuilder().setShard(shard).setPartition(partition).build();
         this.loop = loop;
+        this.budget = budget;
         this.onProgress = onProgress;
         this.onMismatch = onMismatch;
         this.stream = new StreamClient<>(
@@ -187,7 +192,7 @@ final class PushChannel {
     private void sendPushes() {
         while (!nextPosition.equals(UNKNOWN)
                 && !unsent.isEmpty()
-                && sentBytes < context.settings().resendBufferBytes()) {
+                && sentBytes < budget.get().resendBufferBytes()) {
             Push push = unsent.element();
             if (decodePosition(push.getFromPosition()).equals(nextPosition)) {
                 stream.send(push);

@@ -1,0 +1,44 @@
+package dev.tuvalu.trainer;
+
+import dev.tuvalu.core.data.RequestLimits;
+import dev.tuvalu.core.data.Schema;
+
+/**
+ * Divides a trainer's heap among its workers and owners, so that no schema, backlog or placement exhausts it. The
+ * configured sizes apply where they are lower. Of the rest, a quarter of the heap holds recent steps.
+ *
+ * @param maxBatchEvents the events of one batch of a worker
+ * @param resendBufferBytes the uncommitted gradients at which a worker pauses
+ * @param stallBufferBytes the gradients that a worker keeps for stalled shards
+ * @param maxStepRows the changed rows at which a step takes no further gradients
+ */
+public record TrainerBudget(int maxBatchEvents, long resendBufferBytes, long stallBufferBytes, long maxStepRows) {
+    public static final int MAX_BATCHES_IN_FLIGHT = 4;
+
+    private static final int MAX_BATCH_EVENTS = 8192;
+
+    /** A row's keys, weights and float gradients, in arrays that grow by doubling, relative to its size in a step. */
+    private static final int BUFFER_BYTES_PER_STEP_BYTE = 10;
+
+    // The divisors of the heap. The owners' queues mirror the resend buffers, so those count twice.
+    private static final int HEAP_PER_BATCH_BUFFERS = 6;
+    private static final int HEAP_PER_RESEND_BUFFERS = 24;
+    private static final int HEAP_PER_STALL_BUFFERS = 8;
+    private static final int HEAP_PER_STEP_BUFFERS = 12;
+
+    static TrainerBudget divideHeap(
+            long heapBytes, TrainerSettings settings, Schema schema, long workerCount, long ownerCount) {
+        long workerHeapBytes = heapBytes / Math.max(1, workerCount);
+        long stepBytes = Math.min(
+                settings.stepBytes(),
+                heapBytes / Math.max(1, ownerCount) / HEAP_PER_STEP_BUFFERS / BUFFER_BYTES_PER_STEP_BYTE);
+        long batchStepBytes = Math.min(
+                settings.stepBytes() / 2,
+                workerHeapBytes / HEAP_PER_BATCH_BUFFERS / MAX_BATCHES_IN_FLIGHT / BUFFER_BYTES_PER_STEP_BYTE);
+        return new TrainerBudget(
+                Math.clamp(batchStepBytes / RequestLimits.computeMaxStepBytes(schema, 1), 1, MAX_BATCH_EVENTS),
+                Math.min(settings.resendBufferBytes(), workerHeapBytes / HEAP_PER_RESEND_BUFFERS),
+                workerHeapBytes / HEAP_PER_STALL_BUFFERS,
+                Math.max(1, stepBytes / RequestLimits.computeMaxStepRowBytes(schema)));
+    }
+}
