@@ -4,8 +4,11 @@ import static dev.tuvalu.acceptance.KafkaBroker.readHeader;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.RateLimiter;
+import dev.tuvalu.kafka.ClusterAssignor;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -13,13 +16,19 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.regex.Pattern;
 import java.util.stream.LongStream;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.RangeAssignor;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -60,6 +69,7 @@ class ConsumeIT {
     @BeforeEach
     void prepareConsumers(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
         consumers = new ConsumerProcesses(cluster, broker, directory);
+        consumers.addKafkaProperties("session.timeout.ms=3000", "heartbeat.interval.ms=300");
     }
 
     @Test
@@ -126,7 +136,7 @@ class ConsumeIT {
             producer.commitTransaction();
         }
 
-        CommandResult result = consumeUntil(name, 8);
+        CommandResult result = consumeUntil(name, 9);
 
         assertThat(result.output()).endsWith("2 events are saved, and 4 invalid records are in mixed.invalid.\n");
         assertThat(result.errorOutput()).contains("Invalid record in partition 0, offset 3");
@@ -141,57 +151,216 @@ class ConsumeIT {
     }
 
     @Test
-    void trainsNothingTwiceWhenKafkaLosesOffsetsRecordsOrTheTopic() throws Exception {
+    void ignoresTheGroupsOffsetsInKafka() throws Exception {
         String name = "offsets";
-        var partition = new TopicPartition(name, 0);
         broker.createTopic(name, 1);
         produceEvents(name, "lz4", 3000, 3001);
         consumeUntil(name, 2);
 
         broker.getAdmin().deleteConsumerGroups(List.of(name)).all().get();
         produceEvents(name, "snappy", 3002);
-        assertThat(consumeUntil(name, 3).output()).startsWith("1 events are saved");
+        assertThat(consumeUntil(name, 3).output()).contains("1 events are saved");
 
-        produceEvents(name, "gzip", 3003, 3004, 3005);
+        produceEvents(name, "gzip", 3003, 3004);
         broker.getAdmin()
-                .alterConsumerGroupOffsets(name, Map.of(partition, new OffsetAndMetadata(4)))
+                .alterConsumerGroupOffsets(name, Map.of(new TopicPartition(name, 0), new OffsetAndMetadata(4)))
                 .all()
                 .get();
-        broker.getAdmin()
-                .deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(5)))
-                .all()
-                .get();
-        assertThat(consumeUntil(name, 6).errorOutput()).contains("Kafka deleted offsets 4 to 4 of offsets-0");
+        consumeUntil(name, 5);
 
-        broker.getAdmin().deleteTopics(List.of(name)).all().get();
-        awaitCommittedOffsets(name, 0);
-        broker.createTopic(name, 1);
-        produceEvents(name, "none", 3006);
-        consumeUntil(name, 1);
-
-        assertThat(readEventCounts(3000, 7)).containsExactly(1L, 1L, 1L, 0L, 0L, 1L, 1L);
+        assertThat(readEventCounts(3000, 5)).containsOnly(1L);
     }
 
     @Test
-    void namesAnAbsentTopicAnUnsafePropertyAndAnOffsetBeyondTheLog() throws Exception {
-        broker.createTopic("truncated", 1);
+    void skipsDeletedRecordsOnlyOnRequestAndCountsThem() throws Exception {
+        String name = "retention";
+        broker.createTopic(name, 1);
+        produceEvents(name, "none", 3100);
+        consumeUntil(name, 1);
+        produceEvents(name, "none", 3101, 3102, 3103);
         broker.getAdmin()
-                .alterConsumerGroupOffsets(
-                        "truncated", Map.of(new TopicPartition("truncated", 0), new OffsetAndMetadata(9)))
+                .deleteRecords(Map.of(new TopicPartition(name, 0), RecordsToDelete.beforeOffset(3)))
                 .all()
                 .get();
 
-        Process absent = startConsumer("absent");
-        Process unsafe = consumers.startConsumer("truncated", "unsafe", "enable.auto.commit=true");
-        Process truncated = startConsumer("truncated");
+        consumers.awaitExit(startConsumer(name)).assertFailure("Kafka deleted offsets 1 to 2 of retention-0");
+        Process process = startConsumer(name, "--skip-to=start");
+        awaitCommittedOffsets(name, 4);
 
-        consumers.awaitExit(absent).assertFailure("The topic \"absent\" does not exist");
-        consumers.awaitExit(unsafe).assertFailure("enable.auto.commit is \"true\"");
-        consumers.awaitExit(truncated).assertFailure("truncated-0 below the consumed offset 9");
+        assertThat(readEventCounts(3100, 4)).containsExactly(1L, 0L, 0L, 1L);
+        assertThat(consumers.scrapeMetrics(process))
+                .contains("tuvalu_consumer_skipped_offsets_total 2.0", "tuvalu_consumer_events_total 1.0")
+                .contains(
+                        findMatches("tuvalu_consumer_\\w+", readFile("deploy/alerts.yml") + readFile("docs/kafka.md")));
     }
 
-    private Process startConsumer(String name) throws IOException {
-        return consumers.startConsumer(name, name, "session.timeout.ms=3000", "heartbeat.interval.ms=300");
+    @Test
+    void trainsEveryRecordOfTopicThatIsRecreatedUnderItsConsumer() throws Exception {
+        String name = "recreated";
+        broker.createTopic(name, 1);
+        produceEvents(name, "none", 3200, 3201);
+        Process process = startConsumer(name);
+        awaitCommittedOffsets(name, 2);
+
+        TestCluster.sendSignal(process.pid(), "STOP");
+        broker.getAdmin().deleteTopics(List.of(name)).all().get();
+        broker.createTopic(name, 1);
+        produceEvents(name, "none", 3202, 3203, 3204);
+        TestCluster.sendSignal(process.pid(), "CONT");
+        assertThat(consumers.awaitExit(process).errorOutput()).contains("was deleted with its unread records");
+        consumeUntil(name, 3);
+
+        assertThat(readEventCounts(3200, 5)).containsOnly(1L);
+    }
+
+    @Test
+    void detectsTruncationThatNewRecordsHaveCovered() throws Exception {
+        String name = "truncated";
+        broker.createTopic(name, 1);
+        produceEvents(name, "none", 3300);
+        long sizeBytes = Files.size(broker.getLogFile(name));
+        produceEvents(name, "none", 3301, 3302);
+        consumeUntil(name, 3);
+        broker.truncateLog(name, sizeBytes);
+        produceEvents(name, "none", 3303, 3304, 3305);
+
+        CommandResult result = consumers.awaitExit(startConsumer(name));
+        String source = findSourceName(name);
+        assertThat(result.exitStatus()).isOne();
+        assertThat(result.errorOutput()).contains("truncated-0 below the consumed offset 3", source + " to offset 1");
+        cluster.runCommand("sources", "--set", source + "=1").assertSuccess();
+        consumeUntil(name, 4);
+
+        assertThat(readEventCounts(3300, 6)).containsOnly(1L);
+    }
+
+    @Test
+    void idleConsumerFollowsRewindAndFailsOnRemoval() throws Exception {
+        String name = "rewound";
+        broker.createTopic(name, 1);
+        produceEvents(name, "none", 3400, 3401);
+        Process process = startConsumer(name);
+        awaitCommittedOffsets(name, 2);
+        String source = findSourceName(name);
+
+        cluster.runCommand("sources", "--set", source + "=1").assertSuccess();
+        awaitCondition(() -> readEventCounts(3401, 1).getFirst() == 2);
+        assertThat(cluster.runCommand("sources", "--remove", source).output()).doesNotContain(source);
+
+        consumers.awaitExit(process).assertFailure("that offset was removed or lost");
+        assertThat(readEventCounts(3400, 2)).containsExactly(1L, 2L);
+    }
+
+    @Test
+    void trainsAllPartitionsAndAnAddedOneBesideTheConsumerOfAnotherCluster() throws Exception {
+        String name = "shared";
+        broker.createTopic(name, 2);
+        startConsumer(name);
+        Map<String, Object> config = Map.of(
+                "bootstrap.servers",
+                broker.getAddress(),
+                "group.id",
+                name,
+                "metadata.max.age.ms",
+                1000,
+                "heartbeat.interval.ms",
+                300,
+                "partition.assignment.strategy",
+                List.of(ClusterAssignor.class.getName(), RangeAssignor.class.getName()),
+                "tuvalu.cluster.id",
+                "other",
+                "enable.auto.commit",
+                false);
+        try (var other = new KafkaConsumer<>(config, new StringDeserializer(), new StringDeserializer())) {
+            other.subscribe(List.of(name));
+            awaitCondition(() -> other.poll(Duration.ZERO).isEmpty()
+                    && broker.countAssignedMembers(name) == 2
+                    && !other.assignment().isEmpty());
+            assertThat(other.assignment()).hasSize(2);
+
+            broker.getAdmin()
+                    .createPartitions(Map.of(name, NewPartitions.increaseTo(3)))
+                    .all()
+                    .get();
+            produceUsers(name, 3, 3500, 3);
+            awaitCondition(() -> other.poll(Duration.ZERO).isEmpty() && broker.sumCommittedOffsets(name) == 3);
+        }
+
+        assertThat(readEventCounts(3500, 3)).containsOnly(1L);
+    }
+
+    @Test
+    void trainsTheRemainingRecordsOfCompactedTopic() throws Exception {
+        String name = "compacted";
+        var topic = new NewTopic(name, 1, (short) 1)
+                .configs(Map.of("cleanup.policy", "compact", "segment.ms", "1", "min.cleanable.dirty.ratio", "0"));
+        broker.getAdmin().createTopics(List.of(topic)).all().get();
+        try (var producer = broker.createProducer(Map.of())) {
+            List<String> keys = List.of("a", "b", "a", "a", "c");
+            for (int index = 0; index < keys.size(); index++) {
+                producer.send(new ProducerRecord<>(name, 0, 10L * index, keys.get(index), formatEvent(3600L + index)))
+                        .get();
+            }
+        }
+        awaitCondition(() -> broker.readFirstPartition(name).size() == 3);
+
+        consumeUntil(name, 5);
+
+        assertThat(readEventCounts(3600, 5)).containsExactly(0L, 1L, 0L, 1L, 1L);
+    }
+
+    @Test
+    void namesAnAbsentTopicAnInvalidPositionAndAnUnsafeProperty() throws Exception {
+        broker.createTopic("empty", 1);
+
+        Process absent = startConsumer("absent");
+        Process malformed = startConsumer("empty", "--stop-at=0=1,0=2");
+        Process beyondEnd = startConsumer("empty", "--skip-to=0=9");
+        consumers.addKafkaProperties("enable.auto.commit=true");
+        Process unsafe = startConsumer("empty");
+
+        consumers.awaitExit(absent).assertFailure("The topic \"absent\" does not exist");
+        consumers.awaitExit(malformed).assertFailure("\"0=1,0=2\" is not start, end");
+        consumers.awaitExit(beyondEnd).assertFailure("empty-0 is 9; expected at most its end, 0");
+        consumers.awaitExit(unsafe).assertFailure("enable.auto.commit is \"true\"");
+    }
+
+    @Test
+    void hasTheLibraryThatOauthNeeds() throws IOException {
+        try (var files = Files.walk(Path.of(System.getProperty("tuvalu.home")))) {
+            assertThat(files).anyMatch(file -> file.toString().contains("jose4j"));
+        }
+    }
+
+    private Process startConsumer(String name, String... options) throws IOException {
+        return consumers.startConsumer(name, name, options);
+    }
+
+    private static String findSourceName(String group) throws IOException {
+        return Iterables.getOnlyElement(findMatches(
+                "kafka/.+/" + group + "(?=\t)", cluster.runCommand("sources").output()));
+    }
+
+    private static String readFile(String path) throws IOException {
+        return Files.readString(ExternalTools.REPOSITORY.resolve(path));
+    }
+
+    private static List<String> findMatches(String regex, String text) {
+        return Pattern.compile(regex)
+                .matcher(text)
+                .results()
+                .map(match -> match.group())
+                .toList();
+    }
+
+    /** Sends one event per user, to the partitions in turn. */
+    private static void produceUsers(String topic, int partitionCount, long firstUser, int userCount) {
+        try (var producer = broker.createProducer(Map.of())) {
+            for (int index = 0; index < userCount; index++) {
+                var _ = producer.send(
+                        new ProducerRecord<>(topic, index % partitionCount, null, formatEvent(firstUser + index)));
+            }
+        }
     }
 
     private CommandResult consumeUntil(String name, long endOffset) throws IOException {

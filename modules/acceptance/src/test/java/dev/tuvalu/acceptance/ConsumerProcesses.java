@@ -1,16 +1,22 @@
 package dev.tuvalu.acceptance;
 
+import com.google.common.io.Resources;
 import java.io.IOException;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 
 /** The {@code tuvalu consume} processes of one test. Closing it kills those that still run. */
 final class ConsumerProcesses implements AutoCloseable {
     private final TestCluster cluster;
     private final KafkaBroker broker;
     private final Path directory;
+    private final List<String> kafkaProperties = new ArrayList<>();
     private final List<Process> processes = new CopyOnWriteArrayList<>();
 
     ConsumerProcesses(TestCluster cluster, KafkaBroker broker, Path directory) {
@@ -20,20 +26,33 @@ final class ConsumerProcesses implements AutoCloseable {
         Runtime.getRuntime().addShutdownHook(new Thread(this::close));
     }
 
-    Process startConsumer(String topic, String group, String... kafkaProperties) throws IOException {
-        Path configFile = Files.write(resolveFile(processes.size(), "properties"), List.of(kafkaProperties));
-        Process process = CommandResult.prepareTuvalu(
-                        "consume",
-                        "--dir=" + cluster.getLocalCluster().getDirectory(),
-                        "--bootstrap-servers=" + broker.getAddress(),
-                        "--topic=" + topic,
-                        "--group=" + group,
-                        "--kafka-config=" + configFile)
-                .redirectOutput(resolveFile(processes.size(), "out").toFile())
+    void addKafkaProperties(String... properties) {
+        kafkaProperties.addAll(List.of(properties));
+    }
+
+    Process startConsumer(String topic, String group, String... options) throws IOException {
+        Path configFile = Files.write(resolveFile(processes.size(), "properties"), kafkaProperties);
+        ProcessBuilder builder = CommandResult.prepareTuvalu(
+                "consume",
+                "--dir=" + cluster.getLocalCluster().getDirectory(),
+                "--bootstrap-servers=" + broker.getAddress(),
+                "--topic=" + topic,
+                "--group=" + group,
+                "--kafka-config=" + configFile);
+        builder.command().addAll(List.of(options));
+        Process process = builder.redirectOutput(
+                        resolveFile(processes.size(), "out").toFile())
                 .redirectError(resolveFile(processes.size(), "err").toFile())
                 .start();
         processes.add(process);
         return process;
+    }
+
+    String scrapeMetrics(Process process) throws IOException {
+        String firstLine = Files.readAllLines(resolveFile(processes.indexOf(process), "out"))
+                .getFirst();
+        return Resources.toString(
+                URI.create(firstLine.replaceAll("^Metrics are at |\\.$", "")).toURL(), StandardCharsets.UTF_8);
     }
 
     /** Sends SIGTERM and waits for the exit. */
@@ -45,7 +64,7 @@ final class ConsumerProcesses implements AutoCloseable {
     CommandResult awaitExit(Process process) throws IOException {
         int index = processes.indexOf(process);
         return new CommandResult(
-                process.onExit().join().exitValue(),
+                process.onExit().orTimeout(2, TimeUnit.MINUTES).join().exitValue(),
                 Files.readString(resolveFile(index, "out")),
                 Files.readString(resolveFile(index, "err")));
     }

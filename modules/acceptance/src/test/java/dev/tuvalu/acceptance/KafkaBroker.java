@@ -3,8 +3,10 @@ package dev.tuvalu.acceptance;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,7 +29,7 @@ final class KafkaBroker implements AutoCloseable {
     private final Path directory;
     private final String address;
     private final Admin admin;
-    private final Process process;
+    private volatile Process process;
 
     KafkaBroker(Path directory) throws IOException {
         this.directory = Files.createDirectories(directory);
@@ -40,6 +42,10 @@ final class KafkaBroker implements AutoCloseable {
                 controller.listener.names=CONTROLLER
                 listeners=PLAINTEXT://%1$s,CONTROLLER://127.0.0.1:%2$d
                 log.dirs=data
+                broker.heartbeat.interval.ms=500
+                broker.session.timeout.ms=5000
+                log.cleaner.backoff.ms=200
+                log.cleaner.dedupe.buffer.size=2097152
                 group.initial.rebalance.delay.ms=0
                 group.min.session.timeout.ms=1000
                 offsets.topic.num.partitions=1
@@ -54,11 +60,8 @@ final class KafkaBroker implements AutoCloseable {
                         "--cluster-id=" + Uuid.randomUuid(),
                         "--config=server.properties"))
                 .assertSuccess();
-        process = prepareJava("kafka.Kafka", "server.properties")
-                .redirectErrorStream(true)
-                .redirectOutput(directory.resolve("broker.log").toFile())
-                .start();
-        Runtime.getRuntime().addShutdownHook(new Thread(process::destroyForcibly));
+        process = startProcess();
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> process.destroyForcibly()));
         admin = Admin.create(Map.of("bootstrap.servers", address, "default.api.timeout.ms", 180_000));
     }
 
@@ -77,6 +80,19 @@ final class KafkaBroker implements AutoCloseable {
     void createTopic(String topic, int partitionCount) throws ExecutionException, InterruptedException {
         var newTopic = new NewTopic(topic, partitionCount, (short) 1).configs(Map.of("max.message.bytes", "4000000"));
         admin.createTopics(List.of(newTopic)).all().get();
+    }
+
+    Path getLogFile(String topic) {
+        return directory.resolve("data", topic + "-0", "%020d.log".formatted(0));
+    }
+
+    /** Restarts the broker without the end of the first partition's log, as after a power loss. */
+    void truncateLog(String topic, long sizeBytes) throws IOException {
+        process.destroyForcibly().onExit().join();
+        try (var log = FileChannel.open(getLogFile(topic), StandardOpenOption.WRITE)) {
+            log.truncate(sizeBytes);
+        }
+        process = startProcess();
     }
 
     KafkaProducer<String, String> createProducer(Map<String, Object> overrides) {
@@ -118,6 +134,14 @@ final class KafkaBroker implements AutoCloseable {
     public void close() {
         admin.close(Duration.ZERO);
         process.destroyForcibly().onExit().join();
+    }
+
+    private Process startProcess() throws IOException {
+        return prepareJava("kafka.Kafka", "server.properties")
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(
+                        directory.resolve("broker.log").toFile()))
+                .start();
     }
 
     private final ProcessBuilder prepareJava(String... arguments) {

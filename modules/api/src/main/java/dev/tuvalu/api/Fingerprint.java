@@ -9,6 +9,7 @@ import com.google.protobuf.ByteString;
 import dev.tuvalu.api.v1.Column;
 import dev.tuvalu.api.v1.LabelColumn;
 import dev.tuvalu.api.v1.SendEventsRequest;
+import dev.tuvalu.api.v1.UpdateSourcesRequest;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.BitSet;
@@ -31,6 +32,7 @@ import java.util.List;
  * tag 10 if a weight is not 1: float32 weights
  * tag 64 only in a row operation, which has no other section but tag 1: the serialized RowOperation
  * tag 65 the name of the source, for a batch that has one; it has no other section
+ * tag 66 only in an update of sources, which has no other section but tag 1: the serialized UpdateSourcesRequest
  * </pre>
  *
  * Fingerprints are stored, so that of an existing batch must never change. A new field of the request gets a new tag,
@@ -47,14 +49,14 @@ public record Fingerprint(long high, long low) {
     private static final byte WEIGHTS_TAG = 10;
     private static final byte OPERATION_TAG = 64;
     private static final byte SOURCE_TAG = 65;
+    private static final byte SOURCE_UPDATE_TAG = 66;
 
     /** Hashes a batch whose actions are valid indexes into action_names. A string ID counts as its hash. */
     public static Fingerprint compute(SendEventsRequest request) {
-        Hasher hasher = Hashing.sha256().newHasher();
         if (request.hasSource()) {
-            hashSection(hasher, SOURCE_TAG, request.getSource().getName().getBytes(UTF_8));
-            return finishHash(hasher);
+            return computeForSource(request.getSource().getName());
         }
+        Hasher hasher = Hashing.sha256().newHasher();
         hashSection(hasher, BATCH_ID_TAG, request.getBatchId().getBytes(UTF_8));
         List<Column> columns = sortColumns(request);
         columns.forEach(column -> hashSection(hasher, COLUMN_TAG, encodeColumn(column)));
@@ -72,6 +74,19 @@ public record Fingerprint(long high, long low) {
         Hasher hasher = Hashing.sha256().newHasher();
         hashSection(hasher, BATCH_ID_TAG, batchId.getBytes(UTF_8));
         hashSection(hasher, OPERATION_TAG, operation.toByteArray());
+        return finishHash(hasher);
+    }
+
+    public static Fingerprint computeForSource(String name) {
+        Hasher hasher = Hashing.sha256().newHasher();
+        hashSection(hasher, SOURCE_TAG, name.getBytes(UTF_8));
+        return finishHash(hasher);
+    }
+
+    public static Fingerprint computeForSourceUpdate(String batchId, UpdateSourcesRequest update) {
+        Hasher hasher = Hashing.sha256().newHasher();
+        hashSection(hasher, BATCH_ID_TAG, batchId.getBytes(UTF_8));
+        hashSection(hasher, SOURCE_UPDATE_TAG, update.toByteArray());
         return finishHash(hasher);
     }
 

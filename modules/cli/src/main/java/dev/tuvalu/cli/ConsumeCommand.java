@@ -1,12 +1,15 @@
 package dev.tuvalu.cli;
 
 import com.google.common.collect.Maps;
+import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.RateLimiter;
 import dev.tuvalu.cli.local.ClusterEndpoint;
 import dev.tuvalu.client.TuvaluClient;
+import dev.tuvalu.kafka.ConsumerMetrics;
 import dev.tuvalu.kafka.ConsumerSettings;
 import dev.tuvalu.kafka.RecordCounts;
 import dev.tuvalu.kafka.TopicConsumer;
+import dev.tuvalu.kafka.TopicPosition;
 import java.io.IOException;
 import java.io.Reader;
 import java.nio.file.Files;
@@ -21,7 +24,7 @@ import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "consume", description = "Trains on a Kafka topic of JSON events, exactly once, until it is stopped.")
+@Command(name = "consume", description = "Trains on a Kafka topic of JSON events, exactly once.")
 final class ConsumeCommand extends Subcommand {
     private static final int STOP_TIMEOUT_SECONDS = 20;
     private static final double REPORTS_PER_SECOND = 0.1;
@@ -58,6 +61,28 @@ final class ConsumeCommand extends Subcommand {
             description = "Properties of the Kafka clients, such as those for TLS and SASL.")
     private @Nullable Path kafkaConfigFile;
 
+    @Option(
+            names = "--skip-to",
+            paramLabel = "POSITION",
+            description = "Skips the records before start, end, an ISO 8601 time or PARTITION=OFFSET,...")
+    private @Nullable String skipPosition;
+
+    @Option(
+            names = "--stop-at",
+            paramLabel = "POSITION",
+            description = "Exits once the records before this position are saved.")
+    private @Nullable String stopPosition;
+
+    @Option(names = "--skip-invalid", description = "Continues when most records are invalid.")
+    private boolean skipInvalid;
+
+    @Option(
+            names = "--metrics-address",
+            paramLabel = "HOST:PORT",
+            description = "Serves /metrics. Default: a free port of 127.0.0.1.")
+    private String metricsAddress = "127.0.0.1:0";
+
+    private final ConsumerMetrics metrics = new ConsumerMetrics();
     private final RateLimiter reports = RateLimiter.create(REPORTS_PER_SECOND);
     private final CompletableFuture<Integer> exitStatus = new CompletableFuture<>();
     private RecordCounts reportedCounts = new RecordCounts(0, 0);
@@ -67,9 +92,16 @@ final class ConsumeCommand extends Subcommand {
     public Integer call() throws IOException {
         ConsumerSettings settings = createSettings();
         ClusterEndpoint endpoint = cluster.resolveEndpoint();
-        try (var client = TuvaluClient.connect(endpoint.seedUrls(), endpoint.createCommandSettings())) {
+        HostAndPort address = HostAndPort.fromString(metricsAddress);
+        try (var server = metrics.startServer(address);
+                var client = TuvaluClient.connect(endpoint.seedUrls(), endpoint.createCommandSettings())) {
             Runtime.getRuntime().addShutdownHook(new Thread(this::stopConsumer, "shutdown"));
-            printCounts(TopicConsumer.consumeTopic(settings, client, () -> stopRequested, this::reportProgress));
+            getOutput()
+                    .printf(
+                            "Metrics are at http://%s/metrics.%n",
+                            HostAndPort.fromParts(address.getHost(), server.getPort()));
+            TopicConsumer.consumeTopic(settings, client, metrics, () -> stopRequested, this::reportProgress);
+            printCounts(metrics.getCounts());
             exitStatus.complete(ExitCode.OK);
         } finally {
             exitStatus.complete(ExitCode.SOFTWARE);
@@ -85,7 +117,14 @@ final class ConsumeCommand extends Subcommand {
             }
         }
         return new ConsumerSettings(
-                bootstrapServers, topic, group, getDeadLetterTopic(), Maps.fromProperties(properties));
+                bootstrapServers,
+                topic,
+                group,
+                getDeadLetterTopic(),
+                Maps.fromProperties(properties),
+                skipPosition == null ? null : TopicPosition.parsePosition(skipPosition),
+                stopPosition == null ? null : TopicPosition.parsePosition(stopPosition),
+                skipInvalid);
     }
 
     private String getDeadLetterTopic() {
@@ -103,7 +142,8 @@ final class ConsumeCommand extends Subcommand {
         }
     }
 
-    private void reportProgress(RecordCounts counts) {
+    private void reportProgress() {
+        RecordCounts counts = metrics.getCounts();
         if (!counts.equals(reportedCounts) && reports.tryAcquire()) {
             printCounts(counts);
         }

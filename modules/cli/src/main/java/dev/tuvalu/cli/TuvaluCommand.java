@@ -26,6 +26,7 @@ import picocli.CommandLine.ScopeType;
             InitCommand.class,
             ReplayCommand.class,
             ConsumeCommand.class,
+            SourcesCommand.class,
             EvaluateCommand.class,
             VerifyCommand.class,
             ExportCommand.class,

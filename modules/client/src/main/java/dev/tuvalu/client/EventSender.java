@@ -37,7 +37,7 @@ public final class EventSender implements AutoCloseable {
     private @Nullable Batch openBatch;
     private boolean closed;
 
-    /** Creates a sender whose events list their IDs in the order of {@code features}. It does not own the client. */
+    /** Creates a sender whose events list their IDs in the order of {@code features}. That list may omit optional features. The sender does not own the client. */
     public EventSender(TuvaluClient client, List<String> features, int maxBatchEvents, Duration linger) {
         checkArgument(
                 maxBatchEvents >= 1 && maxBatchEvents <= Limits.MAX_EVENTS,
@@ -46,27 +46,17 @@ public final class EventSender implements AutoCloseable {
                 Limits.MAX_EVENTS);
         checkArgument(!linger.isNegative(), "linger is %s; expected at least zero", linger);
         topology = client.getTopology();
-        List<String> expectedFeatures = topology.getFeaturesList().stream()
-                .map(Topology.Feature::getName)
-                .toList();
-        checkArgument(
-                features.size() == expectedFeatures.size() && features.containsAll(expectedFeatures),
-                "features is %s; expected %s in any order",
-                features,
-                expectedFeatures);
+        checkFeatures(topology, features);
         this.client = client;
         this.features = List.copyOf(features);
         maxStringIdsPerEvent = topology.getFeaturesList().stream()
-                .filter(Topology.Feature::getStringIds)
+                .filter(feature -> feature.getStringIds() && features.contains(feature.getName()))
                 .mapToInt(feature -> Math.max(1, feature.getMaxIds()))
                 .sum();
         // The longest string IDs may fill half of a message.
         int maxMessageEvents =
                 Limits.MAX_REQUEST_BYTES / 2 / Math.max(1, maxStringIdsPerEvent * Limits.MAX_STRING_ID_BYTES);
-        // A cluster of release 0.1.0 lists no limit.
-        this.maxBatchEvents = topology.getMaxEvents() == 0
-                ? maxBatchEvents
-                : Ints.min(maxBatchEvents, topology.getMaxEvents(), maxMessageEvents);
+        this.maxBatchEvents = Ints.min(maxBatchEvents, topology.getMaxEvents(), maxMessageEvents);
         actions = new TreeSet<>(topology.getActionLabelsMap().keySet());
         lingerNanos = linger.toNanos();
     }
@@ -140,6 +130,18 @@ public final class EventSender implements AutoCloseable {
             closed = true;
         }
         flushEvents().exceptionally(ignored -> null).join();
+    }
+
+    private static void checkFeatures(Topology topology, List<String> features) {
+        List<String> expectedFeatures = topology.getFeaturesList().stream()
+                .filter(feature -> !feature.getOptional() || features.contains(feature.getName()))
+                .map(Topology.Feature::getName)
+                .toList();
+        checkArgument(
+                features.size() == expectedFeatures.size() && features.containsAll(expectedFeatures),
+                "features is %s; expected %s in any order",
+                features,
+                expectedFeatures);
     }
 
     private void checkAction(String action) {

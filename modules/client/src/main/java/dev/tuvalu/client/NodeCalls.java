@@ -9,9 +9,11 @@ import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.api.v1.ScoreResponse;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.SendOperationRequest;
+import dev.tuvalu.api.v1.SourceList;
 import dev.tuvalu.api.v1.StatusResponse;
 import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.api.v1.Topology;
+import dev.tuvalu.api.v1.UpdateSourcesRequest;
 import java.util.concurrent.CompletableFuture;
 
 /** The calls that a {@link TuvaluClient} makes to one node. Each future fails with an unwrapped TuvaluException. */
@@ -19,6 +21,10 @@ public interface NodeCalls extends AutoCloseable {
     String getUrl();
 
     CompletableFuture<TokenResponse> sendEvents(SendEventsRequest request);
+
+    CompletableFuture<SourceList> listSources();
+
+    CompletableFuture<TokenResponse> updateSources(UpdateSourcesRequest request);
 
     CompletableFuture<TokenResponse> createBarrier();
 

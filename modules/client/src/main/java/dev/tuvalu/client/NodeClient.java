@@ -14,6 +14,7 @@ import dev.tuvalu.api.v1.ExportShardRequest;
 import dev.tuvalu.api.v1.ExportShardResponse;
 import dev.tuvalu.api.v1.HealthRequest;
 import dev.tuvalu.api.v1.IngestGrpc;
+import dev.tuvalu.api.v1.ListSourcesRequest;
 import dev.tuvalu.api.v1.RemoveNodeRequest;
 import dev.tuvalu.api.v1.RemoveNodeResponse;
 import dev.tuvalu.api.v1.RowsGrpc;
@@ -28,11 +29,13 @@ import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.SendOperationRequest;
 import dev.tuvalu.api.v1.SnapshotPart;
 import dev.tuvalu.api.v1.SnapshotPartRequest;
+import dev.tuvalu.api.v1.SourceList;
 import dev.tuvalu.api.v1.StatusRequest;
 import dev.tuvalu.api.v1.StatusResponse;
 import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.api.v1.TopologyRequest;
+import dev.tuvalu.api.v1.UpdateSourcesRequest;
 import io.grpc.MethodDescriptor;
 import java.time.Duration;
 import java.util.Arrays;
@@ -73,6 +76,17 @@ public final class NodeClient implements NodeCalls {
     @Override
     public CompletableFuture<TokenResponse> sendEvents(SendEventsRequest request) {
         return startCall(IngestGrpc.getSendEventsMethod(), request, ingestTimeoutNanos);
+    }
+
+    @Override
+    public CompletableFuture<SourceList> listSources() {
+        return startCall(
+                IngestGrpc.getListSourcesMethod(), ListSourcesRequest.getDefaultInstance(), ingestTimeoutNanos);
+    }
+
+    @Override
+    public CompletableFuture<TokenResponse> updateSources(UpdateSourcesRequest request) {
+        return startCall(IngestGrpc.getUpdateSourcesMethod(), request, ingestTimeoutNanos);
     }
 
     @Override

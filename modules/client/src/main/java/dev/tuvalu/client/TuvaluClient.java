@@ -13,14 +13,17 @@ import dev.tuvalu.api.RoutingHash;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.BarrierRequest;
 import dev.tuvalu.api.v1.DeleteRowsRequest;
+import dev.tuvalu.api.v1.ListSourcesRequest;
 import dev.tuvalu.api.v1.RowsRequest;
 import dev.tuvalu.api.v1.RowsResponse;
 import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.api.v1.ScoreResponse;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.SendOperationRequest;
+import dev.tuvalu.api.v1.SourceList;
 import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.api.v1.Topology;
+import dev.tuvalu.api.v1.UpdateSourcesRequest;
 import dev.tuvalu.client.CallPolicy.EndpointSelector;
 import java.util.List;
 import java.util.Objects;
@@ -117,15 +120,19 @@ public final class TuvaluClient implements AutoCloseable {
                 endpoint -> endpoint.getNode().sendEvents(request));
     }
 
+    /** Returns the offset of every source, such as a Kafka partition. */
+    public CompletableFuture<SourceList> listSources() {
+        return callIngestNode(ListSourcesRequest.getDefaultInstance(), NodeCalls::listSources);
+    }
+
+    /** Sets and removes offsets of sources. Retries are as for {@link #deleteRows}. */
+    public CompletableFuture<TokenResponse> updateSources(UpdateSourcesRequest request) {
+        return callIngestNode(request, node -> node.updateSources(request));
+    }
+
     /** Returns a token that covers every event acknowledged before this call. */
     public CompletableFuture<TokenResponse> createBarrier() {
-        CallPolicy<TokenResponse> policy = createIngestPolicy((previous, unusedPending) -> selectIngestNode(previous));
-        return startCall(
-                ingestBytes,
-                policy,
-                CallListener.NONE,
-                BarrierRequest.getDefaultInstance(),
-                endpoint -> endpoint.getNode().createBarrier());
+        return callIngestNode(BarrierRequest.getDefaultInstance(), NodeCalls::createBarrier);
     }
 
     /**
@@ -133,24 +140,12 @@ public final class TuvaluClient implements AutoCloseable {
      * failure, sending the same request again is safe within the retry horizon.
      */
     public CompletableFuture<TokenResponse> deleteRows(DeleteRowsRequest request) {
-        CallPolicy<TokenResponse> policy = createIngestPolicy((previous, unusedPending) -> selectIngestNode(previous));
-        return startCall(
-                ingestBytes,
-                policy,
-                CallListener.NONE,
-                request,
-                endpoint -> endpoint.getNode().deleteRows(request));
+        return callIngestNode(request, node -> node.deleteRows(request));
     }
 
     /** Saves one row operation of a restore or an import. Retries are as for {@link #deleteRows}. */
     public CompletableFuture<TokenResponse> sendOperation(SendOperationRequest request) {
-        CallPolicy<TokenResponse> policy = createIngestPolicy((previous, unusedPending) -> selectIngestNode(previous));
-        return startCall(
-                ingestBytes,
-                policy,
-                CallListener.NONE,
-                request,
-                endpoint -> endpoint.getNode().sendOperation(request));
+        return callIngestNode(request, node -> node.sendOperation(request));
     }
 
     public CompletableFuture<ScoreResponse> scoreCandidates(ScoreRequest request) {
@@ -228,7 +223,13 @@ public final class TuvaluClient implements AutoCloseable {
         return result;
     }
 
-    private CallPolicy<TokenResponse> createIngestPolicy(EndpointSelector selector) {
+    private <R> CompletableFuture<R> callIngestNode(
+            MessageLite request, Function<NodeCalls, CompletableFuture<R>> call) {
+        CallPolicy<R> policy = createIngestPolicy((previous, unusedPending) -> selectIngestNode(previous));
+        return startCall(ingestBytes, policy, CallListener.NONE, request, endpoint -> call.apply(endpoint.getNode()));
+    }
+
+    private <R> CallPolicy<R> createIngestPolicy(EndpointSelector selector) {
         return CallPolicy.createFixedPolicy(
                 "ingest node",
                 selector,

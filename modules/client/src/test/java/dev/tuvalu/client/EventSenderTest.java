@@ -39,6 +39,16 @@ class EventSenderTest {
     }
 
     @Test
+    void mayOmitOnlyOptionalFeatures() {
+        try (var sender = new EventSender(client, FEATURES, 1, LONG_LINGER)) {
+            assertThat(sender.sendEvent("view", 1, 10)).succeedsWithin(TIMEOUT);
+        }
+        assertThat(client.getTopology().getFeaturesCount()).isGreaterThan(FEATURES.size());
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> new EventSender(client, List.of(FEATURES.getFirst(), "device"), 1, LONG_LINGER));
+    }
+
+    @Test
     void sendsPartialBatchAfterLinger() {
         try (var sender = new EventSender(client, FEATURES, 100, Duration.ofMillis(1))) {
             assertThat(sender.sendEvent("view", 1, 10)).succeedsWithin(TIMEOUT);

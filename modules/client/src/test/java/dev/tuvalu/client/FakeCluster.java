@@ -3,6 +3,7 @@ package dev.tuvalu.client;
 import com.google.common.reflect.Reflection;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.GrpcErrors;
+import dev.tuvalu.api.Limits;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.AdminGrpc;
@@ -74,9 +75,12 @@ final class FakeCluster implements AutoCloseable {
     }
 
     private Topology createTopology() {
-        var topology =
-                Topology.newBuilder().addAllPartitionLeaders(partitionLeaders).putActionLabels("view", true);
+        var topology = Topology.newBuilder()
+                .addAllPartitionLeaders(partitionLeaders)
+                .putActionLabels("view", true)
+                .setMaxEvents(Limits.MAX_EVENTS);
         FEATURES.forEach(feature -> topology.addFeaturesBuilder().setName(feature));
+        topology.addFeaturesBuilder().setName("device").setOptional(true).setStringIds(true);
         nodes.forEach(node -> topology.addNodesBuilder()
                 .setName(node.name)
                 .setRole(node.role)

@@ -165,7 +165,7 @@ public final class MembershipClient {
         return plan;
     }
 
-    String getClusterId() {
+    public String getClusterId() {
         return heartbeat.getClusterId();
     }
 

@@ -51,6 +51,8 @@ final class GrpcServices {
                 ServerServiceDefinition.builder(IngestGrpc.getServiceDescriptor())
                         .addMethod(bindMethod(IngestGrpc.getSendEventsMethod(), operations.events))
                         .addMethod(bindMethod(IngestGrpc.getCreateBarrierMethod(), operations.barrier))
+                        .addMethod(bindMethod(IngestGrpc.getListSourcesMethod(), operations.sources))
+                        .addMethod(bindMethod(IngestGrpc.getUpdateSourcesMethod(), operations.sourceUpdate))
                         .addMethod(bindMethod(IngestGrpc.getDeleteRowsMethod(), operations.deletion))
                         .addMethod(bindMethod(
                                 IngestGrpc.getSendOperationMethod(), operations.rowOperation, Limits.MAX_REQUEST_BYTES))

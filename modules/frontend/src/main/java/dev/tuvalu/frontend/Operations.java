@@ -18,6 +18,7 @@ import dev.tuvalu.api.v1.DrainResponse;
 import dev.tuvalu.api.v1.ExportShardRequest;
 import dev.tuvalu.api.v1.ExportShardResponse;
 import dev.tuvalu.api.v1.HealthRequest;
+import dev.tuvalu.api.v1.ListSourcesRequest;
 import dev.tuvalu.api.v1.RemoveNodeRequest;
 import dev.tuvalu.api.v1.RemoveNodeResponse;
 import dev.tuvalu.api.v1.RowsRequest;
@@ -30,11 +31,13 @@ import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.SendOperationRequest;
 import dev.tuvalu.api.v1.SnapshotPart;
 import dev.tuvalu.api.v1.SnapshotPartRequest;
+import dev.tuvalu.api.v1.SourceList;
 import dev.tuvalu.api.v1.StatusRequest;
 import dev.tuvalu.api.v1.StatusResponse;
 import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.api.v1.TopologyRequest;
+import dev.tuvalu.api.v1.UpdateSourcesRequest;
 import dev.tuvalu.core.proto.Overview;
 import dev.tuvalu.core.request.RequestValidator;
 import dev.tuvalu.core.security.TokenScope;
@@ -51,6 +54,8 @@ final class Operations {
     final Operation<BarrierRequest, TokenResponse> barrier;
     final Operation<DeleteRowsRequest, TokenResponse> deletion;
     final Operation<SendOperationRequest, TokenResponse> rowOperation;
+    final Operation<ListSourcesRequest, SourceList> sources;
+    final Operation<UpdateSourcesRequest, TokenResponse> sourceUpdate;
     final Operation<ScoreRequest, ScoreResponse> score;
     final Operation<ScoreBatchRequest, ScoreBatchResponse> scoreBatch;
     final Operation<RowsRequest, RowsResponse> rows;
@@ -123,6 +128,23 @@ final class Operations {
                     return RequestMemory.estimateOperation(request);
                 },
                 (request, _) -> requireNonNull(services.ingest()).sendOperation(request));
+        sources = createDataOperation(
+                "sources",
+                TokenScope.READ,
+                (_, _) -> {
+                    requireService(services.ingest(), "Source requests", "an ingest node");
+                    return ADMIN_RESPONSE_BYTES;
+                },
+                (_, _) -> requireNonNull(services.ingest()).listSources());
+        sourceUpdate = createDataOperation(
+                "source_update",
+                TokenScope.ADMIN,
+                (request, _) -> {
+                    requireService(services.ingest(), "Source requests", "an ingest node");
+                    RequestValidator.validateSourceUpdate(request);
+                    return RequestMemory.estimateOperation(request);
+                },
+                (request, _) -> requireNonNull(services.ingest()).updateSources(request));
         score = createDataOperation(
                 "score",
                 TokenScope.READ,

@@ -20,9 +20,11 @@ import dev.tuvalu.api.v1.SendOperationRequest;
 import dev.tuvalu.api.v1.ShardStatus;
 import dev.tuvalu.api.v1.SnapshotPart;
 import dev.tuvalu.api.v1.SnapshotPartRequest;
+import dev.tuvalu.api.v1.SourceList;
 import dev.tuvalu.api.v1.StatusResponse;
 import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.api.v1.Topology;
+import dev.tuvalu.api.v1.UpdateSourcesRequest;
 import dev.tuvalu.api.v1.VersionVector;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.proto.Overview;
@@ -70,6 +72,16 @@ final class FakeNode implements AdminService, IngestService, ScoringService, Row
     @Override
     public CompletableFuture<SnapshotPart> readSnapshotPart(SnapshotPartRequest request) {
         return recordRequest(request, SnapshotPart.getDefaultInstance());
+    }
+
+    @Override
+    public CompletableFuture<SourceList> listSources() {
+        return CompletableFuture.completedFuture(SourceList.getDefaultInstance());
+    }
+
+    @Override
+    public CompletableFuture<TokenResponse> updateSources(UpdateSourcesRequest request) {
+        return createBarrier();
     }
 
     @Override

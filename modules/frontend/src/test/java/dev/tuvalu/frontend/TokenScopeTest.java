@@ -11,6 +11,7 @@ import dev.tuvalu.api.v1.DeleteRowsRequest;
 import dev.tuvalu.api.v1.ExportShardRequest;
 import dev.tuvalu.api.v1.SendOperationRequest;
 import dev.tuvalu.api.v1.SnapshotPartRequest;
+import dev.tuvalu.api.v1.UpdateSourcesRequest;
 import dev.tuvalu.core.security.SecretFiles;
 import java.nio.file.Path;
 import java.util.List;
@@ -52,6 +53,7 @@ class TokenScopeTest {
             List<CompletableFuture<?>> calls = List.of(
                     fixture.grpc.exportShard(ExportShardRequest.getDefaultInstance()),
                     fixture.grpc.readSnapshotPart(SnapshotPartRequest.getDefaultInstance()),
+                    fixture.grpc.updateSources(UpdateSourcesRequest.getDefaultInstance()),
                     fixture.grpc.sendOperation(SendOperationRequest.getDefaultInstance()),
                     fixture.grpc.deleteRows(DeleteRowsRequest.getDefaultInstance()));
 

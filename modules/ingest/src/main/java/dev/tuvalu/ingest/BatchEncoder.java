@@ -37,11 +37,15 @@ final class BatchEncoder {
                 .setRoutingHashLow(routingHash.low())
                 .setFingerprintHigh(fingerprint.high())
                 .setFingerprintLow(fingerprint.low())
+                .setSourceName(request.getSource().getName())
                 .setSourceStartOffset(request.getSource().getStartOffset())
                 .setSourceEndOffset(request.getSource().getEndOffset())
                 .setIds(encodeIds(columns))
                 .setIdCounts(encodeIdCounts(schema, columns, EventOutcomes.countEvents(request)))
                 .setWeights(encodeWeights(request));
+        if (request.getSource().hasEpoch()) {
+            batch.setSourceEpoch(request.getSource().getEpoch());
+        }
         setLabels(schema, request, batch);
         return batch.build();
     }

@@ -3,6 +3,7 @@ package dev.tuvalu.ingest;
 import static dev.tuvalu.core.runtime.LoopFutures.callOnLoop;
 
 import com.google.common.primitives.Longs;
+import dev.tuvalu.api.ErrorMessages;
 import dev.tuvalu.api.RoutingHash;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.api.TuvaluException;
@@ -10,7 +11,9 @@ import dev.tuvalu.api.v1.DeleteRowsRequest;
 import dev.tuvalu.api.v1.PartitionStatus;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.SendOperationRequest;
+import dev.tuvalu.api.v1.SourceList;
 import dev.tuvalu.api.v1.TokenResponse;
+import dev.tuvalu.api.v1.UpdateSourcesRequest;
 import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.core.cluster.ClusterView;
 import dev.tuvalu.core.cluster.IngestMethods;
@@ -33,6 +36,7 @@ import dev.tuvalu.ingest.proto.ConfirmOffsetRequest;
 import dev.tuvalu.ingest.proto.ConfirmOffsetResponse;
 import dev.tuvalu.ingest.proto.GetHeadsRequest;
 import dev.tuvalu.ingest.proto.GetHeadsResponse;
+import dev.tuvalu.ingest.proto.ListPartitionSourcesRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,6 +45,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -104,6 +109,7 @@ public final class IngestNode implements IngestService {
         transport.register(LeaderMethods.APPEND_BATCH, this::appendForwardedBatch);
         transport.register(LeaderMethods.CONFIRM_OFFSET, this::confirmOffset);
         transport.register(LeaderMethods.GET_HEADS, this::readLocalHeads);
+        transport.register(LeaderMethods.LIST_SOURCES, this::listLocalSources);
 
         transport.registerStream(
                 IngestMethods.FOLLOW_EVENTS,
@@ -183,9 +189,22 @@ public final class IngestNode implements IngestService {
         StoredBatch batch = BatchEncoder.encodeBatch(context.schema(), request);
         int index = selectPartition(batch);
         return routeBatch(batch)
+                .thenApply(appended -> refuseGap(batch, appended))
                 .thenCompose(appended -> tokenMerger
                         .mergeToken(index, appended.getOffset(), previousToken)
                         .thenApply(token -> createResponse(token, appended.getSourceOffset())));
+    }
+
+    @Override
+    public CompletableFuture<SourceList> listSources() {
+        return callPartitions(this::listPartitionSources).thenApply(SourceRequests::mergeLists);
+    }
+
+    @Override
+    public CompletableFuture<TokenResponse> updateSources(UpdateSourcesRequest request) {
+        return callPartitions(index -> routeBatch(SourceRequests.encodeUpdate(request, index, partitions.size()))
+                        .thenApply(AppendBatchResponse::getOffset))
+                .thenApply(offsets -> createResponse(Token.ofOffsets(Longs.toArray(offsets))));
     }
 
     @Override
@@ -283,6 +302,27 @@ public final class IngestNode implements IngestService {
                 Function.identity());
     }
 
+    private <T> CompletableFuture<List<T>> callPartitions(IntFunction<CompletableFuture<T>> call) {
+        return LoopFutures.collectValues(
+                IntStream.range(0, partitions.size()).mapToObj(call).toList());
+    }
+
+    private CompletableFuture<SourceList> listPartitionSources(int index) {
+        var request =
+                ListPartitionSourcesRequest.newBuilder().setPartition(index).build();
+        Function<String, CompletableFuture<SourceList>> call =
+                leader -> cluster.call(leader, LeaderMethods.LIST_SOURCES, request, FORWARD_TIMEOUT);
+        return callOnLoop(
+                partitions.get(index).getLoop(),
+                () -> batchRouters.get(index).callLeader(index, call),
+                Function.identity());
+    }
+
+    private CompletableFuture<SourceList> listLocalSources(ListPartitionSourcesRequest request) {
+        Partition partition = partitions.get(request.getPartition());
+        return callOnLoop(partition.getLoop(), partition::listSources, Function.identity());
+    }
+
     private CompletableFuture<ConfirmOffsetResponse> confirmOffset(ConfirmOffsetRequest request) {
         Partition partition = partitions.get(request.getPartition());
         return callOnLoop(
@@ -306,6 +346,17 @@ public final class IngestNode implements IngestService {
             }
             return response.build();
         });
+    }
+
+    /** A connector could mistake a successful response for the acknowledgement of a batch that was not saved. */
+    private static AppendBatchResponse refuseGap(StoredBatch batch, AppendBatchResponse response) {
+        if (response.getSourceOffset() < batch.getSourceStartOffset()) {
+            throw ErrorMessages.createInvalidArgument(
+                    "source.start_offset",
+                    "is %d, which leaves a gap; expected the source's offset %d"
+                            .formatted(batch.getSourceStartOffset(), response.getSourceOffset()));
+        }
+        return response;
     }
 
     private int selectPartition(StoredBatch batch) {

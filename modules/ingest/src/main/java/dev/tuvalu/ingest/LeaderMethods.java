@@ -1,5 +1,6 @@
 package dev.tuvalu.ingest;
 
+import dev.tuvalu.api.v1.SourceList;
 import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.core.runtime.RpcMethod;
 import dev.tuvalu.core.runtime.RpcMethod.TrafficClass;
@@ -8,6 +9,7 @@ import dev.tuvalu.ingest.proto.ConfirmOffsetRequest;
 import dev.tuvalu.ingest.proto.ConfirmOffsetResponse;
 import dev.tuvalu.ingest.proto.GetHeadsRequest;
 import dev.tuvalu.ingest.proto.GetHeadsResponse;
+import dev.tuvalu.ingest.proto.ListPartitionSourcesRequest;
 
 /** The calls that partition leaders serve to other ingest nodes. */
 final class LeaderMethods {
@@ -19,6 +21,9 @@ final class LeaderMethods {
 
     static final RpcMethod<ConfirmOffsetRequest, ConfirmOffsetResponse> CONFIRM_OFFSET = new RpcMethod<>(
             "ConfirmOffset", ConfirmOffsetRequest.parser(), ConfirmOffsetResponse.parser(), TrafficClass.STREAM);
+
+    static final RpcMethod<ListPartitionSourcesRequest, SourceList> LIST_SOURCES = new RpcMethod<>(
+            "ListPartitionSources", ListPartitionSourcesRequest.parser(), SourceList.parser(), TrafficClass.STREAM);
 
     private LeaderMethods() {}
 }

@@ -3,6 +3,7 @@ package dev.tuvalu.ingest;
 import dev.tuvalu.api.Backoff;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.api.v1.SourceList;
 import dev.tuvalu.core.proto.EventMessage;
 import dev.tuvalu.core.proto.EventRequest;
 import dev.tuvalu.core.proto.StoredBatch;
@@ -112,6 +113,13 @@ final class Partition {
 
     CompletableFuture<Long> readHead(boolean isUrgent) {
         return callLeader(currentLeader -> currentLeader.readHead(isUrgent));
+    }
+
+    /** The head proves that no other leader has changed an offset before this call. */
+    CompletableFuture<SourceList> listSources() {
+        return callLeader(currentLeader -> currentLeader
+                .readHead(true)
+                .thenApply(_ -> currentLeader.getState().sources().listSources()));
     }
 
     /** Accepts a worker's stream, also while recovering. Thread-safe. */

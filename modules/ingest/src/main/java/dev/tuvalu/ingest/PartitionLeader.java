@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>A batch is appended only if it is neither committed within the retry horizon nor waiting for its commit.
- *   <li>A batch of a source is appended only if it starts at or above the end of every appended batch of that source.
+ *   <li>A batch of a source is appended only if it starts at that source's committed offset, which no pending batch changes.
  *   <li>A batch and its duplicates are acknowledged only after its commit.
  *   <li>A head is returned only after the commit of an append that began after the request.
  *   <li>Events are truncated only below both the trained offset and the checkpoint's offset.
@@ -58,6 +58,7 @@ final class PartitionLeader {
     /** The result of the head requests that wait for the next append to begin. */
     private @Nullable CompletableFuture<Long> requestedHead;
 
+    private CompletableFuture<?> latestSourceUpdate = CompletableFuture.completedFuture(null);
     private long uncommittedBytes;
     private int appendsInFlight;
     private long lastAppendNanos;
@@ -91,13 +92,14 @@ final class PartitionLeader {
     CompletableFuture<AppendBatchResponse> appendBatch(StoredBatch batch) {
         Fingerprint fingerprint = BatchEncoder.getFingerprint(batch);
         UncommittedBatch original = uncommittedBatches.get(fingerprint);
-        if (original != null && SourceOffsets.hasSource(batch)) {
-            // The pending batch of this source may have another range, so its commit decides about this one.
-            return original.response().thenCompose(_ -> appendBatch(batch));
+        CompletableFuture<?> offsetChange = original != null ? original.response() : latestSourceUpdate;
+        if (SourceOffsets.hasSource(batch) && !offsetChange.isDone()) {
+            // The offset after that commit decides about this batch.
+            return offsetChange.thenCompose(_ -> appendBatch(batch));
         }
         long sourceOffset = state.sources().getOffset(fingerprint);
         if (original != null
-                || batch.getSourceStartOffset() < sourceOffset
+                || batch.getSourceStartOffset() != sourceOffset
                 || state.fingerprints().contains(batch)) {
             context.metrics().recordDuplicate();
             return original != null
@@ -112,6 +114,9 @@ final class PartitionLeader {
                 batch.toBuilder().clearRoutingHashHigh().clearRoutingHashLow().build();
         var response = new CompletableFuture<AppendBatchResponse>();
         uncommittedBatches.put(fingerprint, new UncommittedBatch(response, scope.getNanos()));
+        if (batch.hasSourceUpdate()) {
+            latestSourceUpdate = response;
+        }
         uncommittedBytes += logged.getSerializedSize();
         queuedBatches.add(logged);
         scheduleFlush();

@@ -1,55 +1,100 @@
 package dev.tuvalu.ingest;
 
 import dev.tuvalu.api.Fingerprint;
+import dev.tuvalu.api.SourceNames;
+import dev.tuvalu.api.v1.Source;
+import dev.tuvalu.api.v1.SourceList;
+import dev.tuvalu.api.v1.UpdateSourcesRequest;
 import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.ingest.proto.PartitionHeader;
 import dev.tuvalu.ingest.proto.PartitionHeader.SourceOffset;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** The end of the last committed batch of each source of one partition. An offset never expires. */
+/** The committed offset of each source of one partition. An offset never expires. */
 final class SourceOffsets {
-    /** Keeps the checkpoint's header, which is one chunk, near 100 KB. */
+    /** Keeps the checkpoint's header, which is one chunk, near 300 KB with the names of Kafka's sources. */
     static final int MAX_SOURCE_COUNT = 4096;
 
-    private final Map<Fingerprint, Long> offsets = new LinkedHashMap<>();
+    private final Map<Fingerprint, Source> sources = new LinkedHashMap<>();
+    private final Set<Fingerprint> uncommittedSources = new HashSet<>();
 
     SourceOffsets(PartitionHeader header) {
         for (SourceOffset source : header.getSourceOffsetsList()) {
-            offsets.put(new Fingerprint(source.getFingerprintHigh(), source.getFingerprintLow()), source.getOffset());
+            putSource(
+                    new Fingerprint(source.getFingerprintHigh(), source.getFingerprintLow()),
+                    source.getName(),
+                    source.getOffset(),
+                    source.hasEpoch() ? source.getEpoch() : null);
         }
     }
 
     static boolean hasSource(StoredBatch batch) {
-        return batch.getSourceEndOffset() != 0;
+        return batch.getSourceEndOffset() != 0 || !batch.getSourceName().isEmpty();
     }
 
     /** Returns 0 for an unknown source. */
     long getOffset(Fingerprint source) {
-        return offsets.getOrDefault(source, 0L);
+        return sources.getOrDefault(source, Source.getDefaultInstance()).getOffset();
+    }
+
+    SourceList listSources() {
+        return SourceList.newBuilder().addAllSources(sources.values()).build();
     }
 
     /** Counts a source toward the limit before its first commit. Returns false for a new source at the limit. */
     boolean tryRegisterSource(Fingerprint source) {
-        if (offsets.size() < MAX_SOURCE_COUNT) {
-            offsets.putIfAbsent(source, 0L);
+        if (sources.containsKey(source)) {
+            return true;
         }
-        return offsets.containsKey(source);
+        if (sources.size() + uncommittedSources.size() < MAX_SOURCE_COUNT) {
+            uncommittedSources.add(source);
+        }
+        return uncommittedSources.contains(source);
     }
 
     void addBatches(List<StoredBatch> batches) {
         for (StoredBatch batch : batches) {
             if (hasSource(batch)) {
-                offsets.put(BatchEncoder.getFingerprint(batch), batch.getSourceEndOffset());
+                putSource(
+                        BatchEncoder.getFingerprint(batch),
+                        batch.getSourceName(),
+                        batch.getSourceEndOffset(),
+                        batch.hasSourceEpoch() ? batch.getSourceEpoch() : null);
+            } else if (batch.hasSourceUpdate()) {
+                UpdateSourcesRequest update = batch.getSourceUpdate();
+                update.getSourcesList()
+                        .forEach(source -> sources.put(SourceNames.getFingerprint(source.getName()), source));
+                update.getRemovedNamesList().forEach(name -> sources.remove(SourceNames.getFingerprint(name)));
             }
         }
     }
 
     void writeHeader(PartitionHeader.Builder header) {
-        offsets.forEach((source, offset) -> header.addSourceOffsets(SourceOffset.newBuilder()
-                .setFingerprintHigh(source.high())
-                .setFingerprintLow(source.low())
-                .setOffset(offset)));
+        sources.forEach((fingerprint, source) -> {
+            SourceOffset.Builder stored = header.addSourceOffsetsBuilder()
+                    .setFingerprintHigh(fingerprint.high())
+                    .setFingerprintLow(fingerprint.low())
+                    .setName(source.getName())
+                    .setOffset(source.getOffset());
+            if (source.hasEpoch()) {
+                stored.setEpoch(source.getEpoch());
+            }
+        });
+    }
+
+    private void putSource(Fingerprint fingerprint, String name, long offset, @Nullable Integer epoch) {
+        var source = Source.newBuilder()
+                .setName(name.isEmpty() ? SourceNames.formatPlaceholder(fingerprint) : name)
+                .setOffset(offset);
+        if (epoch != null) {
+            source.setEpoch(epoch);
+        }
+        sources.put(fingerprint, source.build());
+        uncommittedSources.remove(fingerprint);
     }
 }

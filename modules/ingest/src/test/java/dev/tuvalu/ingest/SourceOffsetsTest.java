@@ -6,11 +6,14 @@ import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.Fingerprint;
 import dev.tuvalu.api.RoutingHash;
 import dev.tuvalu.api.v1.SendEventsRequest;
+import dev.tuvalu.api.v1.Source;
 import dev.tuvalu.api.v1.SourceRange;
 import dev.tuvalu.api.v1.TokenResponse;
+import dev.tuvalu.api.v1.UpdateSourcesRequest;
 import dev.tuvalu.core.runtime.LoopFutures;
 import dev.tuvalu.core.storage.EventEntryCodec;
 import dev.tuvalu.ingest.IngestCluster.Node;
+import dev.tuvalu.ingest.proto.PartitionHeader;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +22,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class SourceOffsetsTest {
     private IngestCluster cluster;
@@ -30,19 +34,81 @@ final class SourceOffsetsTest {
     }
 
     @Test
-    void savesOnlyBatchesThatStartAtOrAboveTheOffset() {
+    void savesOnlyBatchesThatStartAtTheOffset() {
         startCluster(1);
         Node node = cluster.nodes.getLast();
 
-        assertThat(sendRange(node, "a", 5, 10)).isEqualTo(10);
-        assertThat(sendRange(node, "a", 5, 10)).isEqualTo(10);
+        assertThat(sendRange(node, "a", 0, 10)).isEqualTo(10);
+        assertThat(sendRange(node, "a", 0, 10)).isEqualTo(10);
         assertThat(sendRange(node, "a", 0, 5)).isEqualTo(10);
         assertThat(sendRange(node, "a", 9, 20)).isEqualTo(10);
+        assertThat(cluster.awaitFailure(node.ingest.sendEvents(createBatch("a", 15, 16))))
+                .hasMessageContaining("is 15, which leaves a gap; expected the source's offset 10");
         assertThat(sendRange(node, "a", 10, 11)).isEqualTo(11);
-        assertThat(sendRange(node, "a", 15, 16)).isEqualTo(16);
         assertThat(sendRange(node, "b", 0, 1)).isEqualTo(1);
 
-        assertThat(cluster.nodes.getFirst().getCount("tuvalu.ingest.events")).isEqualTo(4);
+        assertThat(cluster.nodes.getFirst().getCount("tuvalu.ingest.events")).isEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 30_000})
+    void listsUpdatedOffsetsAfterFailoverFromLogOrCheckpoint(int delayMillis) {
+        startCluster(1);
+        Node node = cluster.nodes.getLast();
+        sendRange(node, "rewound", 0, 10);
+        sendRange(node, "removed", 0, 10);
+        SendEventsRequest.Builder batch = createBatch("kept", 0, 3).toBuilder();
+        batch.getSourceBuilder().setEpoch(0);
+        cluster.awaitValue(node.ingest.sendEvents(batch.build()));
+        Source rewound = createSource("rewound", 4).setEpoch(7).build();
+
+        cluster.awaitValue(node.ingest.updateSources(
+                createUpdate(rewound).addRemovedNames("removed").build()));
+        cluster.runForMillis(delayMillis);
+        cluster.failOver(node);
+
+        assertThat(cluster.awaitValue(node.ingest.listSources()).getSourcesList())
+                .containsExactly(createSource("kept", 3).setEpoch(0).build(), rewound);
+    }
+
+    @Test
+    void rewindPrecedesLaterBatchAndIsNotRepeatedByRetry() {
+        startCluster(1);
+        Node leader = cluster.nodes.getFirst();
+        sendRange(leader, "a", 0, 10);
+        UpdateSourcesRequest rewind = createUpdate(createSource("a", 4).build()).build();
+
+        var _ = leader.ingest.updateSources(rewind);
+        assertThat(cluster.awaitFailure(leader.ingest.sendEvents(createBatch("a", 10, 12))))
+                .hasMessageContaining("offset 4");
+        sendRange(leader, "a", 4, 10);
+        cluster.awaitValue(leader.ingest.updateSources(rewind));
+
+        assertThat(sendRange(leader, "a", 4, 5)).isEqualTo(10);
+    }
+
+    @Test
+    void offsetOfOlderFormatIsRestorableAndGetsItsNameFromTheNextBatch() {
+        Fingerprint fingerprint = Fingerprint.computeForSource("a");
+        var header = PartitionHeader.newBuilder().setFormatVersion(2);
+        header.addSourceOffsetsBuilder()
+                .setFingerprintHigh(fingerprint.high())
+                .setFingerprintLow(fingerprint.low())
+                .setOffset(5);
+        Source unnamed = new SourceOffsets(
+                        FingerprintCheckpointCodec.decodeHeader(header.build().toByteString()))
+                .listSources()
+                .getSources(0);
+        cluster = new IngestCluster(1, 2, "cluster.partitions = 4");
+        Node node = cluster.nodes.getLast();
+
+        cluster.awaitValue(node.ingest.updateSources(createUpdate(unnamed).build()));
+
+        assertThat(cluster.awaitValue(node.ingest.listSources()).getSourcesList())
+                .containsExactly(unnamed);
+        assertThat(sendRange(node, "a", 5, 6)).isEqualTo(6);
+        assertThat(cluster.awaitValue(node.ingest.listSources()).getSourcesList())
+                .containsExactly(createSource("a", 6).build());
     }
 
     @Test
@@ -138,6 +204,14 @@ final class SourceOffsetsTest {
                 2,
                 "cluster.partitions = 1, ingest { checkpoint_interval = 1s, retry_horizon = 3s }, log.ledger_max_age = 1s");
         consumer = EventConsumer.startTraining(cluster);
+    }
+
+    private static Source.Builder createSource(String name, long offset) {
+        return Source.newBuilder().setName(name).setOffset(offset);
+    }
+
+    private static UpdateSourcesRequest.Builder createUpdate(Source source) {
+        return UpdateSourcesRequest.newBuilder().setBatchId("update").addSources(source);
     }
 
     private long sendRange(Node node, String source, long startOffset, long endOffset) {

@@ -8,26 +8,40 @@ import java.util.Map;
 import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.producer.ProducerConfig;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What to consume, and the configurations of the Kafka clients.
  *
  * @param properties the user's Kafka properties, which apply to every client
+ * @param skipPosition the records below it are skipped
+ * @param stopPosition null to consume until a stop is requested
+ * @param skipsInvalidRecords whether to continue when most records are invalid
  */
 public record ConsumerSettings(
         String bootstrapServers,
         String topic,
         String group,
         String deadLetterTopic,
-        ImmutableMap<String, String> properties) {
+        ImmutableMap<String, String> properties,
+        @Nullable TopicPosition skipPosition,
+        @Nullable TopicPosition stopPosition,
+        boolean skipsInvalidRecords) {
     /** The length limit of a topic's name, which keeps a source's name within the limit of the API. */
     private static final int MAX_GROUP_LENGTH = 249;
 
     /** With another value, a record could be skipped without a report. */
     private static final ImmutableMap<String, String> REQUIRED_PROPERTIES = ImmutableMap.of(
-            ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, "false",
-            ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none",
-            ProducerConfig.ACKS_CONFIG, "all");
+            ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG,
+            "false",
+            ConsumerConfig.AUTO_OFFSET_RESET_CONFIG,
+            "none",
+            ConsumerConfig.GROUP_PROTOCOL_CONFIG,
+            "classic",
+            ConsumerConfig.PARTITION_ASSIGNMENT_STRATEGY_CONFIG,
+            ClusterAssignor.class.getName(),
+            ProducerConfig.ACKS_CONFIG,
+            "all");
 
     public ConsumerSettings {
         checkArgument(
@@ -61,16 +75,19 @@ public record ConsumerSettings(
         return config;
     }
 
-    Map<String, Object> createConsumerConfig() {
+    Map<String, Object> createConsumerConfig(String clusterId) {
         Map<String, Object> config = createClientConfig();
         config.put(ConsumerConfig.GROUP_ID_CONFIG, group);
+        config.put(ClusterAssignor.CLUSTER_ID_CONFIG, clusterId);
         config.putIfAbsent(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
         config.putIfAbsent(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, "false");
-        config.putIfAbsent(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, "10000");
-        if (config.putIfAbsent(ConsumerConfig.GROUP_PROTOCOL_CONFIG, "classic") == null) {
-            // The partitions of a killed consumer wait this long. A false timeout costs only a rebalance.
-            config.putIfAbsent(ConsumerConfig.SESSION_TIMEOUT_MS_CONFIG, "10000");
-        }
+        // These two bound the memory of the fetched records, before and after their decompression.
+        config.putIfAbsent(ConsumerConfig.FETCH_MAX_BYTES_CONFIG, 16 << 20);
+        config.putIfAbsent(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, "250");
+        // An added partition waits this long.
+        config.putIfAbsent(ConsumerConfig.METADATA_MAX_AGE_CONFIG, "5000");
+        // The partitions of a killed consumer wait this long. A false timeout costs only a rebalance.
+        config.putIfAbsent(ConsumerConfig.SESSION_TIMEOUT_MS_CONFIG, "10000");
         return config;
     }
 

@@ -1,45 +1,130 @@
 package dev.tuvalu.kafka;
 
+import com.google.common.collect.Lists;
+import dev.tuvalu.api.v1.SourceRange;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.function.Supplier;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 
 /**
- * Saves the batches of one assigned partition one at a time, and meanwhile decodes the next. The cluster accepts gaps
- * between offsets, so a batch that overtook its predecessor would make it drop that one. Confined to the polling thread.
+ * Divides the offsets of one assigned partition into adjacent ranges, and submits a batch for each. The ranges include the
+ * offsets without a record, such as those of transaction markers and compacted records. Once the cluster has refused a
+ * batch, no later one is sent. Confined to the polling thread.
  */
 final class PartitionPipeline {
+    private record Batch(long endOffset, CompletableFuture<Boolean> isSaved) {}
+
     private final String sourceName;
-    private final RecordSink sink;
-    private final Executor executor;
+    private final long stopOffset;
+    private final BatchExecutor executor;
+    private final Deque<Batch> pendingBatches = new ArrayDeque<>();
+    private List<ConsumerRecord<byte[], byte[]>> bufferedRecords = new ArrayList<>();
 
-    // The results of RecordSink.saveRecords for the last two batches.
-    private CompletableFuture<Long> previousBatch = CompletableFuture.completedFuture(0L);
-    private CompletableFuture<Long> latestBatch = previousBatch;
+    private OffsetAndMetadata readPosition;
+    private long submittedOffset;
     private long savedOffset;
+    private boolean isRefused;
 
-    PartitionPipeline(String sourceName, RecordSink sink, Executor executor) {
+    PartitionPipeline(String sourceName, OffsetAndMetadata position, long stopOffset, BatchExecutor executor) {
         this.sourceName = sourceName;
-        this.sink = sink;
+        this.stopOffset = stopOffset;
         this.executor = executor;
+        readPosition = position;
+        submittedOffset = position.offset();
+        savedOffset = position.offset();
     }
 
-    /** Blocks while two batches are pending. The result completes when this batch is saved. */
-    CompletableFuture<Long> submitBatch(Supplier<DecodedRecords> decodeRecords) {
-        savedOffset = previousBatch.join();
-        previousBatch = latestBatch;
-        latestBatch = CompletableFuture.supplyAsync(decodeRecords, executor)
-                .thenCombineAsync(
-                        previousBatch, (records, offset) -> sink.saveRecords(sourceName, records, offset), executor);
-        return latestBatch;
+    /** Buffers all records from the read position up to {@code nextPosition}, except those from the stop offset on. */
+    void addRecords(List<ConsumerRecord<byte[], byte[]>> records, OffsetAndMetadata nextPosition) {
+        if (nextPosition.offset() <= stopOffset) {
+            bufferedRecords.addAll(records);
+            readPosition = nextPosition;
+        } else if (!hasReachedStop()) {
+            records.stream().takeWhile(record -> record.offset() < stopOffset).forEach(bufferedRecords::add);
+            boolean endsAtRecord =
+                    !bufferedRecords.isEmpty() && bufferedRecords.getLast().offset() == stopOffset - 1;
+            readPosition = endsAtRecord
+                    ? getPositionAfter(bufferedRecords)
+                    : new OffsetAndMetadata(stopOffset, nextPosition.leaderEpoch(), "");
+        }
     }
 
-    /** Returns an offset below which every record is saved, initially 0. Throws the failure of a batch. */
+    /** Submits what is buffered. Blocks while two batches are pending. */
+    void submitBatches(int maxBatchRecords) {
+        for (var records : Lists.partition(bufferedRecords, maxBatchRecords)) {
+            boolean isLast =
+                    records.getLast().offset() == bufferedRecords.getLast().offset();
+            submitBatch(List.copyOf(records), isLast ? readPosition : getPositionAfter(records));
+        }
+        bufferedRecords = new ArrayList<>();
+        if (submittedOffset < readPosition.offset()) {
+            submitEmptyBatch();
+        }
+    }
+
+    /** Stores the read position in the cluster. No record may be buffered. */
+    void submitEmptyBatch() {
+        submitBatch(List.of(), readPosition);
+    }
+
+    /** Updates the state from the completed batches, and throws the failure of one. */
+    void collectResults() {
+        while (!pendingBatches.isEmpty() && pendingBatches.element().isSaved().isDone()) {
+            awaitBatches(pendingBatches.size() - 1);
+        }
+    }
+
+    void awaitBatches(int maxPendingCount) {
+        while (pendingBatches.size() > maxPendingCount) {
+            Batch batch = pendingBatches.remove();
+            if (batch.isSaved().join()) {
+                savedOffset = batch.endOffset();
+            } else {
+                isRefused = true;
+            }
+        }
+    }
+
+    OffsetAndMetadata getReadPosition() {
+        return readPosition;
+    }
+
     long getSavedOffset() {
-        return latestBatch.getNow(previousBatch.getNow(savedOffset));
+        return savedOffset;
     }
 
-    void awaitBatches() {
-        savedOffset = latestBatch.join();
+    boolean isIdle() {
+        return pendingBatches.isEmpty();
+    }
+
+    boolean isRefused() {
+        return isRefused;
+    }
+
+    boolean hasReachedStop() {
+        return readPosition.offset() >= stopOffset;
+    }
+
+    private void submitBatch(List<ConsumerRecord<byte[], byte[]>> records, OffsetAndMetadata end) {
+        awaitBatches(1);
+        var range = SourceRange.newBuilder()
+                .setName(sourceName)
+                .setStartOffset(submittedOffset)
+                .setEndOffset(end.offset());
+        end.leaderEpoch().ifPresent(range::setEpoch);
+        CompletableFuture<Boolean> predecessor = isIdle()
+                ? CompletableFuture.completedFuture(!isRefused)
+                : pendingBatches.getLast().isSaved();
+        pendingBatches.add(new Batch(end.offset(), executor.submitBatch(range.build(), records, predecessor)));
+        submittedOffset = end.offset();
+    }
+
+    private static OffsetAndMetadata getPositionAfter(List<ConsumerRecord<byte[], byte[]>> records) {
+        return new OffsetAndMetadata(
+                records.getLast().offset() + 1, records.getLast().leaderEpoch(), "");
     }
 }

@@ -2,99 +2,88 @@ package dev.tuvalu.kafka;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.RateLimiter;
-import dev.tuvalu.api.v1.Topology;
-import dev.tuvalu.core.request.JsonEventDecoder;
+import dev.tuvalu.client.TuvaluClient;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Semaphore;
-import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
-import org.apache.kafka.clients.consumer.NoOffsetForPartitionException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.Uuid;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Passes the records of the assigned partitions to their pipelines. It commits only offsets below which every record is
- * saved, so a failed commit only makes the next consumer read more. Confined to the polling thread.
+ * Passes the records of the assigned partitions to their pipelines, and replaces a pipeline whose offset is no longer the
+ * cluster's. The offsets that it commits to Kafka never select a record. Confined to the polling thread.
  */
 final class PollLoop implements ConsumerRebalanceListener {
     private static final Logger LOGGER = LoggerFactory.getLogger(PollLoop.class);
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(200);
-    private static final double COMMITS_PER_SECOND = 1;
+    private static final double SYNCHRONIZATIONS_PER_SECOND = 1;
+    private static final int MAX_BUFFERED_BYTES = 3 << 20;
 
-    /** Bounds the memory and the threads of a consumer with many partitions. */
-    private static final int MAX_PENDING_BATCHES = 64;
-
+    private final ConsumedTopic topic;
     private final Consumer<byte[], byte[]> consumer;
-    private final String group;
-    private final Supplier<Uuid> topicId;
-    private final Supplier<Topology> topology;
-    private final RecordSink sink;
-    private final Executor executor;
+    private final ConsumedRanges ranges;
+    private final TuvaluClient client;
+    private final ConsumerMetrics metrics;
     private final Map<TopicPartition, PartitionPipeline> pipelines = new HashMap<>();
-    private final Semaphore batchPermits = new Semaphore(MAX_PENDING_BATCHES);
-    private final RateLimiter commits = RateLimiter.create(COMMITS_PER_SECOND);
+    private final RateLimiter synchronizations = RateLimiter.create(SYNCHRONIZATIONS_PER_SECOND);
+    private boolean isFinished;
 
-    PollLoop(
-            Consumer<byte[], byte[]> consumer,
-            String group,
-            Supplier<Uuid> topicId,
-            Supplier<Topology> topology,
-            RecordSink sink,
-            Executor executor) {
-        this.consumer = consumer;
-        this.group = group;
-        this.topicId = topicId;
-        this.topology = topology;
-        this.sink = sink;
-        this.executor = executor;
+    PollLoop(ConsumedTopic topic, ConsumedRanges ranges, TuvaluClient client, ConsumerMetrics metrics) {
+        this.topic = topic;
+        this.consumer = topic.consumer();
+        this.ranges = ranges;
+        this.client = client;
+        this.metrics = metrics;
+    }
+
+    /** Returns whether every partition has reached the stop position. */
+    boolean isFinished() {
+        return isFinished;
     }
 
     /** After an exception, the loop must not be polled again. */
     void pollRecords() {
         try {
-            ConsumerRecords<byte[], byte[]> records = fetchRecords();
-            records.partitions().forEach(partition -> submitRecords(partition, records.records(partition)));
-            if (commits.tryAcquire()) {
-                consumer.commitAsync(listSavedOffsets(), (_, _) -> {});
+            boolean hasAdvanced = fetchRecords();
+            boolean isSynchronizationDue = synchronizations.tryAcquire();
+            if (hasAdvanced || isSynchronizationDue) {
+                topic.checkId();
+            }
+            for (PartitionPipeline pipeline : pipelines.values()) {
+                pipeline.submitBatches(client.getTopology().getMaxEvents());
+                pipeline.collectResults();
+            }
+            if (isSynchronizationDue) {
+                synchronizeOffsets();
             }
         } catch (RuntimeException error) {
             // Closing the consumer revokes its partitions, which must not wait for batches that may retry forever.
             pipelines.clear();
-            throw error;
+            throw error instanceof OffsetOutOfRangeException outOfRange ? topic.explainLoss(outOfRange) : error;
         }
     }
 
     @Override
     public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
-        if (partitions.isEmpty()) {
-            return;
-        }
-        Uuid currentTopicId = topicId.get();
-        for (TopicPartition partition : partitions) {
-            // Clusters store offsets under this name, so its format must never change.
-            String sourceName = "kafka/" + currentTopicId + "/" + partition.partition() + "/" + group;
-            pipelines.put(partition, new PartitionPipeline(sourceName, sink, executor));
-        }
+        topic.checkId();
+        ClusterOffsets offsets = ClusterOffsets.fetchOffsets(client);
+        partitions.forEach(partition -> startPipeline(partition, offsets));
     }
 
     @Override
     public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
-        pipelines.values().forEach(PartitionPipeline::awaitBatches);
+        pipelines.values().forEach(pipeline -> pipeline.awaitBatches(0));
         try {
             consumer.commitSync(listSavedOffsets());
         } catch (KafkaException error) {
@@ -108,56 +97,61 @@ final class PollLoop implements ConsumerRebalanceListener {
         partitions.forEach(pipelines::remove);
     }
 
-    private ConsumerRecords<byte[], byte[]> fetchRecords() {
-        try {
-            return consumer.poll(POLL_TIMEOUT);
-        } catch (NoOffsetForPartitionException error) {
-            consumer.seekToBeginning(error.partitions());
-        } catch (OffsetOutOfRangeException error) {
-            error.offsetOutOfRangePartitions().forEach(this::skipDeletedRecords);
+    /** Polls are small, because Kafka limits them only by their record count. Returns whether a position has advanced. */
+    private boolean fetchRecords() {
+        boolean hasAdvanced = false;
+        for (long sizeBytes = 0; sizeBytes < MAX_BUFFERED_BYTES; hasAdvanced = true) {
+            ConsumerRecords<byte[], byte[]> records = consumer.poll(hasAdvanced ? Duration.ZERO : POLL_TIMEOUT);
+            records.nextOffsets().forEach((partition, nextPosition) -> {
+                PartitionPipeline pipeline = requireNonNull(pipelines.get(partition));
+                pipeline.addRecords(records.records(partition), nextPosition);
+                pauseIfStopped(partition, pipeline);
+            });
+            if (records.isEmpty()) {
+                return hasAdvanced || !records.nextOffsets().isEmpty();
+            }
+            sizeBytes += BatchExecutor.estimateBytes(records);
         }
-        return ConsumerRecords.empty();
+        return true;
     }
 
-    private void submitRecords(TopicPartition partition, List<ConsumerRecord<byte[], byte[]>> records) {
-        PartitionPipeline pipeline = requireNonNull(pipelines.get(partition));
-        long savedOffset = pipeline.getSavedOffset();
-        if (savedOffset > records.getLast().offset()) {
-            consumer.seek(partition, savedOffset);
-            return;
-        }
-        Topology currentTopology = topology.get();
-        for (var batch : Lists.partition(records, currentTopology.getMaxEvents())) {
-            batchPermits.acquireUninterruptibly();
-            var _ = pipeline.submitBatch(() -> new DecodedRecords(batch, new JsonEventDecoder(currentTopology)))
-                    .whenComplete((_, _) -> batchPermits.release());
+    private void synchronizeOffsets() {
+        ClusterOffsets offsets = ClusterOffsets.fetchOffsets(client);
+        Map.copyOf(pipelines).forEach((partition, pipeline) -> {
+            if (pipeline.isIdle()
+                    && (pipeline.isRefused() || ranges.getOffset(offsets, partition) != pipeline.getSavedOffset())) {
+                startPipeline(partition, offsets);
+            }
+        });
+        isFinished = ranges.isFinished(offsets);
+        consumer.commitAsync(listSavedOffsets(), (_, _) -> {});
+        metrics.recordLag(pipelines.entrySet().stream()
+                .mapToLong(entry -> computeLag(entry.getKey(), entry.getValue()))
+                .sum());
+    }
+
+    private void startPipeline(TopicPartition partition, ClusterOffsets offsets) {
+        PartitionPipeline pipeline = ranges.createPipeline(partition, offsets);
+        pipelines.put(partition, pipeline);
+        consumer.seek(partition, pipeline.getReadPosition());
+        consumer.resume(List.of(partition));
+        pauseIfStopped(partition, pipeline);
+    }
+
+    private void pauseIfStopped(TopicPartition partition, PartitionPipeline pipeline) {
+        if (pipeline.hasReachedStop() || pipeline.isRefused()) {
+            consumer.pause(List.of(partition));
         }
     }
 
-    private void skipDeletedRecords(TopicPartition partition, long offset) {
-        long startOffset =
-                requireNonNull(consumer.beginningOffsets(List.of(partition)).get(partition));
-        if (offset >= startOffset) {
-            throw new KafkaException(
-                    "Kafka has truncated %s below the consumed offset %d, so new records would reuse consumed offsets; continue with a new group"
-                            .formatted(partition, offset));
-        }
-        LOGGER.error(
-                "Kafka deleted offsets {} to {} of {} before the group had committed them, so they may not be trained",
-                offset,
-                startOffset - 1,
-                partition);
-        consumer.seek(partition, startOffset);
+    private long computeLag(TopicPartition partition, PartitionPipeline pipeline) {
+        return consumer.currentLag(partition).orElse(0)
+                + pipeline.getReadPosition().offset()
+                - pipeline.getSavedOffset();
     }
 
     private Map<TopicPartition, OffsetAndMetadata> listSavedOffsets() {
-        var offsets = new HashMap<TopicPartition, OffsetAndMetadata>();
-        pipelines.forEach((partition, pipeline) -> {
-            long offset = pipeline.getSavedOffset();
-            if (offset > 0) {
-                offsets.put(partition, new OffsetAndMetadata(offset));
-            }
-        });
-        return offsets;
+        return Map.copyOf(Maps.transformValues(
+                pipelines, pipeline -> new OffsetAndMetadata(pipeline.getSavedOffset(), ranges.getCommitMetadata())));
     }
 }

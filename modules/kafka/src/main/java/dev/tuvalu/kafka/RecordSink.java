@@ -1,107 +1,91 @@
 package dev.tuvalu.kafka;
 
-import static com.google.common.base.Preconditions.checkState;
-
-import com.google.common.collect.ImmutableSet;
 import com.google.common.util.concurrent.RateLimiter;
-import com.google.common.util.concurrent.Uninterruptibles;
-import dev.tuvalu.api.Backoff;
 import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.EventOutcomes;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.SendEventsRequest;
+import dev.tuvalu.api.v1.SourceRange;
 import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.kafka.DeadLetterWriter.InvalidRecord;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import org.apache.kafka.common.KafkaException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Saves valid records in the cluster and invalid ones in the dead-letter topic. Thread-safe; calls block. */
 final class RecordSink {
+    /** The consumer fails once consecutive batches have this many more invalid records than valid ones. */
+    static final int MAX_INVALID_EXCESS = 100;
+
     private static final Logger LOGGER = LoggerFactory.getLogger(RecordSink.class);
-    private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(100);
-    private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(2);
     private static final double WARNINGS_PER_SECOND = 0.1;
-    private static final ImmutableSet<ErrorCode> PERMANENT_ERRORS =
-            ImmutableSet.of(ErrorCode.INVALID_ARGUMENT, ErrorCode.UNAUTHENTICATED, ErrorCode.TOO_LARGE);
 
     private final Function<SendEventsRequest, CompletableFuture<TokenResponse>> sendEvents;
+    private final Supplier<ClusterOffsets> fetchOffsets;
     private final DeadLetterWriter deadLetters;
-    private final RateLimiter invalidRecordWarnings = RateLimiter.create(WARNINGS_PER_SECOND);
-    private final RateLimiter retryWarnings = RateLimiter.create(WARNINGS_PER_SECOND);
-    private final LongAdder eventCount = new LongAdder();
-    private final LongAdder invalidCount = new LongAdder();
+    private final ConsumerSettings settings;
+    private final ConsumerMetrics metrics;
+    private final RateLimiter warnings = RateLimiter.create(WARNINGS_PER_SECOND);
+    private final AtomicLong invalidExcess = new AtomicLong();
 
-    RecordSink(Function<SendEventsRequest, CompletableFuture<TokenResponse>> sendEvents, DeadLetterWriter deadLetters) {
+    RecordSink(
+            Function<SendEventsRequest, CompletableFuture<TokenResponse>> sendEvents,
+            Supplier<ClusterOffsets> fetchOffsets,
+            DeadLetterWriter deadLetters,
+            ConsumerSettings settings,
+            ConsumerMetrics metrics) {
         this.sendEvents = sendEvents;
+        this.fetchOffsets = fetchOffsets;
         this.deadLetters = deadLetters;
+        this.settings = settings;
+        this.metrics = metrics;
     }
 
-    /**
-     * Saves the records that no consumer has saved yet.
-     *
-     * @param savedOffset an offset below which every record of the partition is known to be saved
-     * @return such an offset, at or above the end of {@code records}
-     */
-    long saveRecords(String sourceName, DecodedRecords records, long savedOffset) {
-        if (savedOffset >= records.getEndOffset()) {
-            return savedOffset;
-        }
-        DecodedRecords unsaved = records.dropRecordsBelow(savedOffset);
+    /** Returns whether the source's offset is now the end of the range. If not, it has moved by another cause. */
+    boolean saveRecords(DecodedRecords records) {
+        int eventCount = EventOutcomes.countEvents(records.request());
+        checkInvalidRecords(records.invalidRecords(), eventCount);
         // This comes first, because no consumer reads a record again once the source's offset has passed it.
-        writeDeadLetters(unsaved.listInvalidRecords());
-        while (unsaved.getEventCount() > 0) {
-            long sourceOffset = sendUntilAcknowledged(unsaved.buildRequest(sourceName));
-            if (sourceOffset == unsaved.getEndOffset()) {
-                eventCount.add(unsaved.getEventCount());
-            }
-            if (sourceOffset >= unsaved.getEndOffset()) {
-                return sourceOffset;
-            }
-            unsaved = unsaved.dropRecordsBelow(sourceOffset);
+        deadLetters.writeRecords(records.invalidRecords());
+        metrics.invalidRecords.increment(records.invalidRecords().size());
+        boolean isSaved = sendBatch(records.request());
+        if (isSaved) {
+            metrics.savedEvents.increment(eventCount);
         }
-        return unsaved.getEndOffset();
+        return isSaved;
     }
 
-    RecordCounts getCounts() {
-        return new RecordCounts(eventCount.sum(), invalidCount.sum());
-    }
-
-    private void writeDeadLetters(List<InvalidRecord> records) {
-        if (!records.isEmpty() && invalidRecordWarnings.tryAcquire()) {
+    private void checkInvalidRecords(List<InvalidRecord> records, int eventCount) {
+        long excess = invalidExcess.updateAndGet(previous -> Math.max(0, previous + records.size() - eventCount));
+        if (records.isEmpty()) {
+            return;
+        }
+        if (excess >= MAX_INVALID_EXCESS && !settings.skipsInvalidRecords()) {
+            throw new KafkaException(
+                    "Most records are invalid, such as that in %s; correct the cause, or pass --skip-invalid to continue without them"
+                            .formatted(records.getFirst().describeError()));
+        }
+        if (warnings.tryAcquire()) {
             LOGGER.warn("Invalid record in {}", records.getFirst().describeError());
         }
-        deadLetters.writeRecords(records);
-        invalidCount.add(records.size());
     }
 
-    private long sendUntilAcknowledged(SendEventsRequest request) {
-        var backoff = new Backoff(MIN_RETRY_DELAY, MAX_RETRY_DELAY, ThreadLocalRandom.current());
-        while (true) {
-            try {
-                long sourceOffset = sendEvents.apply(request).join().getSourceOffset();
-                long startOffset = request.getSource().getStartOffset();
-                checkState(
-                        sourceOffset > startOffset,
-                        "source_offset is %s; expected more than start_offset=%s",
-                        sourceOffset,
-                        startOffset);
-                return sourceOffset;
-            } catch (CompletionException error) {
-                if (!(error.getCause() instanceof TuvaluException cause)
-                        || PERMANENT_ERRORS.contains(cause.getCode())) {
-                    throw error;
-                }
-                if (retryWarnings.tryAcquire()) {
-                    LOGGER.warn("Retrying a batch after {}: {}", cause.getCode(), cause.getMessage());
-                }
-                Uninterruptibles.sleepUninterruptibly(backoff.nextDelay());
+    private boolean sendBatch(SendEventsRequest request) {
+        SourceRange range = request.getSource();
+        try {
+            return ClusterCalls.retryCall(() -> sendEvents.apply(request)).getSourceOffset() == range.getEndOffset();
+        } catch (TuvaluException error) {
+            // After a rewind or a recovery, the cluster refuses the batch for its gap.
+            if (error.getCode() == ErrorCode.INVALID_ARGUMENT
+                    && fetchOffsets.get().getSource(range.getName()).getOffset() != range.getStartOffset()) {
+                return false;
             }
+            throw error;
         }
     }
 }

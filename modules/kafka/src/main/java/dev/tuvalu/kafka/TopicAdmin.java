@@ -19,16 +19,22 @@ final class TopicAdmin implements AutoCloseable {
     private final Admin admin;
     private final String bootstrapServers;
 
-    TopicAdmin(ConsumerSettings settings) {
-        admin = Admin.create(settings.createClientConfig());
-        bootstrapServers = settings.bootstrapServers();
+    TopicAdmin(Admin admin, String bootstrapServers) {
+        this.admin = admin;
+        this.bootstrapServers = bootstrapServers;
     }
 
     /** Returns an ID that differs between Kafka clusters, and after the topic is deleted and created again. */
     Uuid fetchTopicId(String topic) {
-        return findTopicId(topic)
+        Uuid id = findTopicId(topic)
                 .orElseThrow(() ->
                         new KafkaException("The topic \"%s\" does not exist on %s".formatted(topic, bootstrapServers)));
+        if (id.equals(Uuid.ZERO_UUID)) {
+            throw new KafkaException(
+                    "The topic \"%s\" has no ID, under which its offsets could be stored; expected Kafka 2.8 or newer"
+                            .formatted(topic));
+        }
+        return id;
     }
 
     /** Needs the permission to create topics only if the topic is absent. */

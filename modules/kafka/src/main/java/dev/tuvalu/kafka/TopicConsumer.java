@@ -1,7 +1,5 @@
 package dev.tuvalu.kafka;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import com.google.common.base.Throwables;
 import dev.tuvalu.client.TuvaluClient;
 import java.io.IOException;
@@ -10,11 +8,12 @@ import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
@@ -23,46 +22,48 @@ public final class TopicConsumer {
     private TopicConsumer() {}
 
     /**
-     * Consumes until {@code isStopRequested}, then saves the records that it has read and leaves the group.
+     * Consumes until the stop position or {@code isStopRequested}, then saves the records that it has read and leaves the group.
      *
      * @param onProgress is called after each poll
      * @throws IOException after a failure that no retry would cure
      */
-    public static RecordCounts consumeTopic(
+    public static void consumeTopic(
             ConsumerSettings settings,
             TuvaluClient client,
+            ConsumerMetrics metrics,
             BooleanSupplier isStopRequested,
-            Consumer<RecordCounts> onProgress)
+            Runnable onProgress)
             throws IOException {
-        checkArgument(
-                client.getTopology().getMaxEvents() > 0,
-                "The cluster runs release 0.1.0, which stores no offsets; expected 0.2.0 or newer");
-        try (var admin = new TopicAdmin(settings)) {
+
+        try (var admin = new TopicAdmin(Admin.create(settings.createClientConfig()), settings.bootstrapServers())) {
             // A misspelled topic must fail before it gets a dead-letter topic.
-            var _ = admin.fetchTopicId(settings.topic());
+            Uuid topicId = admin.fetchTopicId(settings.topic());
             admin.createTopicIfAbsent(settings.deadLetterTopic());
             try (var producer = new KafkaProducer<>(
                             settings.createProducerConfig(), new ByteArraySerializer(), new ByteArraySerializer());
                     var consumer = new KafkaConsumer<>(
-                            settings.createConsumerConfig(),
+                            settings.createConsumerConfig(client.getTopology().getClusterId()),
                             new ByteArrayDeserializer(),
                             new ByteArrayDeserializer())) {
-                var sink = new RecordSink(client::sendEvents, new DeadLetterWriter(producer, settings));
-                var loop = new PollLoop(
-                        consumer,
-                        settings.group(),
-                        () -> admin.fetchTopicId(settings.topic()),
-                        client::getTopology,
+                var topic = new ConsumedTopic(settings, topicId, consumer, admin);
+                var sink = new RecordSink(
+                        client::sendEvents,
+                        () -> ClusterOffsets.fetchOffsets(client),
+                        new DeadLetterWriter(producer, settings),
+                        settings,
+                        metrics);
+                var executor = new BatchExecutor(
+                        (range, records) -> DecodedRecords.decodeRecords(client.getTopology(), range, records),
                         sink,
                         Executors.newCachedThreadPool(
                                 Thread.ofPlatform().daemon().name("batch-", 0).factory()));
+                var loop = new PollLoop(topic, new ConsumedRanges(topic, client, executor, metrics), client, metrics);
                 consumer.subscribe(List.of(settings.topic()), loop);
-                while (!isStopRequested.getAsBoolean()) {
+                while (!loop.isFinished() && !isStopRequested.getAsBoolean()) {
                     loop.pollRecords();
-                    onProgress.accept(sink.getCounts());
+                    onProgress.run();
                 }
                 consumer.unsubscribe();
-                return sink.getCounts();
             }
         } catch (KafkaException | CompletionException error) {
             throw new IOException(describeCauses(error), error);

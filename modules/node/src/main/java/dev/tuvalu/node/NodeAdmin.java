@@ -70,7 +70,7 @@ record NodeAdmin(
     public Topology getTopology() {
         ClusterView view = cluster.getView();
         Schema schema = context.schema();
-        Topology.Builder topology = schema.buildTopology();
+        Topology.Builder topology = schema.buildTopology().setClusterId(membership.getClusterId());
         for (Member member : view.getPlacement().getMembersList()) {
             topology.addNodes(Topology.Node.newBuilder()
                     .setName(member.getName())

@@ -14,15 +14,18 @@ import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.api.v1.ScoreResponse;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.SendOperationRequest;
+import dev.tuvalu.api.v1.SourceList;
 import dev.tuvalu.api.v1.StatusResponse;
 import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.api.v1.Topology;
+import dev.tuvalu.api.v1.UpdateSourcesRequest;
 import dev.tuvalu.client.ClientRuntime;
 import dev.tuvalu.client.ClientSettings;
 import dev.tuvalu.client.NodeCalls;
 import dev.tuvalu.client.TuvaluClient;
 import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.testkit.Simulator;
+import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -111,6 +114,16 @@ public final class SimulatedClientRuntime implements ClientRuntime {
         @Override
         public CompletableFuture<TokenResponse> deleteRows(DeleteRowsRequest request) {
             return awaitToken(client.deleteRows(node, request));
+        }
+
+        @Override
+        public CompletableFuture<SourceList> listSources() {
+            throw new UnsupportedOperationException("Simulated clients have no sources");
+        }
+
+        @Override
+        public CompletableFuture<TokenResponse> updateSources(UpdateSourcesRequest request) {
+            throw new UnsupportedOperationException("Simulated clients have no sources");
         }
 
         @Override

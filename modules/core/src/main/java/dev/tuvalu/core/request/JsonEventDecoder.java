@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
-/** Decodes events that are separate JSON documents, by the rules of {@code POST /v1/events}. Thread-safe. */
+/** Decodes events that are separate JSON documents, by the rules of {@code POST /v1/events}, except that unknown fields are ignored. Thread-safe. */
 public final class JsonEventDecoder {
     /**
      * The outcome for a list of documents.
@@ -57,9 +57,12 @@ public final class JsonEventDecoder {
     }
 
     private static void readDocument(byte[] document, JsonEvents events) throws IOException {
-        JsonReader.decodeBody(new ByteArrayInputStream(document), reader -> {
-            events.readEvent(reader);
-            return events;
-        });
+        JsonReader.decodeBody(
+                new ByteArrayInputStream(document),
+                reader -> {
+                    events.readEvent(reader);
+                    return events;
+                },
+                /* skipsUnknownRootFields= */ true);
     }
 }

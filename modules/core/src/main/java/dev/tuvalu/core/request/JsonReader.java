@@ -69,14 +69,20 @@ public final class JsonReader {
     }
 
     private final JsonParser parser;
+    private final boolean skipsUnknownRootFields;
 
-    private JsonReader(JsonParser parser) {
+    private JsonReader(JsonParser parser, boolean skipsUnknownRootFields) {
         this.parser = parser;
+        this.skipsUnknownRootFields = skipsUnknownRootFields;
     }
 
     public static <Q> Q decodeBody(InputStream body, Decoder<Q> decoder) throws IOException {
+        return decodeBody(body, decoder, /* skipsUnknownRootFields= */ false);
+    }
+
+    static <Q> Q decodeBody(InputStream body, Decoder<Q> decoder, boolean skipsUnknownRootFields) throws IOException {
         try (JsonParser parser = FACTORY.createParser(body)) {
-            var reader = new JsonReader(parser);
+            var reader = new JsonReader(parser, skipsUnknownRootFields);
             try {
                 parser.nextToken();
                 Q request = decoder.readRequest(reader);
@@ -103,6 +109,12 @@ public final class JsonReader {
         for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
             int field = fields.names.indexOf(name);
             if (field < 0) {
+                if (skipsUnknownRootFields
+                        && parser.getParsingContext().getParent().inRoot()) {
+                    parser.nextToken();
+                    parser.skipChildren();
+                    continue;
+                }
                 throw createInvalidArgument(getPath(), "unknown field; the fields are " + fields.names);
             }
             if (fields.isPresent[field]) {

@@ -5,6 +5,7 @@ import static dev.tuvalu.api.ErrorMessages.createTooLarge;
 
 import dev.tuvalu.api.EventOutcomes;
 import dev.tuvalu.api.Limits;
+import dev.tuvalu.api.SourceNames;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.api.v1.Column;
 import dev.tuvalu.api.v1.DeleteRowsRequest;
@@ -14,7 +15,9 @@ import dev.tuvalu.api.v1.RowsRequest;
 import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.SnapshotPartRequest;
+import dev.tuvalu.api.v1.Source;
 import dev.tuvalu.api.v1.SourceRange;
+import dev.tuvalu.api.v1.UpdateSourcesRequest;
 import dev.tuvalu.core.data.RequestLimits;
 import dev.tuvalu.core.data.Schema;
 import java.util.Set;
@@ -36,19 +39,33 @@ public final class RequestValidator {
     }
 
     public void validateEvents(SendEventsRequest request) {
+        int eventCount = EventOutcomes.countEvents(request);
         if (request.hasSource()) {
-            validateSource(request.getSource());
+            validateSource(request.getSource(), eventCount);
         } else {
             validateBatchId(request.getBatchId());
         }
-        int eventCount = EventOutcomes.countEvents(request);
-        validateCount("events", eventCount, limits.maxEvents());
+        if (eventCount > 0 || !request.hasSource()) {
+            validateCount("events", eventCount, limits.maxEvents());
+        }
         Column[] columns = columnValidator.sortColumns(request.getColumnsList());
         for (int feature = 0; feature < columns.length; feature++) {
             ColumnValidator.validateValues(schema.getFeature(feature), columns[feature], eventCount, "event");
         }
         outcomeValidator.validateOutcomes(request, eventCount);
         validateToken(request.getPreviousToken(), "previous_token");
+    }
+
+    public static void validateSourceUpdate(UpdateSourcesRequest request) {
+        validateBatchId(request.getBatchId());
+        validateCount(
+                "sources", request.getSourcesCount() + request.getRemovedNamesCount(), Limits.MAX_UPDATED_SOURCES);
+        for (Source source : request.getSourcesList()) {
+            validateLength("sources.name", source.getName(), Limits.MAX_SOURCE_NAME_LENGTH);
+            validateRange("sources.offset", source.getOffset(), Long.MAX_VALUE);
+        }
+        request.getRemovedNamesList()
+                .forEach(name -> validateLength("removed_names", name, Limits.MAX_SOURCE_NAME_LENGTH));
     }
 
     public void validateScore(ScoreRequest request) {
@@ -119,10 +136,14 @@ public final class RequestValidator {
         validateLength("batch_id", batchId, Limits.MAX_BATCH_ID_LENGTH);
     }
 
-    private static void validateSource(SourceRange source) {
+    private static void validateSource(SourceRange source, int eventCount) {
         validateLength("source.name", source.getName(), Limits.MAX_SOURCE_NAME_LENGTH);
+        if (SourceNames.isPlaceholder(source.getName())) {
+            throw createInvalidArgument("source.name", "is \"#\" and 32 hexadecimal digits, which is reserved");
+        }
         validateRange("source.end_offset", source.getEndOffset(), Long.MAX_VALUE);
-        if (Long.compareUnsigned(source.getStartOffset(), source.getEndOffset()) >= 0) {
+        int order = Long.compareUnsigned(source.getStartOffset(), source.getEndOffset());
+        if (order > 0 || (order == 0 && eventCount > 0)) {
             throw createInvalidArgument(
                     "source.start_offset",
                     "is %s; expected less than end_offset=%d"

@@ -3,13 +3,19 @@ package dev.tuvalu.core.service;
 import dev.tuvalu.api.v1.DeleteRowsRequest;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.SendOperationRequest;
+import dev.tuvalu.api.v1.SourceList;
 import dev.tuvalu.api.v1.TokenResponse;
+import dev.tuvalu.api.v1.UpdateSourcesRequest;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Saves events. Requests have been validated against the schema. */
 public interface IngestService {
     CompletableFuture<TokenResponse> sendEvents(SendEventsRequest request);
+
+    CompletableFuture<SourceList> listSources();
+
+    CompletableFuture<TokenResponse> updateSources(UpdateSourcesRequest request);
 
     CompletableFuture<TokenResponse> createBarrier();
 

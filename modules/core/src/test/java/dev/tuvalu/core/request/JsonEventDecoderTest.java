@@ -46,6 +46,13 @@ class JsonEventDecoderTest {
         assertThat(result.events()).isEqualTo(decodeEvents(LABELED, SKIPPED).events());
     }
 
+    @Test
+    void ignoresUnknownFieldsOfAnyType() {
+        String extended = SKIPPED.replace("'author'", "'device': {'user': [1, {}]}, 'version': 2, 'author'");
+
+        assertThat(decodeEvents(extended)).isEqualTo(decodeEvents(SKIPPED));
+    }
+
     /** A batch that ingest refused would block its Kafka partition. */
     @Test
     void ingestAcceptsTheEventsOfRandomlyDamagedDocuments() {

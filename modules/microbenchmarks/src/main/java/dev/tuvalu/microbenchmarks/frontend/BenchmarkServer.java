@@ -13,7 +13,9 @@ import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.api.v1.ScoreResponse;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.SendOperationRequest;
+import dev.tuvalu.api.v1.SourceList;
 import dev.tuvalu.api.v1.TokenResponse;
+import dev.tuvalu.api.v1.UpdateSourcesRequest;
 import dev.tuvalu.api.v1.VersionVector;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.security.SecretFiles;
@@ -104,6 +106,16 @@ final class BenchmarkServer implements ScoringService, IngestService {
 
     @Override
     public CompletableFuture<TokenResponse> sendOperation(SendOperationRequest request) {
+        return createBarrier();
+    }
+
+    @Override
+    public CompletableFuture<SourceList> listSources() {
+        return CompletableFuture.completedFuture(SourceList.getDefaultInstance());
+    }
+
+    @Override
+    public CompletableFuture<TokenResponse> updateSources(UpdateSourcesRequest request) {
         return createBarrier();
     }
 

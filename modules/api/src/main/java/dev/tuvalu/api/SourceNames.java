@@ -1,0 +1,40 @@
+package dev.tuvalu.api;
+
+import dev.tuvalu.api.v1.Source;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** Older stored formats have only the fingerprint of a source, which stands for its name until its next batch. */
+public final class SourceNames {
+    private static final Pattern PLACEHOLDER = Pattern.compile("#[0-9a-f]{32}");
+
+    private SourceNames() {}
+
+    public static String formatPlaceholder(Fingerprint fingerprint) {
+        return "#%016x%016x".formatted(fingerprint.high(), fingerprint.low());
+    }
+
+    public static boolean isPlaceholder(String name) {
+        return PLACEHOLDER.matcher(name).matches();
+    }
+
+    /** Returns the same value for a name and for its placeholder. */
+    public static Fingerprint getFingerprint(String name) {
+        return isPlaceholder(name)
+                ? new Fingerprint(
+                        HexFormat.fromHexDigitsToLong(name, 1, 17), HexFormat.fromHexDigitsToLong(name, 17, 33))
+                : Fingerprint.computeForSource(name);
+    }
+
+    /** A source with a name supersedes one with its placeholder. */
+    public static Map<Fingerprint, Source> indexSources(List<Source> sources) {
+        return sources.stream()
+                .collect(Collectors.toMap(
+                        source -> getFingerprint(source.getName()),
+                        source -> source,
+                        (first, second) -> isPlaceholder(first.getName()) ? second : first));
+    }
+}

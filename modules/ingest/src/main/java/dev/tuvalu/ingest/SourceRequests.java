@@ -1,0 +1,52 @@
+package dev.tuvalu.ingest;
+
+import dev.tuvalu.api.Fingerprint;
+import dev.tuvalu.api.RoutingHash;
+import dev.tuvalu.api.SourceNames;
+import dev.tuvalu.api.v1.SendEventsRequest;
+import dev.tuvalu.api.v1.Source;
+import dev.tuvalu.api.v1.SourceList;
+import dev.tuvalu.api.v1.SourceRange;
+import dev.tuvalu.api.v1.UpdateSourcesRequest;
+import dev.tuvalu.core.proto.StoredBatch;
+import java.util.Comparator;
+import java.util.List;
+
+/** Converts between the public calls on sources and those of single partitions. */
+final class SourceRequests {
+    private SourceRequests() {}
+
+    static SourceList mergeLists(List<SourceList> lists) {
+        List<Source> sources =
+                lists.stream().flatMap(list -> list.getSourcesList().stream()).toList();
+        return SourceList.newBuilder()
+                .addAllSources(SourceNames.indexSources(sources).values().stream()
+                        .sorted(Comparator.comparing(Source::getName))
+                        .toList())
+                .build();
+    }
+
+    /** The partition of a placeholder is unknown, so every partition stores it, and applies every removal. */
+    static StoredBatch encodeUpdate(UpdateSourcesRequest request, int partition, int partitionCount) {
+        var update = UpdateSourcesRequest.newBuilder()
+                .addAllSources(request.getSourcesList().stream()
+                        .filter(source -> SourceNames.isPlaceholder(source.getName())
+                                || computeRoutingHash(source).selectPartition(partitionCount) == partition)
+                        .toList())
+                .addAllRemovedNames(request.getRemovedNamesList())
+                .build();
+        Fingerprint fingerprint = Fingerprint.computeForSourceUpdate(request.getBatchId(), update);
+        return StoredBatch.newBuilder()
+                .setRoutingHashHigh(partition)
+                .setFingerprintHigh(fingerprint.high())
+                .setFingerprintLow(fingerprint.low())
+                .setSourceUpdate(update)
+                .build();
+    }
+
+    private static RoutingHash computeRoutingHash(Source source) {
+        return RoutingHash.compute(SendEventsRequest.newBuilder()
+                .setSource(SourceRange.newBuilder().setName(source.getName()))
+                .build());
+    }
+}

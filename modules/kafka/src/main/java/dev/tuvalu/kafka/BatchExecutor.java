@@ -1,0 +1,55 @@
+package dev.tuvalu.kafka;
+
+import dev.tuvalu.api.v1.SourceRange;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+
+/** Decodes batches concurrently, and saves each after its predecessor. Thread-safe. */
+final class BatchExecutor {
+    static final int MAX_PENDING_BYTES = 128 << 20;
+
+    /** Bounds the threads of a consumer with many partitions. */
+    private static final int MIN_BATCH_BYTES = MAX_PENDING_BYTES / 64;
+
+    /** The heap of a record or a header, apart from its content. */
+    private static final int OVERHEAD_BYTES = 200;
+
+    private final DecodedRecords.Decoder decoder;
+    private final RecordSink sink;
+    private final Executor executor;
+    private final Semaphore freeBytes = new Semaphore(MAX_PENDING_BYTES);
+
+    BatchExecutor(DecodedRecords.Decoder decoder, RecordSink sink, Executor executor) {
+        this.decoder = decoder;
+        this.sink = sink;
+        this.executor = executor;
+    }
+
+    static long estimateBytes(Iterable<ConsumerRecord<byte[], byte[]>> records) {
+        long sizeBytes = 0;
+        for (ConsumerRecord<byte[], byte[]> record : records) {
+            sizeBytes += OVERHEAD_BYTES + record.serializedKeySize() + record.serializedValueSize();
+            for (var header : record.headers()) {
+                sizeBytes +=
+                        OVERHEAD_BYTES + header.key().length() + (header.value() == null ? 0 : header.value().length);
+            }
+        }
+        return sizeBytes;
+    }
+
+    /** Blocks while the pending batches have {@link #MAX_PENDING_BYTES}. The result is that of {@link RecordSink#saveRecords}. */
+    CompletableFuture<Boolean> submitBatch(
+            SourceRange range, List<ConsumerRecord<byte[], byte[]>> records, CompletableFuture<Boolean> predecessor) {
+        int sizeBytes = Math.clamp(estimateBytes(records), MIN_BATCH_BYTES, MAX_PENDING_BYTES);
+        freeBytes.acquireUninterruptibly(sizeBytes);
+        return CompletableFuture.supplyAsync(() -> decoder.decodeRecords(range, records), executor)
+                .thenCombineAsync(
+                        predecessor,
+                        (decoded, isPredecessorSaved) -> isPredecessorSaved && sink.saveRecords(decoded),
+                        executor)
+                .whenComplete((_, _) -> freeBytes.release(sizeBytes));
+    }
+}

@@ -1,0 +1,228 @@
+package dev.tuvalu.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.ImmutableMap;
+import com.typesafe.config.ConfigFactory;
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.SourceNames;
+import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.api.v1.SendEventsRequest;
+import dev.tuvalu.api.v1.Source;
+import dev.tuvalu.api.v1.SourceRange;
+import dev.tuvalu.api.v1.TokenResponse;
+import dev.tuvalu.api.v1.Topology;
+import dev.tuvalu.core.data.Schema;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.MockProducer;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Each valid record's user is its offset. Unless a response is queued, the cluster saves every batch. */
+class PartitionPipelineTest {
+    private static final Topology TOPOLOGY =
+            Schema.fromConfig(ConfigFactory.load()).buildTopology().build();
+
+    private final MockProducer<byte[], byte[]> producer =
+            new MockProducer<>(true, null, new ByteArraySerializer(), new ByteArraySerializer());
+    private final Queue<CompletableFuture<TokenResponse>> responses = new ArrayDeque<>();
+    private final List<String> sentBatches = new ArrayList<>();
+    private final ConsumerMetrics metrics = new ConsumerMetrics();
+    private PartitionPipeline pipeline = createPipeline(Long.MAX_VALUE, false, Runnable::run);
+    private long clusterOffset;
+
+    @Test
+    void rangesCoverOffsetsWithoutRecords() {
+        submitRecords(9, createRecord(2), createRecord(3), createRecord(6));
+        submitRecords(11);
+
+        assertThat(sentBatches).containsExactly("0-4 [2, 3]", "4-9 [6]", "9-11 []");
+        assertThat(pipeline.getSavedOffset()).isEqualTo(11);
+    }
+
+    @Test
+    void savesNothingFromTheStopOffsetOn() {
+        pipeline = createPipeline(5, false, Runnable::run);
+
+        submitRecords(7, createRecord(2), createRecord(5), createRecord(6));
+        submitRecords(8, createRecord(7));
+
+        assertThat(sentBatches).containsExactly("0-5 [2]");
+    }
+
+    @Test
+    void sendsNoLaterBatchAfterAnotherConsumerHasMovedTheOffset() {
+        responses.add(createResponse(2));
+
+        submitRecords(1, createRecord(0));
+        submitRecords(2, createRecord(1));
+
+        assertThat(sentBatches).containsExactly("0-1 [0]");
+        assertThat(pipeline.isRefused()).isTrue();
+        assertThat(metrics.getCounts()).isEqualTo(new RecordCounts(0, 0));
+    }
+
+    @Test
+    void gapAfterRewindIsNoFailure() {
+        submitRecords(1, createRecord(0));
+        clusterOffset = 0;
+        addFailure(ErrorCode.INVALID_ARGUMENT);
+
+        submitRecords(2, createRecord(1));
+
+        assertThat(pipeline.isRefused()).isTrue();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"INVALID_ARGUMENT", "UNAUTHENTICATED", "PERMISSION_DENIED"})
+    void retriesOnlyTemporaryErrors(ErrorCode permanentCode) {
+        addFailure(ErrorCode.UNAVAILABLE);
+        addFailure(ErrorCode.OVERLOADED);
+        addFailure(permanentCode);
+
+        assertThatThrownBy(() -> submitRecords(1, createRecord(0))).hasRootCauseMessage(permanentCode.name());
+        assertThat(sentBatches).hasSize(3);
+    }
+
+    @Test
+    void sendsNoEventsUnlessTheInvalidRecordsAreWritten() {
+        producer.sendException = new KafkaException("refused");
+
+        assertThatThrownBy(() -> submitRecords(2, createRecord(0), createRecord(1, "{}")))
+                .hasRootCauseMessage("refused");
+        assertThat(sentBatches).isEmpty();
+    }
+
+    @Test
+    void failsWhenMostRecordsAreInvalidHoweverManyWereValidBefore() {
+        LongStream.range(0, 500).forEach(offset -> submitRecords(offset + 1, createRecord(offset)));
+
+        assertThatThrownBy(() -> submitInvalidRecords(500, 1000)).hasMessageContaining("Most records are invalid");
+        assertThat(producer.history()).hasSize(RecordSink.MAX_INVALID_EXCESS - 1);
+        assertThat(clusterOffset).isEqualTo(500L + producer.history().size());
+    }
+
+    @Test
+    void continuesPastInvalidRecordsOnRequest() {
+        pipeline = createPipeline(Long.MAX_VALUE, true, Runnable::run);
+
+        submitInvalidRecords(0, 500);
+
+        assertThat(metrics.getCounts()).isEqualTo(new RecordCounts(0, 500));
+    }
+
+    @Test
+    void sendsBatchOnlyAfterItsPredecessorIsSaved() {
+        var tasks = new ArrayDeque<Runnable>();
+        pipeline = createPipeline(Long.MAX_VALUE, false, tasks::add);
+        submitRecords(1, createRecord(0));
+        submitRecords(2, createRecord(1));
+        assertThat(pipeline.getSavedOffset()).isZero();
+
+        while (!tasks.isEmpty()) {
+            tasks.removeLast().run();
+        }
+
+        assertThat(sentBatches).containsExactly("0-1 [0]", "1-2 [1]");
+    }
+
+    @Test
+    void blocksWhileThePendingBatchesFillTheByteLimit() throws InterruptedException {
+        var tasks = new ConcurrentLinkedQueue<Runnable>();
+        pipeline = createPipeline(Long.MAX_VALUE, false, tasks::add);
+        ConsumerRecord<byte[], byte[]> large = createRecord(0);
+        var mebibyte = new byte[1 << 20];
+        IntStream.range(0, BatchExecutor.MAX_PENDING_BYTES >> 20)
+                .forEach(_ -> large.headers().add("padding", mebibyte));
+        submitRecords(1, large);
+
+        Thread submitter = Thread.ofPlatform().start(() -> submitRecords(2, createRecord(1)));
+        while (submitter.isAlive() && submitter.getState() != Thread.State.WAITING) {
+            Thread.onSpinWait();
+        }
+
+        assertThat(tasks).hasSize(1);
+        tasks.remove().run();
+        tasks.remove().run();
+        submitter.join();
+    }
+
+    private PartitionPipeline createPipeline(long stopOffset, boolean skipsInvalidRecords, Executor executor) {
+        var settings = new ConsumerSettings(
+                "", "events", "feed", "invalid", ImmutableMap.of(), null, null, skipsInvalidRecords);
+        var sink = new RecordSink(
+                this::sendEvents, this::fetchOffsets, new DeadLetterWriter(producer, settings), settings, metrics);
+        return new PartitionPipeline(
+                "source",
+                new OffsetAndMetadata(0),
+                stopOffset,
+                new BatchExecutor(
+                        (range, records) -> DecodedRecords.decodeRecords(TOPOLOGY, range, records), sink, executor));
+    }
+
+    @SafeVarargs
+    @SuppressWarnings("varargs") // The array is only read.
+    private void submitRecords(long nextOffset, ConsumerRecord<byte[], byte[]>... records) {
+        pipeline.addRecords(List.of(records), new OffsetAndMetadata(nextOffset));
+        pipeline.submitBatches(2);
+        pipeline.collectResults();
+    }
+
+    private void submitInvalidRecords(long startOffset, long endOffset) {
+        LongStream.range(startOffset, endOffset)
+                .forEach(offset -> submitRecords(offset + 1, createRecord(offset, "{}")));
+    }
+
+    private void addFailure(ErrorCode code) {
+        responses.add(CompletableFuture.failedFuture(new TuvaluException(code, code.name())));
+    }
+
+    private ClusterOffsets fetchOffsets() {
+        return new ClusterOffsets(SourceNames.indexSources(List.of(
+                Source.newBuilder().setName("source").setOffset(clusterOffset).build())));
+    }
+
+    private CompletableFuture<TokenResponse> sendEvents(SendEventsRequest request) {
+        SourceRange range = request.getSource();
+        sentBatches.add("%d-%d %s"
+                .formatted(
+                        range.getStartOffset(),
+                        range.getEndOffset(),
+                        request.getColumns(0).getIdsList()));
+        if (!responses.isEmpty()) {
+            return responses.remove();
+        }
+        clusterOffset = range.getEndOffset();
+        return createResponse(clusterOffset);
+    }
+
+    private static CompletableFuture<TokenResponse> createResponse(long sourceOffset) {
+        return CompletableFuture.completedFuture(
+                TokenResponse.newBuilder().setSourceOffset(sourceOffset).build());
+    }
+
+    private static ConsumerRecord<byte[], byte[]> createRecord(long offset) {
+        return createRecord(
+                offset,
+                "{\"user\": %d, \"clip\": 2, \"author\": 3, \"category\": 4, \"action\": \"like\"}".formatted(offset));
+    }
+
+    private static ConsumerRecord<byte[], byte[]> createRecord(long offset, String value) {
+        return new ConsumerRecord<>("events", 0, offset, null, value.getBytes(UTF_8));
+    }
+}
