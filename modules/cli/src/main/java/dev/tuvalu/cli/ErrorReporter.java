@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,7 @@ final class ErrorReporter implements IParameterExceptionHandler, IExecutionExcep
             case IOException _,
                     UncheckedIOException _,
                     TuvaluException _,
+                    CancellationException _,
                     ConfigException _,
                     IllegalArgumentException _ -> error.getMessage();
             default -> null;

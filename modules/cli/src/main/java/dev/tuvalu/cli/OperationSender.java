@@ -38,11 +38,7 @@ final class OperationSender {
         this.operationsPerRound = operationsPerRound;
     }
 
-    /** Ignores an empty operation. */
     void sendOperation(RowOperation operation) {
-        if (operation.getSerializedSize() == 0) {
-            return;
-        }
         if (round.size() == operationsPerRound) {
             finishRound();
         }
@@ -50,7 +46,7 @@ final class OperationSender {
                 .setBatchId(runId + "-" + operationCount++)
                 .setOperation(operation)
                 .build();
-        round.add(BatchSender.sendUntilAcknowledged(() -> connection.sendOperation(request)));
+        round.add(BatchSender.sendUntilAcknowledged(() -> connection.sendOperation(request), timeout));
     }
 
     /** Waits until every ready replica reflects every operation. */

@@ -2,6 +2,7 @@ package dev.tuvalu.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.tuvalu.api.EventOutcomes;
 import dev.tuvalu.dataset.EventSchema;
 import dev.tuvalu.dataset.FileReplayer;
 import dev.tuvalu.dataset.InputFiles;
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -52,11 +54,27 @@ final class ReplayCommand extends Subcommand {
         }
         try (GrpcConnection connection = cluster.resolveEndpoint().openConnection();
                 SortedEvents history = input.loadEvents(files, EventSchema.fromTopology(connection.getTopology()))) {
-            new FileReplayer(history, batch -> BatchSender.sendUntilAcknowledged(connection, batch))
+            var duplicateCount = new AtomicLong();
+            new FileReplayer(
+                            history,
+                            batch -> BatchSender.sendUntilAcknowledged(
+                                            () -> connection.sendBatch(batch), BatchSender.TIMEOUT)
+                                    .thenAccept(response -> duplicateCount.addAndGet(
+                                            response.getDuplicate() ? EventOutcomes.countEvents(batch) : 0)))
                     .replayEvents(replayId, eventRate);
             new Visibility(connection).waitForAcknowledgedEvents(VISIBILITY_TIMEOUT);
             SortedEvents.Summary summary = history.getSummary();
-            getOutput().printf("%d events are saved, and visible on every ready replica.%n", summary.eventCount());
+            getOutput()
+                    .printf(
+                            "%d events are saved, and visible on every ready replica.%n",
+                            summary.eventCount() - duplicateCount.get());
+            if (duplicateCount.get() > 0) {
+                getOutput()
+                        .printf(
+                                "%d events are duplicates: an earlier replay or attempt had saved them, so they were not trained again."
+                                        + " If a restore has undone them, pass a new --replay-id.%n",
+                                duplicateCount.get());
+            }
             if (input.skipsInvalidRows()) {
                 getOutput().printf("%d invalid rows were skipped.%n", summary.skippedCount());
             }

@@ -1,12 +1,15 @@
 package dev.tuvalu.cli;
 
-import dev.tuvalu.api.v1.RowOperation;
-import dev.tuvalu.dataset.snapshot.RestorePlan;
+import dev.tuvalu.dataset.snapshot.ModelLifecycle;
+import dev.tuvalu.dataset.snapshot.ModelRestorer;
 import dev.tuvalu.dataset.snapshot.Snapshot;
-import dev.tuvalu.loadgen.connection.GrpcConnection;
+import dev.tuvalu.dataset.snapshot.SnapshotFiles;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Path;
-import java.util.function.UnaryOperator;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -25,6 +28,17 @@ final class RestoreCommand extends Subcommand {
             description = "Restores more rows than the cluster holds; idle ones are evicted.")
     private boolean allowEviction;
 
+    @Option(
+            names = "--deletions-from",
+            paramLabel = "DIRECTORY",
+            description = "Also leaves out the rows whose deletion is recorded in this later snapshot; repeatable.")
+    private List<Path> deletionDirectories = new ArrayList<>();
+
+    @Option(
+            names = "--allow-unrecorded-deletions",
+            description = "Restores a snapshot that is older than the record of deletions; deleted rows can return.")
+    private boolean allowUnrecordedDeletions;
+
     @Mixin
     private final ClusterOptions cluster = new ClusterOptions();
 
@@ -34,25 +48,28 @@ final class RestoreCommand extends Subcommand {
     @Override
     public Integer call() throws IOException {
         Snapshot snapshot = Snapshot.openSnapshot(directory);
-        try (GrpcConnection connection = cluster.resolveEndpoint().openConnection()) {
-            var model = new ModelReader(connection, timeout.getTimeout());
-            var plan = new RestorePlan(snapshot.getModelConfig(), model.readModelConfig());
-            if (!allowEviction) {
-                model.checkRowCapacity(snapshot.getRowCount());
-            }
-            RowOperation denseOperation = plan.convertDenseModel(snapshot.getDenseModel());
-            var sender = new OperationSender(connection, timeout.getTimeout(), OPERATIONS_PER_ROUND);
-            for (UnaryOperator<RowOperation> pass : plan.listPasses()) {
-                snapshot.readOperations(operation -> sender.sendOperation(pass.apply(operation)));
-                sender.waitUntilVisible();
-            }
-            sender.sendOperation(denseOperation);
-            sender.waitUntilVisible();
-            getOutput()
-                    .printf(
-                            "%d rows and the dense network are restored, and visible on every ready replica.%n",
-                            snapshot.getRowCount());
+        var otherClusters = new ArrayList<ModelLifecycle>();
+        for (Path deletionDirectory : deletionDirectories) {
+            otherClusters.add(new SnapshotFiles(deletionDirectory).readLifecycle());
+        }
+        var options = new ModelRestorer.Options(allowEviction, allowUnrecordedDeletions, otherClusters);
+        try (var model = new RemoteModel(cluster.resolveEndpoint(), timeout.getTimeout(), OPERATIONS_PER_ROUND)) {
+            printResult(new ModelRestorer(model, snapshot, options, new SecureRandom()).restoreModel());
         }
         return ExitCode.OK;
+    }
+
+    private void printResult(ModelRestorer.Result result) {
+        PrintWriter output = getOutput();
+        output.printf(
+                "%d rows and the dense network are restored, and visible on every ready replica.%n",
+                result.restoredCount());
+        output.printf("%d rows were left out, because they were deleted after the snapshot.%n", result.deletedCount());
+        if (result.excessCount() > 0) {
+            output.printf("%d idle rows were evicted, because they exceed the row capacity.%n", result.excessCount());
+        } else if (result.hasEvictions()) {
+            output.println(
+                    "The table is full, so the rows of events during the restore have since displaced idle rows.");
+        }
     }
 }

@@ -1,5 +1,7 @@
 package dev.tuvalu.cli;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import java.time.Duration;
 import picocli.CommandLine.Option;
 
@@ -8,10 +10,11 @@ final class TimeoutOption {
     @Option(
             names = "--timeout",
             paramLabel = "SECONDS",
-            description = "How long to wait for trainers or replicas that make no progress. Default: ${DEFAULT-VALUE}.")
+            description = "How long to wait for nodes that make no progress. Default: ${DEFAULT-VALUE}.")
     private int timeoutSeconds = 300;
 
     Duration getTimeout() {
+        checkArgument(timeoutSeconds > 0, "--timeout is %s; expected a positive number", timeoutSeconds);
         return Duration.ofSeconds(timeoutSeconds);
     }
 }

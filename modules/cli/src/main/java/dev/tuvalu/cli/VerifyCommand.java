@@ -1,11 +1,16 @@
 package dev.tuvalu.cli;
 
-import dev.tuvalu.cli.local.LocalCluster;
-import dev.tuvalu.cli.local.LocalNode;
+import dev.tuvalu.api.v1.ClusterHealth;
+import dev.tuvalu.cli.local.ClusterEndpoint;
+import dev.tuvalu.cli.local.NodeProbe;
+import dev.tuvalu.core.data.EnumNames;
 import dev.tuvalu.loadgen.audit.DigestVerifier;
+import dev.tuvalu.loadgen.audit.ShardCopies;
 import dev.tuvalu.loadgen.connection.GrpcConnection;
+import dev.tuvalu.monitoring.NodeState;
 import java.io.IOException;
-import java.util.Optional;
+import java.util.Map;
+import java.util.TreeMap;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -21,24 +26,29 @@ final class VerifyCommand extends Subcommand {
         try (GrpcConnection connection = cluster.resolveEndpoint().openConnection()) {
             result = new DigestVerifier(connection).verifyCopies();
         }
-        printInactiveNodes();
-        result.omissions().forEach((node, reason) -> getOutput().printf("Not verified: %s (%s)%n", node, reason));
+        var omissions = new TreeMap<>(result.omissions());
+        addInactiveNodes(omissions);
+        omissions.forEach((node, reason) -> getOutput().printf("Not verified: %s (%s)%n", node, reason));
         result.differences().forEach(getOutput()::println);
         if (!result.differences().isEmpty()) {
             return ExitCode.SOFTWARE;
         }
         getOutput().printf("%d copies of %d shards agree.%n", result.copyCount(), result.shardCount());
+        if (!omissions.isEmpty()) {
+            throw new IOException(
+                    "The copies on %s were not verified".formatted(String.join(", ", omissions.keySet())));
+        }
         return ExitCode.OK;
     }
 
-    /** The topology lists live nodes only, so only a local cluster's own records reveal the others. */
-    private void printInactiveNodes() throws IOException {
-        Optional<LocalCluster> localCluster = cluster.findLocalCluster();
-        if (localCluster.isPresent()) {
-            for (LocalNode node : localCluster.get().listNodes()) {
-                if (!node.isRunning() || node.isPaused()) {
-                    getOutput().printf("Not running: %s%n", node.name());
-                }
+    /** The topology lists live nodes only. The verdict also lists the missing ones, except those that were drained or removed. */
+    private void addInactiveNodes(Map<String, String> omissions) throws IOException {
+        ClusterEndpoint endpoint = cluster.resolveEndpoint();
+        for (ClusterHealth.Node node : NodeProbe.fetchHealth(endpoint.seedUrls(), endpoint.createCommandSettings())
+                .getNodesList()) {
+            if (ShardCopies.ROLES_WITH_SHARDS.contains(node.getRole())
+                    && EnumNames.parseName(NodeState.class, node.getState()) == NodeState.MISSING) {
+                omissions.putIfAbsent(node.getName(), "missing");
             }
         }
     }

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.api.Fingerprint;
 import dev.tuvalu.api.RoutingHash;
+import dev.tuvalu.api.StringIds;
+import dev.tuvalu.api.v1.DeleteRowsRequest;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.client.EventBatchBuilder;
 import dev.tuvalu.client.FeatureValues;
@@ -111,6 +113,24 @@ class FeatureRequestsTest {
                 400,
                 "INVALID_ARGUMENT",
                 "ids[0]: has 258 bytes");
+    }
+
+    @Test
+    void deletesAStringIdByItsExportedHash() throws Exception {
+        long hash = StringIds.hashId("zoë");
+        String fields =
+                "'batch_id': 'b', 'feature': 'user', 'id_hashes': ['%s']".formatted(Long.toUnsignedString(hash));
+
+        assertThat(fixture.postJson("/v1/rows/delete", "{" + fields + "}").statusCode())
+                .isEqualTo(200);
+
+        assertThat(((DeleteRowsRequest) fixture.node.requests.getLast()).getIdsList())
+                .containsExactly(hash);
+        assertError(
+                fixture.postJson("/v1/rows/delete", "{" + fields + ", 'ids': ['a']}"),
+                400,
+                "INVALID_ARGUMENT",
+                "string_ids: feature 'user' has ids too");
     }
 
     @Test

@@ -192,7 +192,9 @@ public final class IngestNode implements IngestService {
                 .thenApply(appended -> refuseGap(batch, appended))
                 .thenCompose(appended -> tokenMerger
                         .mergeToken(index, appended.getOffset(), previousToken)
-                        .thenApply(token -> createResponse(token, appended.getSourceOffset())));
+                        .thenApply(token -> createResponse(token, appended.getSourceOffset()).toBuilder()
+                                .setDuplicate(appended.getDuplicate() && !request.hasSource())
+                                .build()));
     }
 
     @Override

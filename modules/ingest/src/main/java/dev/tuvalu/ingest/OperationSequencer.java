@@ -131,12 +131,13 @@ final class OperationSequencer {
         });
     }
 
-    /** The routing hash is the number of the partition, which the fingerprint selects. */
+    /** The routing hash is the number of the partition, which the fingerprint selects. The beginnings of restores share one, which orders them. */
     private StoredBatch encodeOperation(String batchId, RowOperation operation) {
         ByteString bytes = operation.toByteString();
         Fingerprint fingerprint = Fingerprint.computeForOperation(batchId, bytes);
+        boolean beginsRestore = operation.getRestorePhase() == RowOperation.RestorePhase.RESTORE_PHASE_BEGIN;
         return StoredBatch.newBuilder()
-                .setRoutingHashHigh(Long.remainderUnsigned(fingerprint.high(), partitionCount))
+                .setRoutingHashHigh(beginsRestore ? 0 : Long.remainderUnsigned(fingerprint.high(), partitionCount))
                 .setFingerprintHigh(fingerprint.high())
                 .setFingerprintLow(fingerprint.low())
                 .setOperation(bytes)

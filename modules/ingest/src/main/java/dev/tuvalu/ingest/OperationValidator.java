@@ -4,6 +4,7 @@ import com.typesafe.config.Config;
 import dev.tuvalu.api.ErrorMessages;
 import dev.tuvalu.api.Limits;
 import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.api.v1.DeletionRecord;
 import dev.tuvalu.api.v1.DenseModel;
 import dev.tuvalu.api.v1.KeyRange;
 import dev.tuvalu.api.v1.RowKeys;
@@ -33,10 +34,33 @@ final class OperationValidator {
         if (operation.hasReplacedRange()) {
             validateRange(operation.getReplacedRange());
         }
+        validateRestore(operation);
         validateKeys("deleted_keys", schema, operation.getDeletedKeys());
         validateRows(schema, operation.getWrittenRows());
         if (operation.hasDenseModel()) {
             validateDenseModel(schema, ModelSettings.fromConfig(config), operation.getDenseModel());
+        }
+    }
+
+    private static void validateRestore(RowOperation operation) {
+        validateMaximum(
+                "restore_phase",
+                Integer.toUnsignedLong(operation.getRestorePhaseValue()),
+                RowOperation.RestorePhase.RESTORE_PHASE_FINISH_VALUE);
+        if (operation.getRestoreId() == 0
+                && (operation.getRestorePhaseValue() != 0 || operation.hasCarriedDeletions())) {
+            throw createError("restore_id", "is 0; expected an ID with restore_phase or carried_deletions");
+        }
+        DeletionRecord record = operation.getCarriedDeletions();
+        validateSize("carried_deletions.timestamps", record.getTimestampsCount(), record.getDigestsCount());
+        validateMaximum("carried_deletions.latest_timestamp", record.getLatestTimestamp(), MAX_COUNTER_VALUE);
+        validateMaximum(
+                "carried_deletions.truncated_timestamp", record.getTruncatedTimestamp(), record.getLatestTimestamp());
+        for (int index = 0; index < record.getDigestsCount(); index++) {
+            validateMaximum("carried_deletions.timestamps", record.getTimestamps(index), record.getLatestTimestamp());
+            if (index > 0 && record.getDigests(index) <= record.getDigests(index - 1)) {
+                throw createError("carried_deletions.digests", "is not ascending at index " + index);
+            }
         }
     }
 

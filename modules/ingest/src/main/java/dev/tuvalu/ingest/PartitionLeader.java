@@ -102,9 +102,11 @@ final class PartitionLeader {
                 || batch.getSourceStartOffset() != sourceOffset
                 || state.fingerprints().contains(batch)) {
             context.metrics().recordDuplicate();
-            return original != null
+            CompletableFuture<AppendBatchResponse> committed = original != null
                     ? original.response()
                     : CompletableFuture.completedFuture(createResponse(state.getEndOffset(), sourceOffset));
+            return committed.thenApply(
+                    response -> response.toBuilder().setDuplicate(true).build());
         }
         TuvaluException refusal = checkBudgets(batch);
         if (refusal != null) {

@@ -259,9 +259,9 @@ final class IngestNodeTest {
 
     @Test
     void refusesEntryOfNewerFormat() {
-        ByteString entry = EventEntry.newBuilder().setFormatVersion(4).build().toByteString();
+        ByteString entry = EventEntry.newBuilder().setFormatVersion(5).build().toByteString();
 
-        assertThatThrownBy(() -> EventEntryCodec.decodeEntry(entry)).hasMessageContaining("format_version=4");
+        assertThatThrownBy(() -> EventEntryCodec.decodeEntry(entry)).hasMessageContaining("format_version=5");
     }
 
     @Test

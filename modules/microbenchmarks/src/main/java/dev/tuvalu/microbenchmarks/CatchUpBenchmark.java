@@ -166,6 +166,6 @@ public final class CatchUpBenchmark {
     }
 
     private static ShardTable getTable(LoopbackNode node) {
-        return ((SparseState) node.copy().getState()).table();
+        return ((SparseState) node.copy().getState()).getTable();
     }
 }

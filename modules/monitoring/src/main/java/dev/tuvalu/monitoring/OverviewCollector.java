@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * one loop, except for the public methods.
  */
 public final class OverviewCollector {
-    static final Duration MIN_REFRESH_INTERVAL = Duration.ofSeconds(1);
+    public static final Duration MIN_REFRESH_INTERVAL = Duration.ofSeconds(1);
     /** Limits a collector to 200 calls per second. */
     static final Duration REFRESH_INTERVAL_PER_MEMBER = Duration.ofMillis(5);
     /** A rate over a longer time than this would not be current. */

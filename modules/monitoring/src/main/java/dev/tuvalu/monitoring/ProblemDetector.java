@@ -68,7 +68,7 @@ public final class ProblemDetector {
         return report.toBuilder().mergeFrom(findings).build();
     }
 
-    /** Reports a cause from its second consecutive check, so that a copy's first proof is not too late. */
+    /** Reports a measured cause from its second consecutive check, so that a copy's first proof is not too late. */
     private NodeReport checkNode(StatusResponse node) {
         Map<Problem.Cause, String> details = new EnumMap<>(Problem.Cause.class);
         checkCounters(details);
@@ -77,7 +77,7 @@ public final class ProblemDetector {
         checkStorage(node.getStorage(), details);
         var report = NodeReport.newBuilder();
         details.forEach((cause, detail) -> {
-            if (previousCauses.contains(cause)) {
+            if (previousCauses.contains(cause) || cause == Problem.Cause.RESTORE_INCOMPLETE) {
                 report.addProblemsBuilder().setCause(cause).setDetail(detail);
             }
         });
@@ -130,6 +130,12 @@ public final class ProblemDetector {
                 .filter(error -> !error.isEmpty())
                 .findFirst()
                 .ifPresent(error -> details.put(Problem.Cause.TABLE_MEMORY_EXHAUSTED, error));
+        if (CopyState.streamCopies(node)
+                .anyMatch(copy -> copy.getRestoreIncomplete() && !CopyState.LAGGING.matches(copy))) {
+            details.put(
+                    Problem.Cause.RESTORE_INCOMPLETE,
+                    "A restore has begun and has not finished, so the model is partly restored; if its command has ended, run it again");
+        }
         long maxShardRows = node.getShardsList().stream()
                 .mapToLong(ShardStatus::getRowCount)
                 .max()

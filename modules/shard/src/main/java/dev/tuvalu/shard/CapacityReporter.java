@@ -1,5 +1,6 @@
 package dev.tuvalu.shard;
 
+import dev.tuvalu.api.v1.OperationState;
 import dev.tuvalu.api.v1.StatusResponse;
 import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.core.proto.Placement;
@@ -40,6 +41,12 @@ public final class CapacityReporter {
     /** Returns the row count of a shard at which the nodes' memory is full, or {@code Long.MAX_VALUE} if it is unlimited. */
     public static long getMemoryCapacity(Placement placement) {
         return placement.getShardRowCapacity() == 0 ? Long.MAX_VALUE : placement.getShardRowCapacity();
+    }
+
+    /** The same for a shard in {@code state}. A restore may refill the memory that it has freed. */
+    public static long getMemoryCapacity(Placement placement, OperationState state) {
+        return Math.max(
+                getMemoryCapacity(placement), state.getIncompleteRestore().getStartRowCount());
     }
 
     /** Sets the capacity fields of {@code status}, and returns it. */

@@ -1,6 +1,5 @@
 package dev.tuvalu.shard;
 
-import dev.tuvalu.table.ShardTable;
 import dev.tuvalu.table.TableMemory;
 import java.time.Duration;
 import java.util.function.LongSupplier;
@@ -67,12 +66,14 @@ public final class MemoryGuard {
 
     /** Returns whether the copy may keep its state. Otherwise the caller must discard it. */
     public boolean permitsCopy() {
-        if (exceedsLimit() && copy.getState() instanceof SparseState(ShardTable table) && table.getRowCount() > 0) {
+        if (exceedsLimit()
+                && copy.getState() instanceof SparseState sparse
+                && sparse.getTable().getRowCount() > 0) {
             String message = ("Shard %d does not fit: it needs about %d bytes, and all tables already use %d bytes"
-                            + " of table.max_memory = %d. %s")
+                            + " of sparse.getTable().max_memory = %d. %s")
                     .formatted(
                             copy.getShard(),
-                            table.estimateCompleteBytes(),
+                            sparse.getTable().estimateCompleteBytes(),
                             budget.memory().getUsedBytes(),
                             budget.limitBytes(),
                             copy.hasOptimizerState() ? TRAINER_ADVICE : REPLICA_ADVICE);

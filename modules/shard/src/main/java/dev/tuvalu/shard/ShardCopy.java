@@ -197,12 +197,18 @@ public final class ShardCopy {
             chunk.addSegments(bytes);
             sizeBytes += bytes.size();
         }
+        if (firstSegment == 0 && withOptimizer && getState() instanceof SparseState sparse) {
+            chunk.setDeletions(sparse.getDeletions().toRecord());
+        }
         return chunk.build();
     }
 
     /** Installs segments at their own versions, and returns the oldest of those. */
     public long installSegments(SegmentChunk chunk) {
         ShardState target = getState();
+        if (chunk.hasDeletions() && target instanceof SparseState sparse) {
+            sparse.addDeletions(chunk.getDeletions());
+        }
         long oldestVersion = Long.MAX_VALUE;
         for (int index = 0; index < chunk.getSegmentsCount(); index++) {
             target.importSegment(chunk.getSegments(index));
@@ -283,9 +289,10 @@ public final class ShardCopy {
                 loop.getNanos(),
                 current.getRowCount(),
                 hasOptimizerState() ? current.listEventCounts() : List.of(),
-                current instanceof SparseState sparse ? sparse.table() : null,
+                current instanceof SparseState sparse ? sparse.getTable() : null,
                 current instanceof DenseState dense ? dense.getNetwork() : null,
-                current instanceof DenseState dense ? dense.getEncodedNetwork() : ByteString.EMPTY);
+                current instanceof DenseState dense ? dense.getEncodedNetwork() : ByteString.EMPTY,
+                lastStep.getOperationState().hasIncompleteRestore());
         snapshot = published;
         waiters.removeIf(waiter -> {
             if (waiter.condition().test(published)) {

@@ -9,7 +9,7 @@ import dev.tuvalu.shard.proto.Step;
 
 /** Parses the stored messages of {@code shard.proto} and checks their format version. */
 public final class ShardFormat {
-    public static final int VERSION = 1;
+    public static final int VERSION = 2;
 
     private ShardFormat() {}
 
@@ -21,18 +21,18 @@ public final class ShardFormat {
 
     public static SegmentChunk parseChunk(ByteString bytes) {
         SegmentChunk chunk = parseMessage("checkpoint chunk", SegmentChunk.parser(), bytes);
-        checkVersion("checkpoint chunk", chunk.getFormatVersion(), VERSION);
+        checkVersion("checkpoint chunk", chunk.getFormatVersion(), 1, VERSION);
         return chunk;
     }
 
     /** Returns the step in the form that a follower with or without optimizer state receives. */
     public static Step selectColumns(Step step, boolean withOptimizer) {
-        return withOptimizer || step.getOptimizer().isEmpty()
+        return withOptimizer || (step.getOptimizer().isEmpty() && !step.hasDeletions())
                 ? step
-                : step.toBuilder().clearOptimizer().build();
+                : step.toBuilder().clearOptimizer().clearDeletions().build();
     }
 
     static void checkStepVersion(Step step) {
-        checkVersion("step", step.getFormatVersion(), VERSION);
+        checkVersion("step", step.getFormatVersion(), 1, VERSION);
     }
 }

@@ -19,4 +19,5 @@ public record ShardSnapshot(
         List<Long> eventCounts,
         @Nullable ShardTable table,
         @Nullable DenseNetwork network,
-        ByteString encodedNetwork) {}
+        ByteString encodedNetwork,
+        boolean hasIncompleteRestore) {}

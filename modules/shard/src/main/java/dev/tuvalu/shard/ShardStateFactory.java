@@ -21,12 +21,13 @@ record ShardStateFactory(
     ShardState createEmpty(int shard) {
         return shard == denseShard
                 ? new DenseState(0, networkDecoder)
-                : new SparseState(ShardTable.createEmpty(layout, memory));
+                : new SparseState(ShardTable.createEmpty(layout, memory), /* shardCount= */ denseShard);
     }
 
     ShardState createUnloaded(int shard) {
         return shard == denseShard
                 ? new DenseState(ShardState.ABSENT_VERSION, networkDecoder)
-                : new SparseState(ShardTable.createUnloaded(layout, memory, activeRowLimit));
+                : new SparseState(
+                        ShardTable.createUnloaded(layout, memory, activeRowLimit), /* shardCount= */ denseShard);
     }
 }

@@ -145,6 +145,7 @@ public final class ShardStore {
                 shardStatus
                         .setVersion(snapshot.version())
                         .setRowCount(snapshot.rowCount())
+                        .setRestoreIncomplete(snapshot.hasIncompleteRestore())
                         .addAllEventCounts(snapshot.eventCounts())
                         .setLagMs(TimeUnit.NANOSECONDS.toMillis(context.getNanos() - snapshot.publishedNanos()));
             }

@@ -8,15 +8,20 @@ import dev.tuvalu.api.Token;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.DenseModel;
 import dev.tuvalu.api.v1.KeyRange;
+import dev.tuvalu.api.v1.OperationState;
 import dev.tuvalu.api.v1.RowOperation;
+import dev.tuvalu.api.v1.ShardLifecycle;
 import dev.tuvalu.api.v1.SnapshotPart;
 import dev.tuvalu.api.v1.SnapshotPartRequest;
 import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.KeyRanges;
 import dev.tuvalu.core.data.RowOperations;
+import dev.tuvalu.core.proto.Placement;
 import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.table.RangeReader;
+import dev.tuvalu.table.RowLimit;
 import dev.tuvalu.table.ShardTable;
+import dev.tuvalu.table.TableSettings;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -42,7 +47,7 @@ public final class SnapshotSource {
     private SnapshotSource() {}
 
     public static CompletableFuture<SnapshotPart> readPart(
-            NodeContext context, ShardStore store, SnapshotPartRequest request) {
+            NodeContext context, Placement placement, ShardStore store, SnapshotPartRequest request) {
         Token token = Token.parse(request.getMinToken(), "min_token");
         Predicate<ShardSnapshot> reflectsToken = snapshot -> token.isCoveredBy(snapshot.watermarks());
         return store.runOnCopy(
@@ -60,7 +65,10 @@ public final class SnapshotSource {
                                                     "The copy of shard %d on %s does not reflect min_token yet"
                                                             .formatted(copy.getShard(), context.name()));
                                         }
-                                        result.complete(buildPart(context, copy, request));
+                                        result.complete(
+                                                request.getLifecycleOnly()
+                                                        ? buildLifecyclePart(context, placement, copy)
+                                                        : buildPart(context, copy, request));
                                     } catch (TuvaluException error) {
                                         result.completeExceptionally(error);
                                     }
@@ -68,12 +76,29 @@ public final class SnapshotSource {
                                 result::completeExceptionally));
     }
 
+    private static SnapshotPart buildLifecyclePart(NodeContext context, Placement placement, ShardCopy copy) {
+        OperationState operationState = copy.getLastStep().getOperationState();
+        var lifecycle = ShardLifecycle.newBuilder().setOperationState(operationState);
+        if (copy.getState() instanceof SparseState sparse) {
+            var limit = new RowLimit(
+                    sparse.getRowCount(),
+                    TableSettings.fromConfig(context.config())
+                            .getMaxShardRows(context.schema().shardCount()),
+                    CapacityReporter.getMemoryCapacity(placement, operationState));
+            lifecycle
+                    .setDeletions(sparse.getDeletions().toRecord())
+                    .setRowCount(limit.rowCount())
+                    .setRowLimit(limit.getLimit());
+        }
+        return SnapshotPart.newBuilder().setLifecycle(lifecycle).build();
+    }
+
     private static SnapshotPart buildPart(NodeContext context, ShardCopy copy, SnapshotPartRequest request) {
         return switch (copy.getState()) {
             case DenseState dense -> buildDensePart(context.config(), dense);
             case SparseState sparse ->
                 buildSparsePart(
-                        sparse.table(),
+                        sparse.getTable(),
                         context.schema().shardCount(),
                         copy.getLastStep().getClockMillis(),
                         request);

@@ -1,14 +1,37 @@
 package dev.tuvalu.shard;
 
 import com.google.protobuf.ByteString;
+import dev.tuvalu.api.v1.DeletionRecord;
+import dev.tuvalu.core.data.DeletionSet;
 import dev.tuvalu.shard.proto.Step;
 import dev.tuvalu.table.SegmentDigest;
 import dev.tuvalu.table.ShardTable;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** The embedding rows of one shard. */
-public record SparseState(ShardTable table) implements ShardState {
+/** The embedding rows of one shard and, on a trainer, its record of deletions. */
+public final class SparseState implements ShardState {
+    private final ShardTable table;
+    private final int deletionCapacity;
+    private DeletionSet deletions = DeletionSet.EMPTY;
+
+    SparseState(ShardTable table, int shardCount) {
+        this.table = table;
+        this.deletionCapacity = DeletionSet.computeShardCapacity(shardCount);
+    }
+
+    public ShardTable getTable() {
+        return table;
+    }
+
+    public DeletionSet getDeletions() {
+        return deletions;
+    }
+
+    void addDeletions(DeletionRecord record) {
+        deletions = deletions.mergeWith(DeletionSet.fromRecord(record)).truncateTo(deletionCapacity);
+    }
+
     @Override
     public int getSegmentCount() {
         return table.getLayout().segmentCount();
@@ -32,6 +55,9 @@ public record SparseState(ShardTable table) implements ShardState {
     @Override
     public void applyStep(Step step) {
         table.applyStep(step.getVersion(), step.getClockMillis(), step.getRows(), step.getOptimizer());
+        if (step.hasDeletions()) {
+            addDeletions(step.getDeletions());
+        }
     }
 
     @Override

@@ -13,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
-/** The calls of a model's owner: deletions, snapshots, and restores that are sometimes interrupted. */
+/** The calls of a model's owner: deletions, snapshots, and restores that are sometimes superseded. */
 public final class LifecycleTraffic {
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(30);
     private static final int OPERATIONS_PER_ROUND = 8;
@@ -39,7 +39,7 @@ public final class LifecycleTraffic {
         });
         traffic.repeatAction(Duration.ofSeconds(3), () -> {
             if (latestSnapshot.isDone()) {
-                unsentOperations = latestSnapshot.resultNow();
+                unsentOperations = createRestore(latestSnapshot.resultNow());
                 latestSnapshot = takeSnapshot();
             }
         });
@@ -61,6 +61,9 @@ public final class LifecycleTraffic {
                         .encode());
         CompletableFuture<List<RowOperation>> snapshot = CompletableFuture.completedFuture(List.of());
         for (int shard = 0; shard <= cluster.getHistory().getSchema().getDenseShard(); shard++) {
+            // Only the invariants use this response.
+            readUntilSuccess(
+                    request.clone().setShard(shard).setLifecycleOnly(true).build(), new CompletableFuture<>());
             snapshot = snapshot.thenCombine(
                     readParts(request.setShard(shard).build(), new ArrayList<>()),
                     (earlier, added) ->
@@ -76,6 +79,25 @@ public final class LifecycleTraffic {
             token = token.thenCombine(traffic.sendOperation(operation), Token::merge);
         }
         return token;
+    }
+
+    /** Some operations of the previous restore follow the beginning, and must have no effect. */
+    private List<RowOperation> createRestore(List<RowOperation> snapshot) {
+        var header = RowOperation.newBuilder()
+                .setRestoreId(random.nextLong(1, Long.MAX_VALUE))
+                .setAllowEviction(random.nextBoolean())
+                .build();
+        var operations = new ArrayList<RowOperation>();
+        operations.add(header.toBuilder()
+                .setRestorePhase(RowOperation.RestorePhase.RESTORE_PHASE_BEGIN)
+                .build());
+        unsentOperations.stream().limit(OPERATIONS_PER_ROUND).forEach(operations::add);
+        snapshot.forEach(operation ->
+                operations.add(operation.toBuilder().mergeFrom(header).build()));
+        operations.add(header.toBuilder()
+                .setRestorePhase(RowOperation.RestorePhase.RESTORE_PHASE_FINISH)
+                .build());
+        return operations;
     }
 
     private CompletableFuture<List<RowOperation>> readParts(

@@ -1,5 +1,6 @@
 package dev.tuvalu.table;
 
+import com.google.common.primitives.Ints;
 import dev.tuvalu.api.v1.RowKeys;
 import dev.tuvalu.api.v1.RowOperation;
 import dev.tuvalu.api.v1.RowValues;
@@ -7,6 +8,7 @@ import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowOperations;
 import dev.tuvalu.core.data.Schema;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.random.RandomGenerator;
 
 /**
@@ -17,10 +19,11 @@ public final class OperationEncoder {
     /**
      * One step of an operation.
      *
+     * @param omittedCount the new rows that did not fit
      * @param isLast false if the step only deletes a part of the replaced range, so that the operation must be encoded
      *     again after it
      */
-    public record Result(EncodedStep step, int deletedCount, boolean isLast) {}
+    public record Result(EncodedStep step, int deletedCount, int omittedCount, boolean isLast) {}
 
     private final long maxRowCount;
     private final TombstoneSelector tombstoneSelector;
@@ -47,7 +50,9 @@ public final class OperationEncoder {
         RowValues rows = operation.getWrittenRows();
         int[] positions = findPositions(store, rows.getKeys());
         var replacedPositions = new IntList();
-        Arrays.stream(positions)
+        int[] rowIndexes = findLastIndexes(rows.getKeys());
+        Arrays.stream(rowIndexes)
+                .map(index -> positions[index])
                 .filter(position -> position != RowStore.NO_POSITION)
                 .forEach(replacedPositions::addValue);
         tombstoneSelector.startStep(store, replacedPositions);
@@ -55,30 +60,43 @@ public final class OperationEncoder {
         boolean isLast =
                 !operation.hasReplacedRange() || tombstoneSelector.selectRange(store, operation.getReplacedRange());
         if (!isLast) {
-            return new Result(finishStep(table, rows, 0, 0, 0), tombstoneSelector.getTombstoneCount(), false);
+            return new Result(finishStep(table, rows, 0, 0, 0), tombstoneSelector.getTombstoneCount(), 0, false);
         }
         Arrays.stream(findPositions(store, operation.getDeletedKeys()))
                 .filter(position -> position != RowStore.NO_POSITION)
                 .forEach(tombstoneSelector::selectRow);
         int deletedCount = tombstoneSelector.getTombstoneCount();
 
-        // The rows that a step writes cannot be evicted, so a step with more of them than rowLimit omits new rows.
-        long rowLimit = Math.max(rowCapacity, store.getRowCount());
+        var limit = new RowLimit(store.getRowCount(), maxRowCount, rowCapacity);
         int replacedCount = replacedPositions.getSize();
-        int newCount = positions.length - replacedCount;
-        int insertedCount = Math.clamp(rowLimit - replacedCount, 0, newCount);
+        int newCount = rowIndexes.length - replacedCount;
+        boolean allowsEviction = operation.getAllowEviction();
+        int insertedCount = (int) Math.min(
+                newCount,
+                allowsEviction ? limit.countInsertableRows(replacedCount) : limit.countFreeRows(deletedCount));
         int insertionBudget = insertedCount;
-        for (int index = 0; index < positions.length; index++) {
+        for (int index : rowIndexes) {
             if (positions[index] != RowStore.NO_POSITION || insertionBudget-- > 0) {
                 writer.writeWholeRow(rows, index, positions[index] != RowStore.NO_POSITION);
             }
         }
         int evictedCount =
-                tombstoneSelector.selectEvictedRows(store, insertedCount, Math.min(rowLimit, maxRowCount), random);
+                allowsEviction ? tombstoneSelector.selectEvictedRows(store, insertedCount, limit, random) : 0;
         return new Result(
-                finishStep(table, rows, newCount, replacedCount, evictedCount + newCount - insertedCount),
+                finishStep(table, rows, insertedCount, replacedCount, evictedCount),
                 deletedCount,
+                newCount - insertedCount,
                 true);
+    }
+
+    /** Returns the index of each distinct key's last occurrence. */
+    private static int[] findLastIndexes(RowKeys keys) {
+        record Key(byte feature, long id) {}
+        var indexesByKey = LinkedHashMap.<Key, Integer>newLinkedHashMap(keys.getIdsCount());
+        for (int index = 0; index < keys.getIdsCount(); index++) {
+            indexesByKey.put(new Key(keys.getFeatures().byteAt(index), keys.getIds(index)), index);
+        }
+        return Ints.toArray(indexesByKey.values());
     }
 
     private EncodedStep finishStep(

@@ -87,9 +87,11 @@ public final class StepEncoder {
         updatedPositions.clear();
         activationSelector.startStep(activeRowLimit, table.getLayout().segmentCount(), clockMillis);
         RowStore[] singleStore = {store};
-        long rowLimit = Math.max(rowCapacity, store.getRowCount());
-        // The rows that a step updates cannot be evicted, so a step with more keys than rowLimit omits new rows.
-        long maxInsertedCount = keyCount > rowLimit ? rowLimit - countResidentKeys(store, updates.getKeys()) : keyCount;
+        var limit = new RowLimit(store.getRowCount(), maxRowCount, rowCapacity);
+        // Only a step with more keys than the table can hold omits new rows, and needs the count of its resident keys.
+        long maxInsertedCount = keyCount > limit.countInsertableRows(0)
+                ? limit.countInsertableRows(countResidentKeys(store, updates.getKeys()))
+                : keyCount;
         insertionBudget = maxInsertedCount;
         KeyLookup.forEachBlock(keyCount, (start, count) -> {
             lookup.findRows(singleStore, store.getFormat(), updates.getKeys(), start, count);
@@ -105,8 +107,7 @@ public final class StepEncoder {
         int omittedCount = keyCount - updatedCount - insertedCount;
         tombstoneSelector.startStep(store, updatedPositions);
         int expiredCount = tombstoneSelector.selectExpiredRows(store, version, clockMillis);
-        int evictedCount =
-                tombstoneSelector.selectEvictedRows(store, insertedCount, Math.min(rowLimit, maxRowCount), random);
+        int evictedCount = tombstoneSelector.selectEvictedRows(store, insertedCount, limit, random);
         if (keyCount + expiredCount + evictedCount == 0) {
             return EMPTY_STEP;
         }

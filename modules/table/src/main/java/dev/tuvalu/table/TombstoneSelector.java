@@ -85,14 +85,10 @@ final class TombstoneSelector {
         return tombstones.getSize();
     }
 
-    /**
-     * Evicts enough rows for {@code insertedCount} new ones to fit in {@code maxRowCount}, and returns their number.
-     */
-    int selectEvictedRows(RowStore store, int insertedCount, long maxRowCount, RandomGenerator random) {
-        long remainingCount = store.getRowCount() - tombstones.getSize();
-        long excessCount =
-                Math.min(remainingCount + insertedCount - maxRowCount, remainingCount - retainedPositions.getSize());
-        int evictedCount = Math.clamp(excessCount, 0, insertedCount + MAX_TOMBSTONES_PER_STEP);
+    /** Evicts enough rows for {@code insertedCount} new ones to fit in {@code limit}, and returns their number. */
+    int selectEvictedRows(RowStore store, int insertedCount, RowLimit limit, RandomGenerator random) {
+        long excessCount = limit.countExcessRows(insertedCount, retainedPositions.getSize(), tombstones.getSize());
+        int evictedCount = (int) Math.min(excessCount, insertedCount + MAX_TOMBSTONES_PER_STEP);
         if (evictedCount > 0) {
             sampler.selectRows(store, evictedCount, this::isExcluded, random, this::addTombstone);
         }

@@ -2,6 +2,7 @@ package dev.tuvalu.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Booleans;
 import dev.tuvalu.api.v1.KeyRange;
 import dev.tuvalu.api.v1.RowOperation;
 import dev.tuvalu.api.v1.RowValues;
@@ -120,10 +121,55 @@ class RowOperationTest {
         }
 
         applyOperation(
-                shard, RowOperation.newBuilder().setWrittenRows(rows.takeRows()).build(), 100);
+                shard,
+                RowOperation.newBuilder()
+                        .setWrittenRows(rows.takeRows())
+                        .setAllowEviction(true)
+                        .build(),
+                100);
 
         assertThat(shard.owner.getRowCount()).isEqualTo(100);
         assertThat(TestShard.readRows(shard.replica, TestShard.createKeys(1, 90, 120))
+                        .getPresence())
+                .containsOnly(true);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1000, 999", "5, 1000"})
+    void repeatedKeyTakesOneRowOfTheCapacity(long id, int expectedRetainedCount) {
+        shard.commitStep(TestShard.createKeys(1, 0, 1000));
+        var rows = new RowValuesBuilder(ROW_LENGTH);
+        for (int index = 0; index < 1800; index++) {
+            rows.addRow(1, id, createWeights(1), 0, 0, 0);
+        }
+
+        applyOperation(
+                shard,
+                RowOperation.newBuilder()
+                        .setWrittenRows(rows.takeRows())
+                        .setAllowEviction(true)
+                        .build(),
+                1000);
+
+        assertThat(shard.owner.getRowCount()).isEqualTo(1000);
+        assertThat(Booleans.countTrue(TestShard.readRows(shard.replica, TestShard.createKeys(1, 0, 1000))
+                        .getPresence()))
+                .isEqualTo(expectedRetainedCount);
+    }
+
+    @Test
+    void omitsNewRowsBeyondTheCapacityUnlessEvictionIsAllowed() {
+        shard.commitStep(TestShard.createKeys(1, 0, 90));
+        var rows = new RowValuesBuilder(ROW_LENGTH);
+        for (int id = 80; id < 150; id++) {
+            rows.addRow(1, id, createWeights(1), 0, 0, 0);
+        }
+
+        applyOperation(
+                shard, RowOperation.newBuilder().setWrittenRows(rows.takeRows()).build(), 100);
+
+        assertThat(shard.owner.getRowCount()).isEqualTo(100);
+        assertThat(TestShard.readRows(shard.replica, TestShard.createKeys(1, 0, 100))
                         .getPresence())
                 .containsOnly(true);
     }

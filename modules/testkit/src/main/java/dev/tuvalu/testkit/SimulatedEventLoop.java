@@ -4,6 +4,7 @@ import dev.tuvalu.core.runtime.EventLoop;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,13 @@ final class SimulatedEventLoop implements EventLoop {
     SimulatedEventLoop(Simulator simulator, long clockOriginNanos) {
         this.simulator = simulator;
         this.clockOriginNanos = clockOriginNanos;
+    }
+
+    /** The clocks of two processes differ by up to an hour. */
+    @Override
+    public long getUnixMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(
+                Math.floorMod(clockOriginNanos, TimeUnit.HOURS.toNanos(1)) + simulator.getNanos());
     }
 
     @Override

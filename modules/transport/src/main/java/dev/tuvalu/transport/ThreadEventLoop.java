@@ -78,6 +78,11 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
     }
 
     @Override
+    public long getUnixMillis() {
+        return System.currentTimeMillis();
+    }
+
+    @Override
     public long getNanos() {
         return System.nanoTime();
     }

@@ -28,7 +28,11 @@ public record ClusterEndpoint(
 
     /** Returns the settings for a process's first call. */
     public ClientSettings createCommandSettings() {
-        return createSettingsBuilder().setReadTimeout(COMMAND_READ_TIMEOUT).build();
+        return createCommandSettingsBuilder().build();
+    }
+
+    public ClientSettings.Builder createCommandSettingsBuilder() {
+        return createSettingsBuilder().setReadTimeout(COMMAND_READ_TIMEOUT);
     }
 
     public GrpcConnection openConnection() {

@@ -3,6 +3,7 @@ package dev.tuvalu.core.data;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tuvalu.api.StringIds;
 import dev.tuvalu.api.v1.DeleteRowsRequest;
+import dev.tuvalu.api.v1.DeletionRecord;
 import dev.tuvalu.api.v1.RowKeys;
 import dev.tuvalu.api.v1.RowOperation;
 import java.util.ArrayList;
@@ -68,7 +69,13 @@ public final class RowOperations {
             writtenRows[keys.getShard(index, shardCount)].copyRow(
                     operation.getWrittenRows(), index, keys.getFeature(index));
         }
-        var parts = new ArrayList<RowOperation>();
+        RowOperation header = RowOperation.newBuilder()
+                .setRestoreId(operation.getRestoreId())
+                .setAllowEviction(operation.getAllowEviction())
+                .build();
+        List<DeletionRecord> carriedDeletions =
+                DeletionSet.fromRecord(operation.getCarriedDeletions()).splitIntoRecords(shardCount);
+        var parts = new ArrayList<RowOperation.Builder>();
         for (int shard = 0; shard < shardCount; shard++) {
             var part = RowOperation.newBuilder();
             if (operation.hasReplacedRange()
@@ -81,14 +88,24 @@ public final class RowOperations {
             if (writtenRows[shard].getRowCount() > 0) {
                 part.setWrittenRows(writtenRows[shard].takeRows());
             }
-            parts.add(part.build());
+            if (operation.hasCarriedDeletions()) {
+                part.setCarriedDeletions(carriedDeletions.get(shard));
+            }
+            parts.add(part);
         }
-        parts.add(
-                operation.hasDenseModel()
-                        ? RowOperation.newBuilder()
-                                .setDenseModel(operation.getDenseModel())
-                                .build()
-                        : RowOperation.getDefaultInstance());
-        return parts;
+        parts.add(RowOperation.newBuilder());
+        if (operation.hasDenseModel()) {
+            parts.getLast().setDenseModel(operation.getDenseModel());
+        }
+        return parts.stream()
+                .map(part -> part.setRestorePhase(operation.getRestorePhase()).build())
+                .map(part -> part.getSerializedSize() == 0
+                        ? part
+                        : part.toBuilder().mergeFrom(header).build())
+                .toList();
+    }
+
+    public static int countWrittenRows(RowOperation operation) {
+        return operation.getWrittenRows().getKeys().getIdsCount();
     }
 }

@@ -18,7 +18,7 @@ public final class JsonRequests {
     private static final List<String> BATCH_FIELDS = List.of("batch_id", "events", "previous_token");
     private static final List<String> ROWS_FIELDS =
             List.of("feature", "ids", "min_token", "max_wait_ms", "allow_stale");
-    private static final List<String> DELETION_FIELDS = List.of("batch_id", "feature", "ids");
+    private static final List<String> DELETION_FIELDS = List.of("batch_id", "feature", "ids", "id_hashes");
     private static final List<String> DIGEST_FIELDS = List.of("shard", "start_version");
 
     private final Schema schema;
@@ -100,10 +100,12 @@ public final class JsonRequests {
     public DeleteRowsRequest readDeletion(JsonReader reader) throws IOException {
         var request = DeleteRowsRequest.newBuilder();
         var ids = new JsonRowIds(schema);
-        reader.readObject(new Fields(DELETION_FIELDS, 3), field -> {
+        reader.readObject(new Fields(DELETION_FIELDS, 2), field -> {
             switch (DELETION_FIELDS.get(field)) {
                 case "batch_id" -> request.setBatchId(reader.readString());
                 case "feature" -> request.setFeature(reader.readString());
+                case "id_hashes" ->
+                    reader.readArray(limits.maxRowIds(), _ -> request.addIds(reader.readUnsignedLong()));
                 default -> ids.readIds(reader, limits.maxRowIds());
             }
         });

@@ -21,6 +21,9 @@ public interface EventLoop extends Executor {
     /** Returns the process's monotonic clock, which keeps advancing while the process is paused. */
     long getNanos();
 
+    /** Returns the machine's Unix time, which may jump and may differ between nodes. */
+    long getUnixMillis();
+
     /** Returns the CPU time that this loop's thread has used. Must be called on the loop. */
     long getCpuNanos();
 

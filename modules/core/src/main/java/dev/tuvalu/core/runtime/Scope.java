@@ -37,6 +37,11 @@ public final class Scope implements EventLoop {
     }
 
     @Override
+    public long getUnixMillis() {
+        return parent.getUnixMillis();
+    }
+
+    @Override
     public long getNanos() {
         return parent.getNanos();
     }

@@ -50,7 +50,7 @@ public final class RestorePlan {
      * acknowledged completely before the next one is sent.
      */
     public List<UnaryOperator<RowOperation>> listPasses() {
-        if (IntStream.range(0, targetFeatures.length).allMatch(feature -> targetFeatures[feature] == feature)) {
+        if (hasSameFeatureIds()) {
             return List.of(UnaryOperator.identity());
         }
         return List.of(
@@ -58,6 +58,14 @@ public final class RestorePlan {
                         .setReplacedRange(operation.getReplacedRange())
                         .build(),
                 operation -> selectRows(operation, true).build());
+    }
+
+    boolean hasSameFeatureIds() {
+        return IntStream.range(0, targetFeatures.length).allMatch(feature -> targetFeatures[feature] == feature);
+    }
+
+    Schema getTargetSchema() {
+        return target;
     }
 
     public RowOperation convertDenseModel(DenseModel model) {

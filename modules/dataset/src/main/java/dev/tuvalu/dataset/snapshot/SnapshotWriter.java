@@ -7,8 +7,12 @@ import com.google.common.hash.Hashing;
 import com.google.common.hash.HashingOutputStream;
 import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.typesafe.config.ConfigRenderOptions;
+import com.typesafe.config.ConfigValueFactory;
+import dev.tuvalu.api.v1.ShardLifecycle;
 import dev.tuvalu.api.v1.SnapshotPart;
 import dev.tuvalu.api.v1.SnapshotPartRequest;
+import dev.tuvalu.core.data.RowOperations;
 import dev.tuvalu.dataset.Progress;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -19,11 +23,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutionException;
@@ -31,7 +39,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** Writes a snapshot in the {@link SnapshotFormat}. Each of its threads holds one part of one shard at a time. */
@@ -46,36 +53,37 @@ public final class SnapshotWriter {
     }
 
     private final Path directory;
-    private final Function<SnapshotPartRequest, SnapshotPart> readPart;
+    private final ClusterModel cluster;
     private final Map<String, HashCode> checksumsByFile = new ConcurrentSkipListMap<>();
     private final AtomicLong rowCount = new AtomicLong();
 
-    private SnapshotWriter(Path directory, Function<SnapshotPartRequest, SnapshotPart> readPart) {
+    private SnapshotWriter(Path directory, ClusterModel cluster) {
         this.directory = directory;
-        this.readPart = readPart;
+        this.cluster = cluster;
     }
 
     /**
-     * Writes a snapshot that reflects {@code token}, and returns its row count.
+     * Writes a snapshot that reflects everything that was acknowledged before the call, and returns its row count.
      *
      * @param directory is absent, empty, or holds an interrupted snapshot
-     * @param readPart makes the blocking call {@code ReadSnapshotPart}, on several threads
+     * @param deletionsOnly omits the model
      */
-    public static long writeSnapshot(
-            Path directory, int shardCount, String token, Function<SnapshotPartRequest, SnapshotPart> readPart)
-            throws IOException {
-        Path partialFile = Files.createDirectories(directory).resolve(PARTIAL_CHECKSUM_FILE);
+    public static long writeSnapshot(Path directory, ClusterModel cluster, boolean deletionsOnly) throws IOException {
+        ModelLifecycle lifecycle = cluster.readLifecycle();
+        if (!deletionsOnly) {
+            lifecycle.checkNoIncompleteRestore();
+        }
+        Path partialFile = Files.createDirectories(directory, createPermissions("rwx------"))
+                .resolve(PARTIAL_CHECKSUM_FILE);
         if (!Files.exists(partialFile) && !MoreFiles.listFiles(directory).isEmpty()) {
             throw new IOException(directory + " is not empty; expected a new directory for each snapshot");
         }
-        try (var channel = FileChannel.open(partialFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+        try (var channel = openPrivateFile(partialFile)) {
             if (channel.tryLock() == null) {
                 throw new IOException("Another process is writing a snapshot to " + directory);
             }
-            var writer = new SnapshotWriter(directory, readPart);
-            writer.writeModel(
-                    shardCount,
-                    SnapshotPartRequest.newBuilder().setMinToken(token).build());
+            var writer = new SnapshotWriter(directory, cluster);
+            writer.writeFiles(lifecycle, deletionsOnly);
             Channels.newOutputStream(channel.truncate(0))
                     .write(writer.formatChecksums().getBytes(UTF_8));
             channel.force(true);
@@ -86,7 +94,31 @@ public final class SnapshotWriter {
         }
     }
 
-    private void writeModel(int shardCount, SnapshotPartRequest request) throws IOException {
+    private void writeFiles(ModelLifecycle lifecycle, boolean deletionsOnly) throws IOException {
+        writeFile(SnapshotFormat.LIFECYCLE_FILE, output -> {
+            for (ShardLifecycle shard : lifecycle.shards()) {
+                shard.writeDelimitedTo(output);
+            }
+        });
+        var manifest = new LinkedHashMap<String, Object>();
+        if (!deletionsOnly) {
+            writeModel();
+            cluster.readLifecycle().checkNoRestoreSince(lifecycle);
+            manifest.put("row_count", rowCount.get());
+        }
+        manifest.put("format_version", SnapshotFormat.VERSION);
+        manifest.put("created_at", Instant.now().truncatedTo(ChronoUnit.SECONDS).toString());
+        String json = ConfigValueFactory.fromMap(manifest)
+                .render(ConfigRenderOptions.concise().setFormatted(true));
+        writeFile(SnapshotFormat.MANIFEST_FILE, output -> output.write(json.getBytes(UTF_8)));
+    }
+
+    private void writeModel() throws IOException {
+        int shardCount = cluster.getTopology().getShardCount();
+        // This barrier follows the reading of the lifecycle, so a row whose deletion is recorded there is a later one.
+        var request = SnapshotPartRequest.newBuilder()
+                .setMinToken(cluster.createBarrier())
+                .build();
         try (var progress = new Progress("Writing", 0, "k rows", 1000);
                 ExecutorService threads = Executors.newFixedThreadPool(THREAD_COUNT)) {
             var writes = new ArrayList<Future<?>>();
@@ -103,23 +135,18 @@ public final class SnapshotWriter {
             waitForWrites(writes);
         }
         SnapshotPart dense =
-                readPart.apply(request.toBuilder().setShard(shardCount).build());
+                cluster.readPart(request.toBuilder().setShard(shardCount).build());
         writeFile(SnapshotFormat.DENSE_FILE, dense.getOperation()::writeDelimitedTo);
         writeFile(SnapshotFormat.CONFIG_FILE, dense.getModelConfigBytes()::writeTo);
-        String manifest =
-                """
-                {"format_version": %d, "created_at": "%s", "row_count": %d}
-                """.formatted(SnapshotFormat.VERSION, Instant.now().truncatedTo(ChronoUnit.SECONDS), rowCount.get());
-        writeFile(SnapshotFormat.MANIFEST_FILE, output -> output.write(manifest.getBytes(UTF_8)));
     }
 
     private void writeParts(SnapshotPartRequest firstRequest, OutputStream output, Progress progress)
             throws IOException {
         var part = SnapshotPart.newBuilder().setNextRequest(firstRequest).build();
         while (part.hasNextRequest()) {
-            part = readPart.apply(part.getNextRequest());
+            part = cluster.readPart(part.getNextRequest());
             part.getOperation().writeDelimitedTo(output);
-            int partRowCount = part.getOperation().getWrittenRows().getKeys().getIdsCount();
+            int partRowCount = RowOperations.countWrittenRows(part.getOperation());
             rowCount.addAndGet(partRowCount);
             progress.addCount(partRowCount);
         }
@@ -127,11 +154,24 @@ public final class SnapshotWriter {
 
     private void writeFile(String name, Content content) throws IOException {
         try (var output = new HashingOutputStream(
-                Hashing.sha256(), new BufferedOutputStream(Files.newOutputStream(directory.resolve(name)), 1 << 16))) {
+                Hashing.sha256(),
+                new BufferedOutputStream(
+                        Channels.newOutputStream(
+                                openPrivateFile(directory.resolve(name)).truncate(0)),
+                        1 << 16))) {
             content.writeTo(output);
             checksumsByFile.put(name, output.hash());
         }
         syncPath(directory.resolve(name));
+    }
+
+    private static FileChannel openPrivateFile(Path file) throws IOException {
+        return FileChannel.open(
+                file, Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE), createPermissions("rw-------"));
+    }
+
+    private static FileAttribute<?> createPermissions(String permissions) {
+        return PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(permissions));
     }
 
     private String formatChecksums() {

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -38,7 +39,7 @@ class SnapshotTest {
 
         Snapshot snapshot = Snapshot.openSnapshot(directory);
         var operations = new ArrayList<RowOperation>();
-        snapshot.readOperations(operations::add);
+        snapshot.readOperations("Reading", operations::add);
 
         assertThat(operations)
                 .containsExactly(
@@ -52,7 +53,7 @@ class SnapshotTest {
         writeSnapshot(SnapshotTest::createPart);
 
         List<Path> files = MoreFiles.listFiles(directory);
-        assertThat(files).hasSize(SHARD_COUNT + 4);
+        assertThat(files).hasSize(SHARD_COUNT + 5);
         for (Path file : files) {
             byte[] original = Files.readAllBytes(file);
             for (int offset = 0; offset < original.length; offset++) {
@@ -85,14 +86,27 @@ class SnapshotTest {
     }
 
     @Test
+    void onlyItsOwnerCanReadASnapshot() throws IOException {
+        Path output = directory.resolve("new");
+        SnapshotWriter.writeSnapshot(output, new ReadOnlyModel(SHARD_COUNT, SnapshotTest::createPart), false);
+
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(output)))
+                .isEqualTo("rwx------");
+        for (Path file : MoreFiles.listFiles(output)) {
+            assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+                    .isEqualTo("rw-------");
+        }
+    }
+
+    @Test
     void refusesANewerFormat() throws IOException {
-        String manifest = "{\"format_version\": 2}";
+        String manifest = "{\"format_version\": 3}";
         Files.writeString(directory.resolve("manifest.json"), manifest);
         Files.writeString(
                 directory.resolve("SHA256SUMS"),
                 Hashing.sha256().hashString(manifest, StandardCharsets.UTF_8) + "  manifest.json\n");
 
-        assertRefused("format version 2; this release reads versions 1 to 1");
+        assertRefused("format version 3; this release reads versions 1 to 2");
     }
 
     @ParameterizedTest
@@ -115,7 +129,7 @@ class SnapshotTest {
     }
 
     private long writeSnapshot(Function<SnapshotPartRequest, SnapshotPart> readPart) throws IOException {
-        return SnapshotWriter.writeSnapshot(directory, SHARD_COUNT, "token", readPart);
+        return SnapshotWriter.writeSnapshot(directory, new ReadOnlyModel(SHARD_COUNT, readPart), false);
     }
 
     private void assertRefused(String expectedText) {

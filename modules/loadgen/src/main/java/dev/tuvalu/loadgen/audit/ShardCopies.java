@@ -26,7 +26,7 @@ public record ShardCopies(
         ImmutableListMultimap<Integer, Copy> byShard,
         ImmutableMap<String, String> omissions,
         ImmutableSet<String> loadingNodes) {
-    private static final Set<String> ROLES_WITH_SHARDS = Set.of("trainer", "replica");
+    public static final ImmutableSet<String> ROLES_WITH_SHARDS = ImmutableSet.of("trainer", "replica");
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
     public record Copy(Topology.Node node, ShardStatus status) {}

@@ -20,16 +20,16 @@ public final class BatchSender {
     /** Returns the batch's token; fails on a permanent error or after {@link #TIMEOUT}. */
     public static CompletableFuture<String> sendUntilAcknowledged(
             ClusterConnection connection, SendEventsRequest batch) {
-        return sendUntilAcknowledged(() -> connection.sendEvents(batch, CallListener.NONE));
+        return sendUntilAcknowledged(() -> connection.sendEvents(batch, CallListener.NONE), TIMEOUT);
     }
 
-    /** The same for any call that returns a token and takes effect once, however often it is made. */
-    public static CompletableFuture<String> sendUntilAcknowledged(Supplier<CompletableFuture<String>> call) {
-        return sendUntilDeadline(call, System.nanoTime() + TIMEOUT.toNanos());
+    /** The same for any call that takes effect once, however often it is made. */
+    public static <T> CompletableFuture<T> sendUntilAcknowledged(
+            Supplier<CompletableFuture<T>> call, Duration timeout) {
+        return sendUntilDeadline(call, System.nanoTime() + timeout.toNanos());
     }
 
-    private static CompletableFuture<String> sendUntilDeadline(
-            Supplier<CompletableFuture<String>> call, long deadlineNanos) {
+    private static <T> CompletableFuture<T> sendUntilDeadline(Supplier<CompletableFuture<T>> call, long deadlineNanos) {
         return call.get()
                 .exceptionallyComposeAsync(
                         error -> Calls.isTransient(error) && System.nanoTime() - deadlineNanos < 0

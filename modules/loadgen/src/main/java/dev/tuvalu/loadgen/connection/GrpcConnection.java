@@ -90,6 +90,10 @@ public final class GrpcConnection implements ClusterConnection, AutoCloseable {
         return getNodeClient(node).getDigest(request);
     }
 
+    public CompletableFuture<TokenResponse> sendBatch(SendEventsRequest request) {
+        return client.sendEvents(request);
+    }
+
     /** Returns the operation's token. */
     public CompletableFuture<String> sendOperation(SendOperationRequest request) {
         return client.sendOperation(request).thenApply(TokenResponse::getToken);

@@ -48,7 +48,11 @@ final class ShardRepair {
         Step.Builder builder = Step.newBuilder()
                 .setFormatVersion(ShardFormat.VERSION)
                 .setVersion(highestVersion + VERSION_GAP)
-                .setClockMillis(clockMillis);
+                .setClockMillis(clockMillis)
+                .setOperationState(diagnosis
+                        .getBaseStep()
+                        .orElse(diagnosis.getLatestStep())
+                        .getOperationState());
         LogPosition.writeWatermarks(builder, watermarks);
         Step step = builder.build();
         loadState();

@@ -71,6 +71,6 @@ class ShardProofsTest {
     }
 
     private static ShardSnapshot createSnapshot(long version, long watermark) {
-        return new ShardSnapshot(version, new long[] {watermark}, 0, 0, List.of(), null, null, ByteString.EMPTY);
+        return new ShardSnapshot(version, new long[] {watermark}, 0, 0, List.of(), null, null, ByteString.EMPTY, false);
     }
 }

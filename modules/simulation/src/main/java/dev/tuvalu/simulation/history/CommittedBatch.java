@@ -28,6 +28,10 @@ public record CommittedBatch(
         return keys;
     }
 
+    CommittedBatch withOperation(RowOperation effectiveOperation) {
+        return new CommittedBatch(fingerprint, partition, endOffset, events, effectiveOperation);
+    }
+
     CommittedBatch withEvents(EventBatch selectedEvents) {
         return new CommittedBatch(fingerprint, partition, endOffset, selectedEvents, operation);
     }

@@ -2,6 +2,7 @@ package dev.tuvalu.simulation.history;
 
 import com.google.common.collect.MoreCollectors;
 import dev.tuvalu.api.v1.DenseModel;
+import dev.tuvalu.api.v1.OperationState;
 import dev.tuvalu.api.v1.RowOperation;
 import java.util.List;
 import java.util.Optional;
@@ -10,10 +11,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * A step of a delta log, and its effect on the reference copy.
  *
- * @param batches those between the previous step's watermarks and this step's
+ * @param batches those between the previous step's watermarks and this step's, with the operations' effective parts
  * @param changes the rows that those batches name, and the rows that the step removed
  */
-public record CommittedStep(int shard, long version, List<CommittedBatch> batches, List<RowChange> changes) {
+public record CommittedStep(
+        int shard, long version, List<CommittedBatch> batches, List<RowChange> changes, OperationState operationState) {
     /**
      * One row before and after a step.
      *

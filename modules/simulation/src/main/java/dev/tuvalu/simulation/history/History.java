@@ -38,7 +38,7 @@ public final class History {
             RowHistory rows = shard == schema.getDenseShard()
                     ? null
                     : new RowHistory(schema, shard, ShardTable.createEmpty(layout, memory));
-            shards.add(new ShardHistory(shard, schema.partitionCount(), rows));
+            shards.add(new ShardHistory(shard, schema, rows));
         }
     }
 

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.primitives.Longs;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.api.v1.KeyRange;
+import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.shard.LogPosition;
 import dev.tuvalu.shard.proto.Step;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** Every step that one delta log has committed, truncated ones included. */
 public final class ShardHistory {
     private final int shard;
+    private final OperationHistory operations;
     private final List<long[]> watermarksByVersion = new ArrayList<>();
     private final Timeline heads = new Timeline();
     private final NavigableMap<Long, Step> denseSteps = new TreeMap<>();
@@ -27,7 +29,9 @@ public final class ShardHistory {
 
     private List<LogPosition> lastWatermarks;
 
-    ShardHistory(int shard, int partitionCount, @Nullable RowHistory rows) {
+    ShardHistory(int shard, Schema schema, @Nullable RowHistory rows) {
+        int partitionCount = schema.partitionCount();
+        this.operations = new OperationHistory(schema);
         this.shard = shard;
         this.rows = rows;
         lastWatermarks = LogPosition.readWatermarks(Step.getDefaultInstance(), partitionCount);
@@ -68,14 +72,26 @@ public final class ShardHistory {
                 step.getVersion(),
                 getHead());
         List<LogPosition> watermarks = LogPosition.readWatermarks(step, step.getWatermarksCount());
-        List<CommittedBatch> batches = events.listBatches(lastWatermarks, watermarks);
+        List<CommittedBatch> batches = events.listBatches(lastWatermarks, watermarks).stream()
+                .map(operations::addBatch)
+                .toList();
         lastWatermarks = watermarks;
         watermarksByVersion.add(Longs.toArray(step.getWatermarksList()));
+        verify(
+                step.getOperationState().hasIncompleteRestore() == operations.hasIncompleteRestore(),
+                "Wrong restore state: shard=%s, version=%s, expected hasIncompleteRestore=%s",
+                shard,
+                step.getVersion(),
+                operations.hasIncompleteRestore());
         heads.recordValue(nanos, step.getVersion());
         if (rows == null && !step.getRows().isEmpty()) {
             denseSteps.put(step.getVersion(), step);
         }
         return new CommittedStep(
-                shard, step.getVersion(), batches, rows == null ? List.of() : rows.applyStep(step, batches));
+                shard,
+                step.getVersion(),
+                batches,
+                rows == null ? List.of() : rows.applyStep(step, batches),
+                step.getOperationState());
     }
 }

@@ -36,7 +36,7 @@ final class ExactlyOnce implements Invariant {
     public void checkStep(CommittedStep step) {
         for (RowChange change : step.changes()) {
             // NoEarlyExpiry verifies that a shard omits a new row only at its row capacity.
-            boolean isOmitted = history.getMaxTableBytes() > 0
+            boolean isOmitted = (history.getMaxTableBytes() > 0 || change.assignedValue() != null)
                     && !change.before().isPresent()
                     && !change.after().isPresent();
             verify(

@@ -26,6 +26,7 @@ public interface Invariant {
                 new ExactlyOnce(history),
                 new OperationOrder(history),
                 new SnapshotReflectsToken(history),
+                new DurableDeletionRecord(history),
                 new NoEarlyExpiry(history),
                 new MonotonicShardVersion(history),
                 new EqualVersionsEqualRows(history),

@@ -25,12 +25,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /**
- * A step removes a row only when more than its TTL has passed since its last event was logged, unless an operation deletes it, {@code
- * table.max_rows} is set, or the shard remains at a row count that {@code table.max_memory} can limit.
+ * A step removes a row only when more than its TTL has passed since its last event was logged, unless an operation deletes it or
+ * the step leaves the shard at its row limit. There, an operation evicts only if it allows eviction, and counts each row that it omits.
  */
 final class NoEarlyExpiry implements Invariant {
     private final History history;
-    private final boolean hasRowCapacity;
+    private final Map<Integer, Long> omittedCountsByShard = new HashMap<>();
     private final long minEvictingRowCount;
     private final Multiset<Integer> rowCountsByShard = HashMultiset.create();
     private final Map<RowKey, List<Long>> loggedNanosByKey = new HashMap<>();
@@ -47,10 +47,11 @@ final class NoEarlyExpiry implements Invariant {
     NoEarlyExpiry(History history) {
         this.history = history;
         var settings = TableSettings.fromConfig(history.getConfig());
-        this.hasRowCapacity = settings.maxRows() > 0;
-        this.minEvictingRowCount = settings.maxMemoryBytes() == 0
+        long minMemoryCapacity = settings.maxMemoryBytes() == 0
                 ? Long.MAX_VALUE
                 : settings.createLayout(history.getSchema(), false).computeRowCapacity(0);
+        this.minEvictingRowCount = Math.min(
+                minMemoryCapacity, settings.getMaxShardRows(history.getSchema().shardCount()));
     }
 
     @Override
@@ -73,7 +74,13 @@ final class NoEarlyExpiry implements Invariant {
         step.changes().stream()
                 .filter(change -> change.before().isPresent())
                 .forEach(_ -> rowCountsByShard.remove(step.shard()));
-        boolean mayEvict = hasRowCapacity || rowCountsByShard.count(step.shard()) >= minEvictingRowCount;
+        boolean isFull = rowCountsByShard.count(step.shard()) >= minEvictingRowCount;
+        boolean isOperationStep = step.changes().stream().anyMatch(change -> change.assignedValue() != null);
+        boolean mayEvict = isFull
+                && (!isOperationStep
+                        || step.batches().stream()
+                                .anyMatch(batch -> batch.operation().getAllowEviction()));
+        checkOmittedRows(step, isFull);
         step.batches().forEach(batch -> recordCoveredOperation(step.shard(), batch));
         for (RowChange change : step.changes()) {
             RowKey key = change.key();
@@ -81,16 +88,48 @@ final class NoEarlyExpiry implements Invariant {
             if (change.coveredEventCount() > 0) {
                 writtenIdleSinceNanos.remove(key);
             }
-            if (!change.after().isPresent() && !mayEvict && !isDeleted(step.shard(), change)) {
+            if (!change.after().isPresent() && !mayEvict && !isOmitted(change) && !isDeleted(step.shard(), change)) {
                 Duration idleTime = Duration.ofNanos(history.getNanos() - getIdleSinceNanos(key));
                 Duration ttl = history.getSchema().features().get(key.feature()).ttl();
-                verify(idleTime.compareTo(ttl) > 0, "%s expired after idleTime=%s; ttl=%s", key, idleTime, ttl);
+                verify(
+                        idleTime.compareTo(ttl) > 0,
+                        "%s was removed after idleTime=%s; ttl=%s, rowCount=%s",
+                        key,
+                        idleTime,
+                        ttl,
+                        rowCountsByShard.count(step.shard()));
             }
         }
     }
 
+    private void checkOmittedRows(CommittedStep step, boolean isFull) {
+        long omittedCount =
+                step.changes().stream().filter(NoEarlyExpiry::isOmitted).count();
+        verify(
+                isFull || omittedCount == 0,
+                "Rows were omitted below the row limit: shard=%s, version=%s",
+                step.shard(),
+                step.version());
+        long expectedTotal = omittedCountsByShard.merge(step.shard(), omittedCount, Long::sum);
+        verify(
+                step.operationState().getOmittedRowCount() == expectedTotal,
+                "omitted_row_count=%s; expected %s: shard=%s, version=%s",
+                step.operationState().getOmittedRowCount(),
+                expectedTotal,
+                step.shard(),
+                step.version());
+    }
+
+    private static boolean isOmitted(RowChange change) {
+        return change.assignedValue() != null
+                && change.assignedValue().isPresent()
+                && !change.after().isPresent();
+    }
+
     private void recordCoveredOperation(int shard, CommittedBatch batch) {
-        if (pendingOperationsByShard.remove(shard, batch)) {
+        if (pendingOperationsByShard
+                .get(shard)
+                .removeIf(pending -> pending.fingerprint().equals(batch.fingerprint()))) {
             long loggedNanos = requireNonNull(loggedNanosByOperation.get(batch.fingerprint()));
             RowValues rows = batch.operation().getWrittenRows();
             List<RowKey> keys = RowKey.listKeys(rows.getKeys());

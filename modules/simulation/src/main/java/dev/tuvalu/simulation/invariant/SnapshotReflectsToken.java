@@ -17,6 +17,9 @@ import java.util.stream.LongStream;
 record SnapshotReflectsToken(History history) implements Invariant {
     @Override
     public void checkSnapshotPart(SnapshotPartRequest request, SnapshotPart part) {
+        if (request.getLifecycleOnly()) {
+            return;
+        }
         ShardHistory shard = history.getShard(request.getShard());
         Token token = Token.parse(request.getMinToken(), "min_token");
         RowOperation operation = part.getOperation();

@@ -53,8 +53,10 @@ final class DenseStepBuilder implements StepBuilder {
 
     @Override
     public boolean buildOperationStep(RowOperation operation, Step.Builder step) {
-        DenseModel model = operation.getDenseModel();
-        setColumns(step, model.getNetwork(), model.getOptimizerState(), model.getEventCount());
+        if (operation.hasDenseModel()) {
+            DenseModel model = operation.getDenseModel();
+            setColumns(step, model.getNetwork(), model.getOptimizerState(), model.getEventCount());
+        }
         return true;
     }
 

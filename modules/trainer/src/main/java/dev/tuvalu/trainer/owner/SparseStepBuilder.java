@@ -1,8 +1,12 @@
 package dev.tuvalu.trainer.owner;
 
 import com.google.protobuf.ByteString;
+import dev.tuvalu.api.v1.OperationState;
 import dev.tuvalu.api.v1.RowOperation;
 import dev.tuvalu.core.cluster.Cluster;
+import dev.tuvalu.core.data.RowOperations;
+import dev.tuvalu.core.data.Schema;
+import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.model.learning.GradientAccumulator;
 import dev.tuvalu.shard.CapacityReporter;
 import dev.tuvalu.shard.SparseState;
@@ -15,7 +19,6 @@ import dev.tuvalu.table.TableSettings;
 import dev.tuvalu.trainer.TrainerContext;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Meter.MeterProvider;
-import java.util.random.RandomGenerator;
 
 /** Builds the steps of a sparse shard: one optimizer update per changed row, and the tombstones that are due. */
 final class SparseStepBuilder implements StepBuilder {
@@ -23,18 +26,20 @@ final class SparseStepBuilder implements StepBuilder {
     private final Cluster cluster;
     private final long maxRowCount;
     private final SparseState state;
-    private final RandomGenerator random;
+    private final Schema schema;
+    private final EventLoop loop;
     private final GradientAccumulator accumulator;
     private final StepEncoder encoder;
     private final OperationEncoder operationEncoder;
     private final MeterProvider<Counter> changedRows;
     private final Counter rowBytes;
 
-    SparseStepBuilder(TrainerContext context, SparseState state, RandomGenerator random) {
+    SparseStepBuilder(TrainerContext context, SparseState state, EventLoop loop) {
         this.cluster = context.cluster();
         this.maxRowCount = context.computeBudget().maxStepRows();
         this.state = state;
-        this.random = random;
+        this.schema = context.getSchema();
+        this.loop = loop;
         this.accumulator = new GradientAccumulator(context.getSchema(), context.modelSettings());
         var tableSettings = TableSettings.fromConfig(context.node().config());
         this.encoder = new StepEncoder(context.getSchema(), tableSettings);
@@ -63,23 +68,41 @@ final class SparseStepBuilder implements StepBuilder {
 
         encoder.setActiveRowLimit(
                 ShardTable.decodeActiveRowLimit(cluster.getView().getPlacement().getActiveRowLimit()));
-        encoder.setRowCapacity(getRowCapacity());
-        EncodedStep encoded = encoder.encodeStep(state.table(), accumulator, step.getClockMillis(), random);
+        encoder.setRowCapacity(getRowCapacity(step));
+        EncodedStep encoded =
+                encoder.encodeStep(state.getTable(), accumulator, step.getClockMillis(), loop.getRandom());
         accumulator.clear();
         setColumns(step, encoded);
+        if (step.getOperationState().hasIncompleteRestore()) {
+            addEvictedRows(step.getOperationStateBuilder(), encoded);
+        }
     }
 
     @Override
     public boolean buildOperationStep(RowOperation operation, Step.Builder step) {
+        var recorder = new DeletionRecorder(schema, state.getDeletions(), step);
+        recorder.recordDeletions(operation, loop.getUnixMillis());
+        RowOperation filtered = recorder.skipDeletedRows(operation);
         OperationEncoder.Result result = operationEncoder.encodeOperation(
-                state.table(), operation, step.getClockMillis(), getRowCapacity(), random);
+                state.getTable(), filtered, step.getClockMillis(), getRowCapacity(step), loop.getRandom());
         setColumns(step, result.step());
         countRows("deleted", result.deletedCount());
+        if (result.isLast()) {
+            int skippedCount = RowOperations.countWrittenRows(operation) - RowOperations.countWrittenRows(filtered);
+            OperationState.Builder totals = step.getOperationStateBuilder();
+            totals.setOmittedRowCount(totals.getOmittedRowCount() + result.omittedCount())
+                    .setSkippedRowCount(totals.getSkippedRowCount() + skippedCount);
+            addEvictedRows(totals, result.step());
+        }
         return result.isLast();
     }
 
-    private long getRowCapacity() {
-        return CapacityReporter.getMemoryCapacity(cluster.getView().getPlacement());
+    private static void addEvictedRows(OperationState.Builder totals, EncodedStep encoded) {
+        totals.setEvictedRowCount(totals.getEvictedRowCount() + encoded.evictedCount());
+    }
+
+    private long getRowCapacity(Step.Builder step) {
+        return CapacityReporter.getMemoryCapacity(cluster.getView().getPlacement(), step.getOperationState());
     }
 
     private void setColumns(Step.Builder step, EncodedStep encoded) {

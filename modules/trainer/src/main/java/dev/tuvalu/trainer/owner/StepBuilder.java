@@ -26,10 +26,10 @@ interface StepBuilder {
     boolean buildOperationStep(RowOperation operation, Step.Builder step);
 
     static StepBuilder createBuilder(TrainerContext context, ShardCopy copy) {
-        return switch (copy.getState()) {
-            case SparseState sparse ->
-                new SparseStepBuilder(context, sparse, copy.getLoop().getRandom());
+        StepBuilder builder = switch (copy.getState()) {
+            case SparseState sparse -> new SparseStepBuilder(context, sparse, copy.getLoop());
             case DenseState dense -> new DenseStepBuilder(context, dense);
         };
+        return new RestoreFence(copy, builder);
     }
 }

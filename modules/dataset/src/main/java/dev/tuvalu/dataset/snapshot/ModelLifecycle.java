@@ -1,0 +1,67 @@
+package dev.tuvalu.dataset.snapshot;
+
+import com.google.common.collect.Lists;
+import dev.tuvalu.api.v1.OperationState;
+import dev.tuvalu.api.v1.ShardLifecycle;
+import dev.tuvalu.core.data.DeletionSet;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The lifecycle of every shard of a cluster or a snapshot, with the dense shard last. A snapshot of format version 1 has none. */
+public record ModelLifecycle(List<ShardLifecycle> shards) {
+    public DeletionSet collectDeletions() {
+        return DeletionSet.fromRecords(Lists.transform(shards, ShardLifecycle::getDeletions));
+    }
+
+    /** Returns whether the records may lack a deletion that followed {@code earlier}. */
+    boolean isTruncatedAfter(ModelLifecycle earlier) {
+        long commonTimestamp = earlier.getCommonTimestamp();
+        return IntStream.range(0, shards.size())
+                .anyMatch(shard -> shards.get(shard).getDeletions().getTruncatedTimestamp()
+                        > (earlier.shards.size() == shards.size()
+                                ? earlier.shards.get(shard).getDeletions().getLatestTimestamp()
+                                : commonTimestamp));
+    }
+
+    /** Returns a timestamp below that of every later deletion, in any shard. */
+    long getCommonTimestamp() {
+        return streamSparseShards()
+                .mapToLong(shard -> shard.getDeletions().getLatestTimestamp())
+                .min()
+                .orElse(0);
+    }
+
+    Stream<ShardLifecycle> streamSparseShards() {
+        return shards.stream().limit(Math.max(0, shards.size() - 1));
+    }
+
+    /** Returns the increase of one of the shards' totals since {@code earlier}. */
+    long countSince(ModelLifecycle earlier, ToLongFunction<OperationState> getTotal) {
+        return streamStates().mapToLong(getTotal).sum()
+                - earlier.streamStates().mapToLong(getTotal).sum();
+    }
+
+    Stream<OperationState> streamStates() {
+        return shards.stream().map(ShardLifecycle::getOperationState);
+    }
+
+    void checkNoIncompleteRestore() throws IOException {
+        if (streamStates().anyMatch(OperationState::hasIncompleteRestore)) {
+            throw new IOException(
+                    "A restore is incomplete (restore_incomplete); wait for it, or run it again if its command has ended");
+        }
+    }
+
+    void checkNoRestoreSince(ModelLifecycle earlier) throws IOException {
+        if (!listRestoreIds().equals(earlier.listRestoreIds())) {
+            throw new IOException("A restore began while this command ran; run the command again after that restore");
+        }
+    }
+
+    private List<Long> listRestoreIds() {
+        return streamStates().map(OperationState::getRestoreId).toList();
+    }
+}

@@ -1,0 +1,112 @@
+package dev.tuvalu.simulation;
+
+import com.google.common.base.Throwables;
+import dev.tuvalu.core.proto.Role;
+import dev.tuvalu.dataset.snapshot.ClusterModel;
+import dev.tuvalu.dataset.snapshot.ModelRestorer;
+import dev.tuvalu.dataset.snapshot.Snapshot;
+import dev.tuvalu.dataset.snapshot.SnapshotWriter;
+import dev.tuvalu.simulation.history.RowKey;
+import dev.tuvalu.simulation.history.RowValue;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.function.Executable;
+
+/** The commands of a model's owner, on one simulated cluster. */
+final class LifecycleFixture {
+    static final ModelRestorer.Options DEFAULT_OPTIONS = new ModelRestorer.Options(false, false, List.of());
+
+    final Scenario scenario;
+    private final Path directory;
+
+    LifecycleFixture(Path directory, String... overrides) {
+        this.scenario = Scenario.startIdle(ClusterSpec.DEFAULT.withOverrides(overrides));
+        this.directory = directory;
+    }
+
+    SimulatedModel createModel() {
+        return new SimulatedModel(scenario);
+    }
+
+    /** Returns a model that runs {@code action} before its operation at {@code operationIndex}, once the earlier ones are applied. */
+    SimulatedModel createModel(int operationIndex, Executable action) {
+        SimulatedModel model = createModel();
+        var operationCount = new AtomicInteger();
+        model.beforeOperation = _ -> {
+            if (operationCount.getAndIncrement() == operationIndex) {
+                model.waitUntilVisible();
+                runUnchecked(action);
+            }
+        };
+        return model;
+    }
+
+    static void runUnchecked(Executable action) {
+        try {
+            action.execute();
+        } catch (Throwable error) {
+            Throwables.throwIfUnchecked(error);
+            throw new AssertionError(error);
+        }
+    }
+
+    Path takeSnapshot() throws IOException {
+        return takeSnapshot(createModel(), false);
+    }
+
+    Path takeSnapshot(ClusterModel model, boolean deletionsOnly) throws IOException {
+        Path snapshot = Files.createTempDirectory(directory, "snapshot");
+        SnapshotWriter.writeSnapshot(snapshot, model, deletionsOnly);
+        return snapshot;
+    }
+
+    ModelRestorer.Result restoreSnapshot(Path snapshot) throws IOException {
+        return restoreSnapshot(snapshot, createModel(), DEFAULT_OPTIONS);
+    }
+
+    ModelRestorer.Result restoreSnapshot(Path snapshot, ClusterModel model, ModelRestorer.Options options)
+            throws IOException {
+        return new ModelRestorer(model, Snapshot.openSnapshot(snapshot), options, scenario.simulator.getRandom())
+                .restoreModel();
+    }
+
+    void deleteUsers(long firstId, long endId) {
+        scenario.cluster.awaitResult(
+                scenario.traffic.deleteRows(
+                        "user", LongStream.range(firstId, endId).boxed().toList()),
+                Scenario.TIMEOUT);
+    }
+
+    /** Also reads a model whose restore is incomplete. */
+    Map<RowKey, RowValue> readRows() {
+        var rows = new HashMap<RowKey, RowValue>();
+        scenario.cluster
+                .awaitResult(new LifecycleTraffic(scenario.cluster, scenario.traffic).takeSnapshot(), Scenario.TIMEOUT)
+                .forEach(operation -> rows.putAll(RowValue.decodeRows(operation.getWrittenRows())));
+        return rows;
+    }
+
+    List<Long> listUsers() {
+        int table = scenario.cluster.getHistory().getSchema().findTable("user");
+        return readRows().keySet().stream()
+                .filter(key -> key.feature() == table)
+                .map(RowKey::id)
+                .sorted()
+                .toList();
+    }
+
+    /** The trainers then load checkpoints, if {@code checkpoint.interval} is a second. */
+    void restartTrainersAndReplicas() {
+        scenario.simulator.runFor(Duration.ofSeconds(3));
+        List.of(Role.TRAINER, Role.REPLICA).forEach(scenario::crashNodes);
+        List.of(Role.TRAINER, Role.REPLICA).forEach(scenario::restartNodes);
+        scenario.awaitStableCluster();
+    }
+}

@@ -1,0 +1,157 @@
+package dev.tuvalu.simulation;
+
+import static dev.tuvalu.simulation.LifecycleFixture.DEFAULT_OPTIONS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.dataset.snapshot.ModelRestorer;
+import dev.tuvalu.dataset.snapshot.Snapshot;
+import dev.tuvalu.simulation.history.RowKey;
+import dev.tuvalu.simulation.history.RowValue;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A restore is complete, or visibly incomplete. */
+class RestoreTest {
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest
+    @ValueSource(strings = {"table.max_rows=2000", "table.max_memory=700000"})
+    void fullClusterRestoresEveryRowOfItsOwnSnapshot(String limit) throws IOException {
+        var fixture = new LifecycleFixture(directory, limit);
+        trainInBatches(fixture, 0, 5000);
+        fixture.scenario.simulator.runFor(Duration.ofSeconds(5));
+        Path snapshot = fixture.takeSnapshot();
+        Map<RowKey, RowValue> expected = fixture.readRows();
+        assertThat(expected).hasSizeLessThan(20_000);
+        trainInBatches(fixture, 5000, 10_000);
+
+        assertThat(fixture.restoreSnapshot(snapshot)).isEqualTo(new ModelRestorer.Result(expected.size(), 0, 0, false));
+
+        assertThat(fixture.readRows()).isEqualTo(expected);
+    }
+
+    @Test
+    void rewritesTheRowsThatTrainingEvictedBeforeTheLastRangeWasReplaced() throws IOException {
+        var fixture = new LifecycleFixture(directory, "table.max_rows=2000", "cluster.shards=1");
+        fixture.scenario.trainRange(0, 100);
+        fixture.scenario.simulator.runFor(Duration.ofSeconds(20));
+        Path snapshot = fixture.takeSnapshot();
+        Map<RowKey, RowValue> expected = fixture.readRows();
+        trainInBatches(fixture, 1000, 1500);
+
+        fixture.restoreSnapshot(
+                snapshot, fixture.createModel(2, () -> fixture.scenario.trainRange(2000, 2150)), DEFAULT_OPTIONS);
+
+        assertThat(fixture.readRows()).containsAllEntriesOf(expected);
+    }
+
+    @Test
+    void fullClusterAcceptsItsOwnSnapshotWhosePartsTogetherExceedTheCapacity() throws IOException {
+        var fixture = new LifecycleFixture(directory, "table.max_rows=400", "cluster.shards=1");
+        SimulatedModel model = fixture.createModel();
+        var nextId = new AtomicLong();
+        model.beforeRead = _ -> fixture.scenario.trainRange(nextId.get(), nextId.addAndGet(100));
+        Path snapshot;
+        do {
+            snapshot = fixture.takeSnapshot(model, false);
+        } while (Snapshot.openSnapshot(snapshot).getRowCount() <= 400);
+
+        ModelRestorer.Result result = fixture.restoreSnapshot(snapshot);
+
+        assertThat(result.excessCount()).isPositive();
+        assertThat(result.restoredCount()).isEqualTo(400);
+        assertThat(fixture.readRows()).hasSize(400);
+    }
+
+    @Test
+    void refusesASnapshotThatExceedsOneShardUnlessEvictionIsAllowed() throws IOException {
+        var source = new LifecycleFixture(directory, "table.max_rows=2000");
+        trainInBatches(source, 0, 1000);
+        Path snapshot = source.takeSnapshot();
+        var target = new LifecycleFixture(directory, "table.max_rows=2000", "cluster.shards=8");
+
+        assertThatThrownBy(() -> target.restoreSnapshot(snapshot))
+                .hasMessageContainingAll("rows for shard", "holds 250");
+        assertThat(Snapshot.openSnapshot(target.takeSnapshot()).getRowCount()).isZero();
+
+        ModelRestorer.Result result = target.restoreSnapshot(
+                snapshot, target.createModel(), new ModelRestorer.Options(true, false, List.of()));
+        assertThat(result.excessCount()).isPositive();
+        assertThat(target.readRows()).hasSize((int) result.restoredCount());
+    }
+
+    @Test
+    void interruptedRestoreIsReportedAcrossRestartsUntilAnotherFinishes() throws IOException {
+        var fixture = new LifecycleFixture(directory, "checkpoint.interval=1s");
+        fixture.scenario.trainRange(0, 100);
+        Path snapshot = fixture.takeSnapshot();
+        SimulatedModel interrupted = fixture.createModel(1, () -> {
+            assertThat(fixture.createModel().reportsIncompleteRestore())
+                    .as("before the first change")
+                    .isTrue();
+            throw new TuvaluException(ErrorCode.UNAVAILABLE, "Interrupted");
+        });
+        assertThatThrownBy(() -> fixture.restoreSnapshot(snapshot, interrupted, DEFAULT_OPTIONS))
+                .hasMessageContaining("The restore is incomplete");
+
+        fixture.restartTrainersAndReplicas();
+
+        assertThat(fixture.createModel().reportsIncompleteRestore()).isTrue();
+        assertThatThrownBy(fixture::takeSnapshot).hasMessageContaining("restore_incomplete");
+        fixture.restoreSnapshot(snapshot);
+        assertThat(fixture.createModel().reportsIncompleteRestore()).isFalse();
+        assertThat(Snapshot.openSnapshot(fixture.takeSnapshot()).getRowCount()).isEqualTo(400);
+    }
+
+    /** Operation 17 is the finish. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 8, 17})
+    void laterRestoreSupersedesAnUnfinishedOne(int operationIndex) throws IOException {
+        var fixture = new LifecycleFixture(directory);
+        fixture.scenario.trainRange(0, 100);
+        Path first = fixture.takeSnapshot();
+        fixture.scenario.trainRange(50, 200);
+        Path second = fixture.takeSnapshot();
+        Map<RowKey, RowValue> expected = fixture.readRows();
+        SimulatedModel model = fixture.createModel(operationIndex, () -> fixture.restoreSnapshot(second));
+
+        assertThatThrownBy(() -> fixture.restoreSnapshot(first, model, DEFAULT_OPTIONS))
+                .hasMessageContaining("superseded");
+
+        assertThat(fixture.readRows()).isEqualTo(expected);
+        assertThat(fixture.scenario.cluster.getHistory().getDenseEventCount()).isEqualTo(250);
+    }
+
+    @Test
+    void snapshotFailsIfAWholeRestoreRunsBetweenItsParts() throws IOException {
+        var fixture = new LifecycleFixture(directory, "cluster.shards=1");
+        Path empty = fixture.takeSnapshot();
+        fixture.scenario.trainRange(0, 100);
+        SimulatedModel model = fixture.createModel();
+        model.beforeRead = request -> {
+            if (request.getFirstSegment() == 2) {
+                LifecycleFixture.runUnchecked(() -> fixture.restoreSnapshot(empty));
+            }
+        };
+
+        assertThatThrownBy(() -> fixture.takeSnapshot(model, false)).hasMessageContaining("A restore began");
+    }
+
+    private static void trainInBatches(LifecycleFixture fixture, long firstId, long endId) {
+        for (long id = firstId; id < endId; id += 250) {
+            fixture.scenario.trainRange(id, id + 250);
+        }
+    }
+}

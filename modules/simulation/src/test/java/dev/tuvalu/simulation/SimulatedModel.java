@@ -1,0 +1,94 @@
+package dev.tuvalu.simulation;
+
+import dev.tuvalu.api.Token;
+import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.api.v1.RowOperation;
+import dev.tuvalu.api.v1.RowsRequest;
+import dev.tuvalu.api.v1.RowsResponse;
+import dev.tuvalu.api.v1.SnapshotPart;
+import dev.tuvalu.api.v1.SnapshotPartRequest;
+import dev.tuvalu.api.v1.Topology;
+import dev.tuvalu.core.proto.Role;
+import dev.tuvalu.dataset.snapshot.ClusterModel;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Runs the code of the snapshot, restore and import commands against a scenario, whose time advances during each call. */
+final class SimulatedModel implements ClusterModel {
+    private final Scenario scenario;
+    private final SimulatedCluster cluster;
+    private Token sentToken = Token.EMPTY;
+
+    /** These let a test act in the middle of a command. */
+    Consumer<RowOperation> beforeOperation = _ -> {};
+
+    Consumer<SnapshotPartRequest> beforeRead = _ -> {};
+
+    SimulatedModel(Scenario scenario) {
+        this.scenario = scenario;
+        this.cluster = scenario.cluster;
+    }
+
+    @Override
+    public Topology getTopology() {
+        return cluster.getNode("ingest-0").getAdmin().getTopology();
+    }
+
+    @Override
+    public String createBarrier() {
+        return retryCall(() -> cluster.getClient().createBarrier(cluster.drawNode(Role.INGEST)))
+                .encode();
+    }
+
+    @Override
+    public synchronized SnapshotPart readPart(SnapshotPartRequest request) {
+        beforeRead.accept(request);
+        return retryCall(() -> cluster.getClient().readSnapshotPart(cluster.drawNode(Role.TRAINER), request));
+    }
+
+    @Override
+    public RowsResponse getRows(RowsRequest request) {
+        return retryCall(() -> cluster.getClient()
+                .getRows(
+                        cluster.drawNode(Role.REPLICA),
+                        request.toBuilder().setMaxWaitMs(5000).build()));
+    }
+
+    @Override
+    public void sendOperation(RowOperation operation) {
+        beforeOperation.accept(operation);
+        sentToken = sentToken.merge(cluster.awaitResult(scenario.traffic.sendOperation(operation), Scenario.TIMEOUT));
+    }
+
+    @Override
+    public void waitUntilVisible() {
+        cluster.runUntil(
+                "the operations are applied", () -> cluster.getHistory().isTrained(sentToken), Scenario.TIMEOUT);
+    }
+
+    @Override
+    public boolean reportsIncompleteRestore() {
+        return cluster.getNode("ingest-0").getAdmin().getVerdict().getReasonsList().stream()
+                .anyMatch(reason -> reason.getCause().equals("restore_incomplete"));
+    }
+
+    @Override
+    public void waitForVerdict(String description, BooleanSupplier condition) {
+        cluster.runUntil(description, condition, Scenario.TIMEOUT);
+    }
+
+    private <T> T retryCall(Supplier<CompletableFuture<T>> call) {
+        long deadlineNanos = scenario.simulator.getNanos() + Scenario.TIMEOUT.toNanos();
+        while (true) {
+            try {
+                return cluster.awaitResult(call.get(), Scenario.TIMEOUT);
+            } catch (TuvaluException error) {
+                if (scenario.simulator.getNanos() > deadlineNanos) {
+                    throw error;
+                }
+            }
+        }
+    }
+}

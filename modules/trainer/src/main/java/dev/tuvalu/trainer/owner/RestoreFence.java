@@ -1,0 +1,56 @@
+package dev.tuvalu.trainer.owner;
+
+import com.google.protobuf.ByteString;
+import dev.tuvalu.api.v1.OperationState;
+import dev.tuvalu.api.v1.RowOperation;
+import dev.tuvalu.api.v1.RowOperation.RestorePhase;
+import dev.tuvalu.core.data.RowOperations;
+import dev.tuvalu.shard.ShardCopy;
+import dev.tuvalu.shard.proto.Step;
+
+/**
+ * Gives each step the {@link OperationState} of the previous one, begins and finishes restores, and discards the operations
+ * of any restore but the incomplete one. All beginnings are in one partition, so the shards agree on the last of them.
+ */
+record RestoreFence(ShardCopy copy, StepBuilder delegate) implements StepBuilder {
+    @Override
+    public void addGradients(ByteString gradients) {
+        delegate.addGradients(gradients);
+    }
+
+    @Override
+    public boolean isFull() {
+        return delegate.isFull();
+    }
+
+    @Override
+    public void buildStep(Step.Builder step) {
+        delegate.buildStep(step.setOperationState(copy.getLastStep().getOperationState()));
+    }
+
+    @Override
+    public boolean buildOperationStep(RowOperation operation, Step.Builder step) {
+        OperationState.Builder state =
+                step.setOperationState(copy.getLastStep().getOperationState()).getOperationStateBuilder();
+        if (operation.getRestorePhase() == RestorePhase.RESTORE_PHASE_BEGIN) {
+            // A superseded restore may have deleted rows without writing their replacements.
+            long rowCount = Math.max(
+                    copy.getState().getRowCount(), state.getIncompleteRestore().getStartRowCount());
+            state.setRestoreId(operation.getRestoreId())
+                    .getIncompleteRestoreBuilder()
+                    .setStartRowCount(rowCount);
+        }
+        boolean isCurrentRestore = state.hasIncompleteRestore() && operation.getRestoreId() == state.getRestoreId();
+        if (operation.getRestoreId() != 0 && !isCurrentRestore) {
+            return true;
+        }
+        boolean isLast = delegate.buildOperationStep(operation, step);
+        if (isLast && isCurrentRestore) {
+            state.setReceivedRowCount(state.getReceivedRowCount() + RowOperations.countWrittenRows(operation));
+        }
+        if (isLast && operation.getRestorePhase() == RestorePhase.RESTORE_PHASE_FINISH) {
+            state.clearIncompleteRestore();
+        }
+        return isLast;
+    }
+}
