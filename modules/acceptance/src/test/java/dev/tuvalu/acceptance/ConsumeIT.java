@@ -67,7 +67,7 @@ class ConsumeIT {
     }
 
     @BeforeEach
-    void prepareConsumers(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
+    void prepareConsumers(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws IOException {
         consumers = new ConsumerProcesses(cluster, broker, directory);
         consumers.addKafkaProperties("session.timeout.ms=3000", "heartbeat.interval.ms=300");
     }
@@ -403,7 +403,7 @@ class ConsumeIT {
         producer.flush();
     }
 
-    private static String formatEvent(long user) {
+    static String formatEvent(long user) {
         return "{\"user\": %d, \"clip\": 2, \"author\": 3, \"category\": 4, \"action\": \"like\"}".formatted(user);
     }
 

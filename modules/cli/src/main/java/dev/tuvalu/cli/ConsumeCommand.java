@@ -85,7 +85,7 @@ final class ConsumeCommand extends Subcommand {
     private final ConsumerMetrics metrics = new ConsumerMetrics();
     private final RateLimiter reports = RateLimiter.create(REPORTS_PER_SECOND);
     private final CompletableFuture<Integer> exitStatus = new CompletableFuture<>();
-    private RecordCounts reportedCounts = new RecordCounts(0, 0);
+    private RecordCounts reportedCounts = new RecordCounts(0, 0, 0);
     private volatile boolean stopRequested;
 
     @Override
@@ -100,7 +100,13 @@ final class ConsumeCommand extends Subcommand {
                     .printf(
                             "Metrics are at http://%s/metrics.%n",
                             HostAndPort.fromParts(address.getHost(), server.getPort()));
-            TopicConsumer.consumeTopic(settings, client, metrics, () -> stopRequested, this::reportProgress);
+            TopicConsumer.consumeTopic(
+                    settings,
+                    client,
+                    endpoint.createProbeSettings(),
+                    metrics,
+                    () -> stopRequested,
+                    this::reportProgress);
             printCounts(metrics.getCounts());
             exitStatus.complete(ExitCode.OK);
         } finally {
@@ -155,5 +161,11 @@ final class ConsumeCommand extends Subcommand {
                 .printf(
                         "%d events are saved, and %d invalid records are in %s.%n",
                         counts.eventCount(), counts.invalidCount(), getDeadLetterTopic());
+        if (counts.droppedCount() > 0) {
+            getOutput()
+                    .printf(
+                            "%d records were dropped, because they name an ID that was deleted after them.%n",
+                            counts.droppedCount());
+        }
     }
 }

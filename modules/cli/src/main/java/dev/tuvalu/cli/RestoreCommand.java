@@ -39,6 +39,12 @@ final class RestoreCommand extends Subcommand {
             description = "Restores a snapshot that is older than the record of deletions; deleted rows can return.")
     private boolean allowUnrecordedDeletions;
 
+    @Option(
+            names = "--rewind-sources",
+            description =
+                    "Returns the offsets of Kafka and other sources to the snapshot's, to train the later records again.")
+    private boolean rewindSources;
+
     @Mixin
     private final ClusterOptions cluster = new ClusterOptions();
 
@@ -52,11 +58,22 @@ final class RestoreCommand extends Subcommand {
         for (Path deletionDirectory : deletionDirectories) {
             otherClusters.add(new SnapshotFiles(deletionDirectory).readLifecycle());
         }
-        var options = new ModelRestorer.Options(allowEviction, allowUnrecordedDeletions, otherClusters);
+        var options = new ModelRestorer.Options(allowEviction, allowUnrecordedDeletions, rewindSources, otherClusters);
         try (var model = new RemoteModel(cluster.resolveEndpoint(), timeout.getTimeout(), OPERATIONS_PER_ROUND)) {
             printResult(new ModelRestorer(model, snapshot, options, new SecureRandom()).restoreModel());
+            snapshot.getSources()
+                    .ifPresent(sources -> printUndoneOffsets(sources.countLaterOffsets(model.listSources())));
         }
         return ExitCode.OK;
+    }
+
+    private void printUndoneOffsets(long offsetCount) {
+        if (offsetCount > 0 && !rewindSources) {
+            getOutput()
+                    .printf(
+                            "The sources are %d offsets past the snapshot. To train those records again, restore with --rewind-sources.%n",
+                            offsetCount);
+        }
     }
 
     private void printResult(ModelRestorer.Result result) {

@@ -6,6 +6,7 @@ import dev.tuvalu.api.v1.AdminGrpc;
 import dev.tuvalu.api.v1.BarrierRequest;
 import dev.tuvalu.api.v1.ClusterHealth;
 import dev.tuvalu.api.v1.DeleteRowsRequest;
+import dev.tuvalu.api.v1.DeletionRecord;
 import dev.tuvalu.api.v1.DigestRequest;
 import dev.tuvalu.api.v1.DigestResponse;
 import dev.tuvalu.api.v1.DrainRequest;
@@ -14,6 +15,7 @@ import dev.tuvalu.api.v1.ExportShardRequest;
 import dev.tuvalu.api.v1.ExportShardResponse;
 import dev.tuvalu.api.v1.HealthRequest;
 import dev.tuvalu.api.v1.IngestGrpc;
+import dev.tuvalu.api.v1.ListDeletionsRequest;
 import dev.tuvalu.api.v1.ListSourcesRequest;
 import dev.tuvalu.api.v1.RemoveNodeRequest;
 import dev.tuvalu.api.v1.RemoveNodeResponse;
@@ -150,6 +152,10 @@ public final class NodeClient implements NodeCalls {
 
     public CompletableFuture<SnapshotPart> readSnapshotPart(SnapshotPartRequest request) {
         return startCall(AdminGrpc.getReadSnapshotPartMethod(), request, EXPORT_TIMEOUT.toNanos());
+    }
+
+    public CompletableFuture<DeletionRecord> listDeletions(ListDeletionsRequest request) {
+        return startCall(AdminGrpc.getListDeletionsMethod(), request, readTimeoutNanos);
     }
 
     public CompletableFuture<DrainResponse> drainNode() {

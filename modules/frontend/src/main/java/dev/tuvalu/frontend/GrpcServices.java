@@ -70,6 +70,7 @@ final class GrpcServices {
                         .addMethod(bindMethod(AdminGrpc.getGetDigestMethod(), operations.digest))
                         .addMethod(bindMethod(AdminGrpc.getExportShardMethod(), operations.export))
                         .addMethod(bindMethod(AdminGrpc.getReadSnapshotPartMethod(), operations.snapshot))
+                        .addMethod(bindMethod(AdminGrpc.getListDeletionsMethod(), operations.deletions))
                         .addMethod(bindMethod(AdminGrpc.getDrainMethod(), operations.drain))
                         .addMethod(bindMethod(AdminGrpc.getGetHealthMethod(), operations.health))
                         .addMethod(bindMethod(AdminGrpc.getRemoveNodeMethod(), operations.remove))

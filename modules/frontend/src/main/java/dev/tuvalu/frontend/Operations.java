@@ -11,6 +11,7 @@ import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.BarrierRequest;
 import dev.tuvalu.api.v1.ClusterHealth;
 import dev.tuvalu.api.v1.DeleteRowsRequest;
+import dev.tuvalu.api.v1.DeletionRecord;
 import dev.tuvalu.api.v1.DigestRequest;
 import dev.tuvalu.api.v1.DigestResponse;
 import dev.tuvalu.api.v1.DrainRequest;
@@ -18,6 +19,7 @@ import dev.tuvalu.api.v1.DrainResponse;
 import dev.tuvalu.api.v1.ExportShardRequest;
 import dev.tuvalu.api.v1.ExportShardResponse;
 import dev.tuvalu.api.v1.HealthRequest;
+import dev.tuvalu.api.v1.ListDeletionsRequest;
 import dev.tuvalu.api.v1.ListSourcesRequest;
 import dev.tuvalu.api.v1.RemoveNodeRequest;
 import dev.tuvalu.api.v1.RemoveNodeResponse;
@@ -65,6 +67,7 @@ final class Operations {
     final Operation<DigestRequest, DigestResponse> digest;
     final Operation<ExportShardRequest, ExportShardResponse> export;
     final Operation<SnapshotPartRequest, SnapshotPart> snapshot;
+    final Operation<ListDeletionsRequest, DeletionRecord> deletions;
     final Operation<DrainRequest, DrainResponse> drain;
     final Operation<HealthRequest, ClusterHealth> health;
     final Operation<RemoveNodeRequest, RemoveNodeResponse> remove;
@@ -180,6 +183,15 @@ final class Operations {
                     return Limits.MAX_OPERATION_BYTES;
                 },
                 (request, _) -> admin.readSnapshotPart(request));
+        deletions = createDataOperation(
+                "deletions",
+                TokenScope.WRITE,
+                (request, _) -> {
+                    validator.validateSnapshotPart(convertToPartRequest(request));
+                    return Limits.MAX_OPERATION_BYTES;
+                },
+                (request, _) -> admin.readSnapshotPart(convertToPartRequest(request))
+                        .thenApply(part -> part.getLifecycle().getDeletions()));
         export = createDataOperation(
                 "export",
                 TokenScope.ADMIN,
@@ -224,6 +236,15 @@ final class Operations {
                 metrics,
                 (_, _) -> ADMIN_RESPONSE_BYTES,
                 (request, _) -> handler.apply(request));
+    }
+
+    private static SnapshotPartRequest convertToPartRequest(ListDeletionsRequest request) {
+        return SnapshotPartRequest.newBuilder()
+                .setShard(request.getShard())
+                .setMinToken(request.getMinToken())
+                .setLifecycleOnly(true)
+                .setDeletionsAfter(request.getDeletionsAfter())
+                .build();
     }
 
     private void requireService(@Nullable Object service, String callName, String expectedNode) {

@@ -44,7 +44,8 @@ public final class ConsumerMetrics {
     }
 
     public RecordCounts getCounts() {
-        return new RecordCounts((long) savedEvents.count(), (long) invalidRecords.count());
+        return new RecordCounts(
+                (long) savedEvents.count(), (long) invalidRecords.count(), (long) droppedRecords.count());
     }
 
     void recordLag(long offsetCount) {

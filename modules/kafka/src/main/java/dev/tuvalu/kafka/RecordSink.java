@@ -56,6 +56,7 @@ final class RecordSink {
         boolean isSaved = sendBatch(records.request());
         if (isSaved) {
             metrics.savedEvents.increment(eventCount);
+            metrics.droppedRecords.increment(records.droppedCount());
         }
         return isSaved;
     }

@@ -1,6 +1,7 @@
 package dev.tuvalu.kafka;
 
 import com.google.common.base.Throwables;
+import dev.tuvalu.client.ClientSettings;
 import dev.tuvalu.client.TuvaluClient;
 import java.io.IOException;
 import java.util.List;
@@ -30,6 +31,7 @@ public final class TopicConsumer {
     public static void consumeTopic(
             ConsumerSettings settings,
             TuvaluClient client,
+            ClientSettings trainerSettings,
             ConsumerMetrics metrics,
             BooleanSupplier isStopRequested,
             Runnable onProgress)
@@ -39,7 +41,8 @@ public final class TopicConsumer {
             // A misspelled topic must fail before it gets a dead-letter topic.
             Uuid topicId = admin.fetchTopicId(settings.topic());
             admin.createTopicIfAbsent(settings.deadLetterTopic());
-            try (var producer = new KafkaProducer<>(
+            try (var deletions = new DeletionTracker(client, trainerSettings);
+                    var producer = new KafkaProducer<>(
                             settings.createProducerConfig(), new ByteArraySerializer(), new ByteArraySerializer());
                     var consumer = new KafkaConsumer<>(
                             settings.createConsumerConfig(client.getTopology().getClusterId()),
@@ -53,7 +56,8 @@ public final class TopicConsumer {
                         settings,
                         metrics);
                 var executor = new BatchExecutor(
-                        (range, records) -> DecodedRecords.decodeRecords(client.getTopology(), range, records),
+                        (range, records) -> DecodedRecords.decodeRecords(
+                                client.getTopology(), deletions.getDeletions(), range, records),
                         sink,
                         Executors.newCachedThreadPool(
                                 Thread.ofPlatform().daemon().name("batch-", 0).factory()));

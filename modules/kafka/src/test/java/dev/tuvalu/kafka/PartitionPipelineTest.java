@@ -9,11 +9,14 @@ import com.typesafe.config.ConfigFactory;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.SourceNames;
 import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.api.v1.DeleteRowsRequest;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.Source;
 import dev.tuvalu.api.v1.SourceRange;
 import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.api.v1.Topology;
+import dev.tuvalu.core.data.DeletionSet;
+import dev.tuvalu.core.data.RowOperations;
 import dev.tuvalu.core.data.Schema;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -45,6 +48,7 @@ class PartitionPipelineTest {
     private final ConsumerMetrics metrics = new ConsumerMetrics();
     private PartitionPipeline pipeline = createPipeline(Long.MAX_VALUE, false, Runnable::run);
     private long clusterOffset;
+    private DeletionSet deletions = DeletionSet.EMPTY;
 
     @Test
     void rangesCoverOffsetsWithoutRecords() {
@@ -74,7 +78,24 @@ class PartitionPipelineTest {
 
         assertThat(sentBatches).containsExactly("0-1 [0]");
         assertThat(pipeline.isRefused()).isTrue();
-        assertThat(metrics.getCounts()).isEqualTo(new RecordCounts(0, 0));
+        assertThat(metrics.getCounts()).isEqualTo(new RecordCounts(0, 0, 0));
+    }
+
+    @Test
+    void dropsOnlyTheRecordOfDeletedUserAfterAnInvalidOne() {
+        Schema schema = Schema.fromTopology(TOPOLOGY);
+        var deletion = DeleteRowsRequest.newBuilder()
+                .setFeature("user")
+                .addIds(1)
+                .addIds(2)
+                .build();
+        deletions = DeletionSet.fromKeys(
+                schema, RowOperations.createDeletion(schema, deletion).getDeletedKeys(), 1);
+
+        submitRecords(4, createRecord(0, "{}"), createRecord(1), createRecord(2), createRecord(3));
+
+        assertThat(sentBatches).containsExactly("0-2 []", "2-4 [3]");
+        assertThat(metrics.getCounts()).isEqualTo(new RecordCounts(1, 1, 2));
     }
 
     @Test
@@ -123,7 +144,7 @@ class PartitionPipelineTest {
 
         submitInvalidRecords(0, 500);
 
-        assertThat(metrics.getCounts()).isEqualTo(new RecordCounts(0, 500));
+        assertThat(metrics.getCounts()).isEqualTo(new RecordCounts(0, 500, 0));
     }
 
     @Test
@@ -172,7 +193,9 @@ class PartitionPipelineTest {
                 new OffsetAndMetadata(0),
                 stopOffset,
                 new BatchExecutor(
-                        (range, records) -> DecodedRecords.decodeRecords(TOPOLOGY, range, records), sink, executor));
+                        (range, records) -> DecodedRecords.decodeRecords(TOPOLOGY, deletions, range, records),
+                        sink,
+                        executor));
     }
 
     @SafeVarargs

@@ -67,7 +67,8 @@ public final class SnapshotSource {
                                         }
                                         result.complete(
                                                 request.getLifecycleOnly()
-                                                        ? buildLifecyclePart(context, placement, copy)
+                                                        ? buildLifecyclePart(
+                                                                context, placement, copy, request.getDeletionsAfter())
                                                         : buildPart(context, copy, request));
                                     } catch (TuvaluException error) {
                                         result.completeExceptionally(error);
@@ -76,7 +77,8 @@ public final class SnapshotSource {
                                 result::completeExceptionally));
     }
 
-    private static SnapshotPart buildLifecyclePart(NodeContext context, Placement placement, ShardCopy copy) {
+    private static SnapshotPart buildLifecyclePart(
+            NodeContext context, Placement placement, ShardCopy copy, long deletionsAfter) {
         OperationState operationState = copy.getLastStep().getOperationState();
         var lifecycle = ShardLifecycle.newBuilder().setOperationState(operationState);
         if (copy.getState() instanceof SparseState sparse) {
@@ -86,7 +88,8 @@ public final class SnapshotSource {
                             .getMaxShardRows(context.schema().shardCount()),
                     CapacityReporter.getMemoryCapacity(placement, operationState));
             lifecycle
-                    .setDeletions(sparse.getDeletions().toRecord())
+                    .setDeletions(
+                            sparse.getDeletions().selectAfter(deletionsAfter).toRecord())
                     .setRowCount(limit.rowCount())
                     .setRowLimit(limit.getLimit());
         }

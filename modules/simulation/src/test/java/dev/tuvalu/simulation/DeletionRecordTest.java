@@ -56,7 +56,8 @@ class DeletionRecordTest {
         Path deletions = source.takeSnapshot(source.createModel(), true);
         var target = new LifecycleFixture(
                 directory, "cluster.shards=3", "model.features=[clip,author,user,category]", "checkpoint.interval=1s");
-        var options = new ModelRestorer.Options(false, false, List.of(new SnapshotFiles(deletions).readLifecycle()));
+        var options =
+                new ModelRestorer.Options(false, false, false, List.of(new SnapshotFiles(deletions).readLifecycle()));
 
         assertThat(target.restoreSnapshot(snapshot, target.createModel(), options)
                         .deletedCount())
@@ -85,7 +86,7 @@ class DeletionRecordTest {
         assertThat(fixture.restoreSnapshot(newer).deletedCount()).isEqualTo(1);
         assertThat(fixture.listUsers()).isEmpty();
 
-        fixture.restoreSnapshot(older, fixture.createModel(), new ModelRestorer.Options(false, true, List.of()));
+        fixture.restoreSnapshot(older, fixture.createModel(), new ModelRestorer.Options(false, true, false, List.of()));
         assertThat(fixture.listUsers()).containsExactly(0L);
     }
 }

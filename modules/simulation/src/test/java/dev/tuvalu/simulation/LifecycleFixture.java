@@ -21,7 +21,7 @@ import org.junit.jupiter.api.function.Executable;
 
 /** The commands of a model's owner, on one simulated cluster. */
 final class LifecycleFixture {
-    static final ModelRestorer.Options DEFAULT_OPTIONS = new ModelRestorer.Options(false, false, List.of());
+    static final ModelRestorer.Options DEFAULT_OPTIONS = new ModelRestorer.Options(false, false, false, List.of());
 
     final Scenario scenario;
     private final Path directory;

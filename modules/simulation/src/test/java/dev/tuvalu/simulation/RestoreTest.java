@@ -87,7 +87,7 @@ class RestoreTest {
         assertThat(Snapshot.openSnapshot(target.takeSnapshot()).getRowCount()).isZero();
 
         ModelRestorer.Result result = target.restoreSnapshot(
-                snapshot, target.createModel(), new ModelRestorer.Options(true, false, List.of()));
+                snapshot, target.createModel(), new ModelRestorer.Options(true, false, false, List.of()));
         assertThat(result.excessCount()).isPositive();
         assertThat(target.readRows()).hasSize((int) result.restoredCount());
     }

@@ -7,9 +7,12 @@ import dev.tuvalu.api.v1.RowsRequest;
 import dev.tuvalu.api.v1.RowsResponse;
 import dev.tuvalu.api.v1.SnapshotPart;
 import dev.tuvalu.api.v1.SnapshotPartRequest;
+import dev.tuvalu.api.v1.Source;
+import dev.tuvalu.api.v1.SourceList;
 import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.dataset.snapshot.ClusterModel;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -46,6 +49,16 @@ final class SimulatedModel implements ClusterModel {
     public synchronized SnapshotPart readPart(SnapshotPartRequest request) {
         beforeRead.accept(request);
         return retryCall(() -> cluster.getClient().readSnapshotPart(cluster.drawNode(Role.TRAINER), request));
+    }
+
+    @Override
+    public SourceList listSources() {
+        return SourceList.getDefaultInstance();
+    }
+
+    @Override
+    public void setSources(List<Source> sources) {
+        throw new UnsupportedOperationException();
     }
 
     @Override

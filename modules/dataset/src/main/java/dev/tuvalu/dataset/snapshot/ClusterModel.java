@@ -8,7 +8,10 @@ import dev.tuvalu.api.v1.RowsResponse;
 import dev.tuvalu.api.v1.ShardLifecycle;
 import dev.tuvalu.api.v1.SnapshotPart;
 import dev.tuvalu.api.v1.SnapshotPartRequest;
+import dev.tuvalu.api.v1.Source;
+import dev.tuvalu.api.v1.SourceList;
 import dev.tuvalu.api.v1.Topology;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
@@ -22,6 +25,10 @@ public interface ClusterModel {
     SnapshotPart readPart(SnapshotPartRequest request);
 
     RowsResponse getRows(RowsRequest request);
+
+    SourceList listSources();
+
+    void setSources(List<Source> sources);
 
     /** May return before the acknowledgement. */
     void sendOperation(RowOperation operation);

@@ -2,6 +2,8 @@ package dev.tuvalu.dataset.snapshot;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Lists;
+import dev.tuvalu.api.Limits;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.DeletionRecord;
 import dev.tuvalu.api.v1.OperationState;
@@ -25,7 +27,7 @@ import java.util.random.RandomGenerator;
  *       those that later ranges delete;
  *   <li>writes the rows again if a full shard has omitted or evicted any. Only the rows of concurrent events now share
  *       the capacity with them;
- *   <li>finishes, with the dense network.
+ *   <li>sets the offsets of the sources, and finishes, with the dense network.
  * </ol>
  */
 public final class ModelRestorer {
@@ -33,7 +35,10 @@ public final class ModelRestorer {
 
     /** {@code otherClusters} supply further records of deletions. */
     public record Options(
-            boolean allowEviction, boolean allowUnrecordedDeletions, List<ModelLifecycle> otherClusters) {}
+            boolean allowEviction,
+            boolean allowUnrecordedDeletions,
+            boolean rewindSources,
+            List<ModelLifecycle> otherClusters) {}
 
     /**
      * The three counts add up to the snapshot's rows.
@@ -54,6 +59,7 @@ public final class ModelRestorer {
     private final ClusterModel cluster;
     private final Snapshot snapshot;
     private final boolean allowEviction;
+    private final boolean rewindSources;
     private final long restoreId;
     private final RestorePlan plan;
     private final RestoreDeletions deletions;
@@ -62,7 +68,11 @@ public final class ModelRestorer {
     private long sentRowCount;
 
     public ModelRestorer(ClusterModel cluster, Snapshot snapshot, Options options, RandomGenerator random) {
+        checkArgument(
+                !options.rewindSources() || snapshot.getSources().isPresent(),
+                "The snapshot has format version 1, which holds no offsets for --rewind-sources");
         this.cluster = cluster;
+        this.rewindSources = options.rewindSources();
         this.snapshot = snapshot;
         this.allowEviction = options.allowEviction();
         this.restoreId = random.nextLong(1, Long.MAX_VALUE);
@@ -83,6 +93,7 @@ public final class ModelRestorer {
         try {
             beginRestore();
             Result result = restoreRows();
+            snapshot.getSources().ifPresent(this::restoreSources);
             finishRestore(denseOperation);
             return result;
         } catch (TuvaluException | IllegalArgumentException | IOException error) {
@@ -152,6 +163,11 @@ public final class ModelRestorer {
                 snapshot.getRowCount() - sentRowCount + after.countSince(before, OperationState::getSkippedRowCount),
                 after.countSince(before, OperationState::getOmittedRowCount),
                 after.countSince(before, OperationState::getEvictedRowCount));
+    }
+
+    private void restoreSources(SnapshotSources sources) {
+        Lists.partition(sources.listChanges(cluster.listSources(), rewindSources), Limits.MAX_UPDATED_SOURCES)
+                .forEach(cluster::setSources);
     }
 
     private void finishRestore(RowOperation denseOperation) throws IOException {

@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -27,6 +28,7 @@ public final class Snapshot {
     private final Path directory;
     private final SnapshotFiles files;
     private final ModelLifecycle lifecycle;
+    private final Optional<SnapshotSources> sources;
     private final Config manifest;
     private final Config modelConfig;
     private final DenseModel denseModel;
@@ -40,6 +42,7 @@ public final class Snapshot {
             throw new IOException(directory + " was written with --deletions-only, and holds no model");
         }
         this.lifecycle = files.readLifecycle();
+        this.sources = SnapshotSources.readSources(files);
         // The defaults supply the keys that were added after the snapshot's release.
         this.modelConfig = files.readConfig(SnapshotFormat.CONFIG_FILE).withFallback(ConfigFactory.defaultReference());
         this.denseModel = requireNonNull(RowOperation.parseDelimitedFrom(
@@ -69,6 +72,10 @@ public final class Snapshot {
 
     ModelLifecycle getLifecycle() {
         return lifecycle;
+    }
+
+    public Optional<SnapshotSources> getSources() {
+        return sources;
     }
 
     public Config getModelConfig() {

@@ -7,6 +7,7 @@ import com.google.common.hash.Hashing;
 import com.google.common.hash.HashingOutputStream;
 import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.TextFormat;
 import com.typesafe.config.ConfigRenderOptions;
 import com.typesafe.config.ConfigValueFactory;
 import dev.tuvalu.api.v1.ShardLifecycle;
@@ -102,7 +103,9 @@ public final class SnapshotWriter {
         });
         var manifest = new LinkedHashMap<String, Object>();
         if (!deletionsOnly) {
+            writeSources(SnapshotFormat.SOURCES_FILE);
             writeModel();
+            writeSources(SnapshotFormat.LATER_SOURCES_FILE);
             cluster.readLifecycle().checkNoRestoreSince(lifecycle);
             manifest.put("row_count", rowCount.get());
         }
@@ -111,6 +114,11 @@ public final class SnapshotWriter {
         String json = ConfigValueFactory.fromMap(manifest)
                 .render(ConfigRenderOptions.concise().setFormatted(true));
         writeFile(SnapshotFormat.MANIFEST_FILE, output -> output.write(json.getBytes(UTF_8)));
+    }
+
+    private void writeSources(String name) throws IOException {
+        String text = TextFormat.printer().printToString(cluster.listSources());
+        writeFile(name, output -> output.write(text.getBytes(UTF_8)));
     }
 
     private void writeModel() throws IOException {

@@ -5,7 +5,10 @@ import dev.tuvalu.api.v1.RowsRequest;
 import dev.tuvalu.api.v1.RowsResponse;
 import dev.tuvalu.api.v1.SnapshotPart;
 import dev.tuvalu.api.v1.SnapshotPartRequest;
+import dev.tuvalu.api.v1.Source;
+import dev.tuvalu.api.v1.SourceList;
 import dev.tuvalu.api.v1.Topology;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
@@ -24,6 +27,16 @@ record ReadOnlyModel(int shardCount, Function<SnapshotPartRequest, SnapshotPart>
     @Override
     public SnapshotPart readPart(SnapshotPartRequest request) {
         return createPart.apply(request);
+    }
+
+    @Override
+    public SourceList listSources() {
+        return SourceList.newBuilder().addSources(Source.newBuilder().setName("a").setOffset(1)).build();
+    }
+
+    @Override
+    public void setSources(List<Source> sources) {
+        throw new UnsupportedOperationException();
     }
 
     @Override

@@ -53,7 +53,7 @@ class SnapshotTest {
         writeSnapshot(SnapshotTest::createPart);
 
         List<Path> files = MoreFiles.listFiles(directory);
-        assertThat(files).hasSize(SHARD_COUNT + 5);
+        assertThat(files).hasSize(SHARD_COUNT + 7);
         for (Path file : files) {
             byte[] original = Files.readAllBytes(file);
             for (int offset = 0; offset < original.length; offset++) {

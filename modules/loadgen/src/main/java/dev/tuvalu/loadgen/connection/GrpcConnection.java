@@ -13,9 +13,11 @@ import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.SendOperationRequest;
 import dev.tuvalu.api.v1.SnapshotPart;
 import dev.tuvalu.api.v1.SnapshotPartRequest;
+import dev.tuvalu.api.v1.SourceList;
 import dev.tuvalu.api.v1.StatusResponse;
 import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.api.v1.Topology;
+import dev.tuvalu.api.v1.UpdateSourcesRequest;
 import dev.tuvalu.client.CallListener;
 import dev.tuvalu.client.ClientSettings;
 import dev.tuvalu.client.NodeClient;
@@ -97,6 +99,14 @@ public final class GrpcConnection implements ClusterConnection, AutoCloseable {
     /** Returns the operation's token. */
     public CompletableFuture<String> sendOperation(SendOperationRequest request) {
         return client.sendOperation(request).thenApply(TokenResponse::getToken);
+    }
+
+    public CompletableFuture<SourceList> listSources() {
+        return client.listSources();
+    }
+
+    public CompletableFuture<TokenResponse> updateSources(UpdateSourcesRequest request) {
+        return client.updateSources(request);
     }
 
     public CompletableFuture<SnapshotPart> readSnapshotPart(Topology.Node node, SnapshotPartRequest request) {

@@ -1,0 +1,64 @@
+package dev.tuvalu.dataset.snapshot;
+
+import com.google.common.math.LongMath;
+import com.google.protobuf.TextFormat;
+import dev.tuvalu.api.Fingerprint;
+import dev.tuvalu.api.SourceNames;
+import dev.tuvalu.api.v1.Source;
+import dev.tuvalu.api.v1.SourceList;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * The offsets of the sources around a snapshot.
+ *
+ * @param before every row reflects the records below these offsets
+ * @param after no row reflects a record from these offsets on
+ */
+public record SnapshotSources(SourceList before, SourceList after) {
+    /** Returns nothing for format version 1. */
+    public static Optional<SnapshotSources> readSources(SnapshotFiles files) throws IOException {
+        return files.getManifest().getInt("format_version") == 1
+                ? Optional.empty()
+                : Optional.of(new SnapshotSources(
+                        readList(files, SnapshotFormat.SOURCES_FILE),
+                        readList(files, SnapshotFormat.LATER_SOURCES_FILE)));
+    }
+
+    /** Returns the number of offsets by which {@code sources} are ahead of those before the snapshot. */
+    public long countLaterOffsets(SourceList sources) {
+        Map<Fingerprint, Source> stored = SourceNames.indexSources(before.getSourcesList());
+        return sources.getSourcesList().stream()
+                .mapToLong(source -> Math.max(
+                        0,
+                        source.getOffset()
+                                - stored.getOrDefault(
+                                                SourceNames.getFingerprint(source.getName()),
+                                                Source.getDefaultInstance())
+                                        .getOffset()))
+                .reduce(0, LongMath::saturatedAdd);
+    }
+
+    /** Returns the offsets that a restore sets. A rewind moves a source that began after the snapshot to 0. */
+    List<Source> listChanges(SourceList current, boolean rewinds) {
+        var changes = new HashMap<>(SourceNames.indexSources(before.getSourcesList()));
+        SourceNames.indexSources(current.getSourcesList()).forEach((fingerprint, source) -> {
+            if (rewinds) {
+                changes.putIfAbsent(
+                        fingerprint,
+                        Source.newBuilder().setName(source.getName()).build());
+            } else {
+                changes.computeIfPresent(
+                        fingerprint, (_, stored) -> stored.getOffset() > source.getOffset() ? stored : null);
+            }
+        });
+        return List.copyOf(changes.values());
+    }
+
+    private static SourceList readList(SnapshotFiles files, String name) throws IOException {
+        return TextFormat.parse(files.readFile(name).toStringUtf8(), SourceList.class);
+    }
+}
