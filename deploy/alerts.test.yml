@@ -220,3 +220,49 @@ tests:
         exp_samples:
           - { labels: '{alertname="TuvaluStorageNodeMissing"}', value: 1 }
           - { labels: '{alertname="TuvaluDiskFilling"}', value: 1 }
+
+  - name: a consumer at the thresholds
+    interval: 15s
+    input_series:
+      - { series: 'tuvalu_consumer_events_total{instance="a"}', values: 0+1000x60 }
+      - { series: 'tuvalu_consumer_invalid_records_total{instance="a"}', values: 0+9x60 }
+      - { series: 'tuvalu_consumer_dropped_records_total{instance="a"}', values: 0+0x60 }
+      - { series: 'tuvalu_consumer_skipped_offsets_total{instance="a"}', values: 0+0x60 }
+      - { series: 'tuvalu_consumer_lag_offsets{instance="a"}', values: 100000+0x60 }
+      - { series: 'tuvalu_consumer_stall_seconds{instance="a"}', values: 60+0x60 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 15m
+        exp_samples: []
+
+  - name: an old consumer beyond the thresholds
+    interval: 15s
+    input_series:
+      - { series: 'tuvalu_consumer_events_total{instance="a"}', values: 1000000+1000x60 }
+      - { series: 'tuvalu_consumer_invalid_records_total{instance="a"}', values: 0+11x60 }
+      - { series: 'tuvalu_consumer_dropped_records_total{instance="a"}', values: 0+0x60 }
+      - { series: 'tuvalu_consumer_skipped_offsets_total{instance="a"}', values: 0+0x60 }
+      - { series: 'tuvalu_consumer_lag_offsets{instance="a"}', values: 100001+0x60 }
+      - { series: 'tuvalu_consumer_stall_seconds{instance="a"}', values: 61+0x60 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 15m
+        exp_samples:
+          - { labels: '{alertname="TuvaluConsumerStalled"}', value: 1 }
+          - { labels: '{alertname="TuvaluConsumerLagging"}', value: 1 }
+          - { labels: '{alertname="TuvaluConsumerDiscarding"}', value: 1 }
+
+  - name: a consumer that skipped records before its first scrape
+    interval: 15s
+    input_series:
+      - { series: 'tuvalu_consumer_events_total{instance="a"}', values: 0+1000x60 }
+      - { series: 'tuvalu_consumer_invalid_records_total{instance="a"}', values: 0+0x60 }
+      - { series: 'tuvalu_consumer_dropped_records_total{instance="a"}', values: 0+0x60 }
+      - { series: 'tuvalu_consumer_skipped_offsets_total{instance="a"}', values: 5000+0x60 }
+      - { series: 'tuvalu_consumer_lag_offsets{instance="a"}', values: 0+0x60 }
+      - { series: 'tuvalu_consumer_stall_seconds{instance="a"}', values: 0+0x60 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 15m
+        exp_samples:
+          - { labels: '{alertname="TuvaluConsumerDiscarding"}', value: 1 }

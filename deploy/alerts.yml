@@ -246,3 +246,31 @@ groups:
         annotations:
           summary: The model has reached its row capacity, and rows are removed before their TTL
           runbook: Memory and expiry
+
+  - name: tuvalu-kafka
+    rules:
+      - alert: TuvaluConsumerStalled
+        expr: tuvalu_consumer_stall_seconds > 60
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The consumer {{ $labels.instance }} waits for Kafka or the cluster"
+          runbook: Kafka consumers
+      - alert: TuvaluConsumerLagging
+        expr: (tuvalu_consumer_lag_offsets > 100000) > 60 * rate(tuvalu_consumer_events_total[5m])
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The consumer {{ $labels.instance }} is {{ $value }} offsets behind"
+          runbook: Kafka consumers
+      - alert: TuvaluConsumerDiscarding
+        # A rate misses the records before the first scrape, which the totals include.
+        expr: >
+          rate(tuvalu_consumer_invalid_records_total[5m]) + rate(tuvalu_consumer_dropped_records_total[5m])
+            + rate(tuvalu_consumer_skipped_offsets_total[5m]) > 0.01 * rate(tuvalu_consumer_events_total[5m])
+          or tuvalu_consumer_invalid_records_total + tuvalu_consumer_dropped_records_total
+            + tuvalu_consumer_skipped_offsets_total > 0.01 * tuvalu_consumer_events_total
+        labels: { severity: warning }
+        annotations:
+          summary: "The consumer {{ $labels.instance }} leaves over 1% of its records untrained"
+          runbook: Kafka consumers

@@ -66,7 +66,9 @@ class MonitoringIT {
         String rules = readFile("deploy/alerts.yml");
         String metrics = scrapeMetrics();
 
-        assertThat(findMatches("(?m)^(\\w+)", metrics)).containsAll(findMatches(METRIC_NAME, rules));
+        // ConsumeIT checks the metrics of consumers.
+        assertThat(findMatches("(?m)^(\\w+)", metrics))
+                .containsAll(findMatches("(?!tuvalu_consumer_)" + METRIC_NAME, rules));
         assertThat(metrics).contains(findMatches("(\\w+=\"\\w+\")", rules));
     }
 

@@ -31,7 +31,9 @@ record ReadOnlyModel(int shardCount, Function<SnapshotPartRequest, SnapshotPart>
 
     @Override
     public SourceList listSources() {
-        return SourceList.newBuilder().addSources(Source.newBuilder().setName("a").setOffset(1)).build();
+        return SourceList.newBuilder()
+                .addSources(Source.newBuilder().setName("a").setOffset(1))
+                .build();
     }
 
     @Override
