@@ -65,17 +65,18 @@ final class DiskAdmission {
         long totalCheckpointBytes = LongStream.of(checkpointBytes).sum();
         long backlogBytes = estimateBacklogBytes.getAsLong();
         long reservedBytes = totalCheckpointBytes + RESERVED_BYTES_PER_BACKLOG_BYTE * backlogBytes;
-        if (reservedBytes < budget.getAvailableBytes()) {
+        if (reservedBytes < budget.availableBytes()) {
             return "";
         }
-        return ("The storage nodes are short of disk space: %s has freeBytes=%d, and needs %d for"
-                        + " storage.min_free_space=%d, new checkpoints of checkpointBytes=%d, and the training of"
-                        + " backlogBytes=%d")
+        return ("The storage nodes are short of disk space: %s has freeBytes=%d and"
+                        + " storage.min_free_space=%d. That leaves availableBytes=%d for entries, and %d are reserved for"
+                        + " new checkpoints of checkpointBytes=%d and the training of backlogBytes=%d")
                 .formatted(
                         budget.limitingNode().getName(),
                         budget.limitingNode().getFreeBytes(),
-                        budget.computeRequiredFreeBytes(reservedBytes),
                         budget.limitingNode().getMinFreeBytes(),
+                        budget.availableBytes(),
+                        reservedBytes,
                         totalCheckpointBytes,
                         backlogBytes);
     }

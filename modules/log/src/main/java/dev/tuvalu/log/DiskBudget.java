@@ -1,24 +1,37 @@
 package dev.tuvalu.log;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.Multiset;
 import com.google.common.net.HostAndPort;
 import dev.tuvalu.api.v1.StorageStatus;
 import dev.tuvalu.core.storage.LedgerStore;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 
 /**
- * The disk space that new ledgers can use, as of one {@link StorageStatus}. A ledger needs three machines, so the third
- * by free space decides.
+ * The disk space that new ledgers can use, as of one {@link StorageStatus}. Ledgers spread evenly over the machines
+ * that have space and need three of them, so no machine contributes more than the third by spare space. Nodes on one host
+ * are assumed to share its disk.
  *
- * @param limitingNode the node with the most free space on that machine
- * @param hostCount the number of disks over which the copies spread; nodes on one host are assumed to share theirs
+ * @param limitingNode the node with the most spare space on that third machine
+ * @param availableBytes the bytes of entries, not counting their copies, that fit above the margins
  */
-public record DiskBudget(StorageStatus.Node limitingNode, long hostCount) {
+public record DiskBudget(StorageStatus.Node limitingNode, long availableBytes) {
     /** Covers what is written between two samples of the free space, and until truncated ledgers are deleted. */
     private static final long MAX_MARGIN_BYTES = 512L << 20;
+
+    private record Machine(StorageStatus.Node firstNode, long spareBytes) {
+        static Machine fromNodes(List<StorageStatus.Node> nodes, Multiset<String> hosts) {
+            return new Machine(
+                    nodes.getFirst(),
+                    nodes.stream()
+                            .mapToLong(node -> Math.max(0, computeSpareBytes(node)) / hosts.count(getHost(node)))
+                            .sum());
+        }
+    }
 
     /** Returns empty while no node's free space is known. */
     public static Optional<DiskBudget> fromStatus(StorageStatus status) {
@@ -26,25 +39,20 @@ public record DiskBudget(StorageStatus.Node limitingNode, long hostCount) {
                 .filter(StorageStatus.Node::hasFreeBytes)
                 .sorted(Comparator.comparingLong(DiskBudget::computeSpareBytes).reversed())
                 .toList();
-        long hostCount = nodes.stream().map(DiskBudget::getHost).distinct().count();
-        Set<String> machines = new HashSet<>();
-        return nodes.stream()
-                .filter(node -> machines.add(node.getMachine()))
-                .limit(LedgerStore.COPY_COUNT)
-                .reduce((_, node) -> node)
-                .map(node -> new DiskBudget(node, hostCount));
-    }
-
-    /** Returns the bytes of entries, not counting their copies, that fit above the margin. It can be negative. */
-    public long getAvailableBytes() {
-        return computeSpareBytes(limitingNode) * hostCount / LedgerStore.COPY_COUNT;
-    }
-
-    /** Returns the free space that the limiting node must have for {@code entryBytes} to be available. */
-    public long computeRequiredFreeBytes(long entryBytes) {
-        return limitingNode.getFreeBytes()
-                - computeSpareBytes(limitingNode)
-                + entryBytes * LedgerStore.COPY_COUNT / hostCount;
+        Multiset<String> hosts = HashMultiset.create(Lists.transform(nodes, DiskBudget::getHost));
+        List<Machine> machines =
+                Multimaps.asMap(Multimaps.index(nodes, StorageStatus.Node::getMachine)).values().stream()
+                        .map(members -> Machine.fromNodes(members, hosts))
+                        .sorted(Comparator.comparingLong(Machine::spareBytes).reversed())
+                        .toList();
+        if (machines.isEmpty()) {
+            return Optional.empty();
+        }
+        Machine limiting = machines.get(Math.min(machines.size(), LedgerStore.COPY_COUNT) - 1);
+        long usableBytes = machines.stream()
+                .mapToLong(machine -> Math.min(machine.spareBytes(), limiting.spareBytes()))
+                .sum();
+        return Optional.of(new DiskBudget(limiting.firstNode(), usableBytes / LedgerStore.COPY_COUNT));
     }
 
     private static long computeSpareBytes(StorageStatus.Node node) {

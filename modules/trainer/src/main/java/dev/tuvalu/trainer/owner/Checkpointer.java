@@ -91,7 +91,7 @@ final class Checkpointer {
     private boolean isDiskShort() {
         return logBytes >= Math.max(MIN_EARLY_TRIGGER_BYTES, previousSizeBytes / 2)
                 && DiskBudget.fromStatus(ledgers.getStatus())
-                        .filter(budget -> budget.getAvailableBytes() < (logBytes + previousSizeBytes) * shardCount)
+                        .filter(budget -> budget.availableBytes() < (logBytes + previousSizeBytes) * shardCount)
                         .isPresent();
     }
 
