@@ -16,13 +16,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Loads the configuration: overrides, then a file, then the defaults of every module. */
 public final class Configuration {
-    private static final Logger LOGGER = LoggerFactory.getLogger(Configuration.class);
-    private static final String IGNORED_KEY = "storage.trust_disk";
 
     /** The keys under {@code features.NAME} that describe a table, so a feature that uses another one has none. */
     private static final ImmutableSet<String> TABLE_KEYS = ImmutableSet.<String>builder()
@@ -66,10 +62,6 @@ public final class Configuration {
     public static Config completeConfig(Config supplied) {
         Config defaults = ConfigFactory.parseResources(Configuration.class, "/reference.conf");
         Config config = supplied.withFallback(defaults).resolve();
-        if (config.hasPath(IGNORED_KEY)) {
-            LOGGER.warn("{} has no effect: every disk is served with what it has. Remove the key", IGNORED_KEY);
-            config = config.withoutPath(IGNORED_KEY);
-        }
         Schema schema = Schema.fromConfig(config);
         for (Map.Entry<String, ConfigValue> entry : config.entrySet()) {
             String key = entry.getKey();

@@ -18,12 +18,6 @@ class ConfigurationTest {
     private static final Pattern DOCUMENTED_KEY = Pattern.compile("(?m)^\\| `([a-z_.]+)` \\| `([^`]+)` \\| \\S.* \\|$");
 
     @Test
-    void ignoresTheKeyThatTrustedADisk() {
-        assertThat(Configuration.loadConfig(null, List.of("storage.trust_disk=true")))
-                .isEqualTo(Configuration.loadConfig(null, List.of()));
-    }
-
-    @Test
     void theDocumentationListsEveryKeyWithItsDefault() throws IOException {
         String page = Files.readString(Path.of("../../docs/configuration.md"));
         Config documented = ConfigFactory.parseString(DOCUMENTED_KEY
