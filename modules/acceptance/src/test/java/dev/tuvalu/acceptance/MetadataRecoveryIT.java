@@ -3,9 +3,20 @@ package dev.tuvalu.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.protobuf.ByteString;
+import com.typesafe.config.Config;
+import dev.tuvalu.api.Token;
 import dev.tuvalu.api.v1.RowsResponse;
+import dev.tuvalu.log.Log;
+import dev.tuvalu.log.LogSettings;
+import dev.tuvalu.log.proto.LogMetadata;
+import dev.tuvalu.shard.proto.Step;
+import dev.tuvalu.storage.StorageClient;
+import dev.tuvalu.transport.ThreadEventLoop;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 
@@ -44,6 +55,24 @@ class MetadataRecoveryIT extends RecoveryFixture {
 
     @Test
     @Order(3)
+    void lostEntriesThatWereTrainedAreReportedWithTheirFingerprints() throws Exception {
+        sendBatchAndCheckCounts();
+        // Sealing closes the ledgers that have the batch, so the logs' ends stay certain.
+        killWriters();
+        for (int partition = 0; partition < 2; partition++) {
+            changeLog("events-" + partition, Log::seal);
+            deleteLastLedger("/logs/events-" + partition);
+        }
+
+        assertThat(recoverCluster())
+                .contains("LOST: the fingerprints and source offsets", "is trained twice", "Deleted rows may return");
+
+        startAllNodes();
+        sendBatchAndCheckCounts();
+    }
+
+    @Test
+    @Order(4)
     void lostCheckpointsTakeOnlyTheirOwnShards() throws Exception {
         killWriters();
         deleteLastLedger("/checkpoints/shard-1");
@@ -65,7 +94,28 @@ class MetadataRecoveryIT extends RecoveryFixture {
     }
 
     @Test
-    @Order(4)
+    @Order(5)
+    void shardInsideASplitEntryTrainsOnlyTheRestOfIt() throws Exception {
+        List<Long> countsBefore = readEventCounts();
+        cluster.killNode("trainer-0");
+        cluster.killNode("trainer-1");
+        Token token = sendBatch();
+        int trainedCount = USER_IDS.size() / 2;
+        appendStepInsideEntry(token, trainedCount);
+        deleteLastLedger("/logs/deltas-0");
+
+        assertThat(recoverCluster()).contains("Shard 0: Stored").doesNotContain("LOST");
+
+        startAllNodes();
+        RowsResponse rows = readRows("trainer-0");
+        for (int index = 0; index < USER_IDS.size(); index++) {
+            boolean isSkipped = rows.getShards(index) == 0 && index < trainedCount;
+            assertThat(rows.getEventCounts(index)).isEqualTo(countsBefore.get(index) + (isSkipped ? 0 : 1));
+        }
+    }
+
+    @Test
+    @Order(6)
     void storageNodesAcceptABackupOfTheCoordinators() throws Exception {
         List<String> coordinators = List.of("coordinator-0", "coordinator-1", "coordinator-2");
         cluster.runCommand("down").assertSuccess();
@@ -89,5 +139,45 @@ class MetadataRecoveryIT extends RecoveryFixture {
         assertThat(readEventCounts())
                 .isEqualTo(countsAtBackup.stream().map(count -> count + 1).toList());
         cluster.runCommand("verify").assertSuccess();
+    }
+
+    /** Appends to shard 0 a step without rows that claims the first {@code eventCount} events of a batch, and then a ledger. */
+    private void appendStepInsideEntry(Token token, int eventCount) throws Exception {
+        ByteString lastEntry = changeLog(
+                        "deltas-0",
+                        (log, epoch) -> log.seal(epoch).thenCompose(head -> log.readEntries(head - 1, head, 1)))
+                .getFirst();
+        Step.Builder step = Step.parseFrom(lastEntry).toBuilder().clearRows().clearOptimizer();
+        step.setVersion(step.getVersion() + 1);
+        for (int partition = 0; partition < step.getWatermarksCount(); partition++) {
+            boolean hasBatch = token.getOffset(partition) > 0;
+            step.addEventIndexes(hasBatch ? eventCount : 0);
+            if (hasBatch) {
+                step.setWatermarks(partition, token.getOffset(partition) - 1);
+            }
+        }
+        changeLog(
+                "deltas-0",
+                (log, epoch) -> log.takeOver(epoch)
+                        .thenCompose(writer -> writer.append(step.build().toByteString())));
+        changeLog("deltas-0", Log::takeOver);
+    }
+
+    /** {@code change} gets the log and its stored epoch. */
+    private <T> T changeLog(String name, BiFunction<Log, Long, CompletableFuture<T>> change) throws Exception {
+        Config config = cluster.getLocalCluster().loadConfig();
+        try (StorageClient client = StorageClient.connect(config);
+                var loop = new ThreadEventLoop("test")) {
+            ByteString metadata = client.getStorage()
+                    .metadata()
+                    .readLinearizable("/logs/" + name)
+                    .join()
+                    .value();
+            var log = new Log(name, client.getStorage(), loop, LogSettings.fromConfig(config));
+            return CompletableFuture.completedFuture(
+                            LogMetadata.parseFrom(metadata).getEpoch())
+                    .thenComposeAsync(epoch -> change.apply(log, epoch), loop)
+                    .join();
+        }
     }
 }

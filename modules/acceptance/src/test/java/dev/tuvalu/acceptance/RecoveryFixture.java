@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
+import dev.tuvalu.api.Token;
 import dev.tuvalu.api.v1.RowsResponse;
 import dev.tuvalu.cli.local.LocalNode;
 import dev.tuvalu.client.EventBatchBuilder;
@@ -70,16 +71,20 @@ abstract class RecoveryFixture {
         return result.output();
     }
 
-    void sendBatch() throws IOException {
+    Token sendBatch() throws IOException {
         var batch = new EventBatchBuilder(List.of("user", "clip", "author", "category"));
         USER_IDS.forEach(user -> batch.addEvent("like", user, user, 1, 2));
         var request = batch.build("batch-" + expectedEventCount);
-        await().atMost(TIMEOUT).ignoreExceptions().untilAsserted(() -> {
-            try (TuvaluClient client = cluster.connectClient()) {
-                client.sendEvents(request).join();
-            }
-        });
         expectedEventCount++;
+        return await().atMost(TIMEOUT)
+                .ignoreExceptions()
+                .until(
+                        () -> {
+                            try (TuvaluClient client = cluster.connectClient()) {
+                                return client.sendEvents(request).join();
+                            }
+                        },
+                        _ -> true);
     }
 
     void sendBatchAndCheckCounts() throws IOException {

@@ -11,6 +11,7 @@ import dev.tuvalu.log.StoredNames;
 import dev.tuvalu.log.proto.LogLedger;
 import dev.tuvalu.node.RecoveryPeers;
 import dev.tuvalu.storage.StorageClient;
+import dev.tuvalu.storage.common.ServerSettings;
 import dev.tuvalu.storage.disk.MetadataRollbacks;
 import java.time.Duration;
 import java.util.List;
@@ -30,7 +31,7 @@ import java.util.stream.Stream;
  */
 public final class ClusterRecovery {
     /** Longer than an election with abstaining coordinators, which needs no operator. */
-    private static final Duration QUORUM_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration QUORUM_TIMEOUT = ServerSettings.PEER_START_TIMEOUT.plusSeconds(5);
 
     private static final Duration START_TIMEOUT = Duration.ofMinutes(1);
 
@@ -61,6 +62,7 @@ public final class ClusterRecovery {
         try (var peers = new RecoveryPeers(config)) {
             boolean lacksQuorum = !waitUntil(QUORUM_TIMEOUT, () -> hasQuorum(peers));
             if (lacksQuorum && !restoreQuorum(peers)) {
+                describeConsequences(Stream.of(Loss.values()));
                 return true;
             }
             NodeContext node = peers.joinCluster();
@@ -110,16 +112,17 @@ public final class ClusterRecovery {
         boolean isRolledBack = lackedQuorum || !rollbacks.listRollbacks().isEmpty();
         if (!acceptsLoss && isRolledBack) {
             describeRollbacks(rollbacks.listRollbacks());
+            describeConsequences(Stream.of(Loss.values()));
             return true;
         }
         if (!acceptsLoss || !(isRolledBack || wasInterrupted)) {
-            List<String> damage = new ClusterRepair(context, false).describeDamage();
+            List<Finding> damage = new ClusterRepair(context, false).describeDamage();
             if (damage.isEmpty() && !wasInterrupted) {
                 output.accept("Nothing is lost: every log and checkpoint is readable to its end.");
                 return false;
             }
             if (!acceptsLoss) {
-                describeDamage(context, damage);
+                describeDamage(context, damage, wasInterrupted);
                 return true;
             }
         }
@@ -136,7 +139,7 @@ public final class ClusterRecovery {
         }
         fenceWriters(context, logs);
         var repair = new ClusterRepair(context, isRolledBack || wasInterrupted);
-        describeDamage(context, repair.describeDamage());
+        describeDamage(context, repair.describeDamage(), isRolledBack || wasInterrupted);
         repair.repairDamage(output);
         setLocked(context, logs, false);
         output.accept("The logs are repaired. Trainers and replicas now load the shards that were stored again.");
@@ -172,8 +175,15 @@ public final class ClusterRecovery {
                         .formatted(bookieId, lostTime.toSeconds())));
     }
 
-    private void describeDamage(RecoveryContext context, List<String> damage) {
-        damage.forEach(output);
+    private void describeConsequences(Stream<Loss> losses) {
+        losses.distinct().sorted().map(Loss::describeConsequence).forEach(output);
+    }
+
+    /** A rollback or an earlier repair can have removed the evidence of any loss, which {@code isIncomplete} expresses. */
+    private void describeDamage(RecoveryContext context, List<Finding> damage, boolean isIncomplete) {
+        damage.forEach(line -> output.accept(line.text()));
+        describeConsequences(
+                isIncomplete ? Stream.of(Loss.values()) : damage.stream().flatMap(line -> line.losses().stream()));
         List<String> absentBookieIds = context.salvage().listAbsentBookieIds();
         if (!absentBookieIds.isEmpty()) {
             output.accept("These storage disks are not running, and may have what is missing: "

@@ -50,24 +50,25 @@ final class ClusterRepair {
     }
 
     /** Returns one line per damaged partition or shard. */
-    List<String> describeDamage() {
-        List<String> lines = new ArrayList<>();
+    List<Finding> describeDamage() {
+        List<Finding> lines = new ArrayList<>();
         for (int partition = 0; partition < partitions.size(); partition++) {
-            List<String> findings = listPartitionFindings(partition);
+            List<Finding> findings = listPartitionFindings(partition);
             if (!findings.isEmpty()) {
-                lines.add("Partition %d: %s".formatted(partition, String.join(" ", findings)));
+                lines.add(Finding.joinFindings("Partition " + partition, findings));
             }
         }
         for (ShardDiagnosis shard : shards) {
-            List<String> truncations = listTruncations(shard);
+            List<Finding> truncations = listTruncations(shard);
             if (!shard.getFindings().isEmpty() || !truncations.isEmpty()) {
-                List<String> sentences = new ArrayList<>(shard.getFindings());
-                sentences.add(shard.describeSource());
-                sentences.addAll(truncations);
+                List<Finding> findings = new ArrayList<>();
+                shard.getFindings().forEach(text -> findings.add(new Finding(text)));
+                findings.add(shard.describeSource());
+                findings.addAll(truncations);
                 if (shard.getSource() != ShardDiagnosis.Source.REMAINS && truncations.isEmpty()) {
-                    sentences.add("The event logs retain what follows.");
+                    findings.add(new Finding("The event logs retain what follows."));
                 }
-                lines.add("Shard %d: %s".formatted(shard.getShard(), String.join(" ", sentences)));
+                lines.add(Finding.joinFindings("Shard " + shard.getShard(), findings));
             }
         }
         return lines;
@@ -103,19 +104,22 @@ final class ClusterRepair {
         }
     }
 
-    private List<String> listPartitionFindings(int partition) {
+    private List<Finding> listPartitionFindings(int partition) {
         return partitions.get(partition).listFindings(findLowestWatermark(shards, partition));
     }
 
     /** Describes the events that the shard's remaining state lacks and that cannot be trained again. */
-    private List<String> listTruncations(ShardDiagnosis shard) {
+    private List<Finding> listTruncations(ShardDiagnosis shard) {
         return IntStream.range(0, partitions.size())
                 .filter(partition -> getBaseWatermark(shard, partition).offset() < eventStartOffsets.get(partition))
-                .mapToObj(partition -> "LOST: the effect on this shard of partition %d's offsets %d to %d."
-                        .formatted(
-                                partition,
-                                getBaseWatermark(shard, partition).offset(),
-                                eventStartOffsets.get(partition) - 1))
+                .mapToObj(partition -> new Finding(
+                        "LOST: the effect on this shard of partition %d's offsets %d to %d, deletions included."
+                                .formatted(
+                                        partition,
+                                        getBaseWatermark(shard, partition).offset(),
+                                        eventStartOffsets.get(partition) - 1),
+                        Loss.SHARD_UPDATES,
+                        Loss.ROW_OPERATIONS))
                 .toList();
     }
 

@@ -62,26 +62,42 @@ final class PartitionRepair {
     }
 
     /** Returns one sentence per kind of damage. Every shard keeps the effect of the entries below {@code trainedOffset}. */
-    List<String> listFindings(long trainedOffset) {
-        List<String> findings = new ArrayList<>();
+    List<Finding> listFindings(long trainedOffset) {
+        List<Finding> findings = new ArrayList<>();
         RangeSet<Long> trained = listLostOffsets().subRangeSet(Range.lessThan(trainedOffset));
         if (!trained.isEmpty()) {
-            findings.add("The entries at offsets %s have no intact copy, but every shard has trained them."
-                    .formatted(LogScan.formatOffsets(trained, 0)));
+            findings.add(new Finding("The entries at offsets %s have no intact copy, but every shard has trained them."
+                    .formatted(LogScan.formatOffsets(trained, 0))));
         }
         RangeSet<Long> untrained = listLostOffsets().subRangeSet(Range.atLeast(trainedOffset));
         if (!untrained.isEmpty()) {
-            findings.add(
-                    "LOST: the events at offsets %s, which have no intact copy and which some shard has not trained."
-                            .formatted(LogScan.formatOffsets(untrained, 0)));
+            findings.add(new Finding(
+                    ("LOST: the events at offsets %s, which have no intact copy and which some shard has not trained,"
+                                    + " and any deletions, imports and restores among them.")
+                            .formatted(LogScan.formatOffsets(untrained, 0)),
+                    Loss.EVENTS,
+                    Loss.ROW_OPERATIONS));
         }
         if (!log.isEndCertain()) {
-            findings.add("POSSIBLY LOST: events from offset %d on, if any were acknowledged by the missing disks alone."
-                    .formatted(knownEndOffset));
+            findings.add(new Finding(
+                    ("POSSIBLY LOST: events from offset %d on, if any were acknowledged by the missing disks alone,"
+                                    + " with their fingerprints and source offsets, and any deletions, imports and restores among them.")
+                            .formatted(knownEndOffset),
+                    Loss.values()));
         }
+        RangeSet<Long> unrecorded = listLostOffsets();
         if (lacksFingerprints) {
-            findings.add("LOST: the fingerprints of the batches below offset %d, so a retry of one trains again."
-                    .formatted(log.getStartOffset()));
+            findings.add(new Finding("Its fingerprint checkpoint has no intact copy."));
+            unrecorded.add(Range.closedOpen(0L, log.getStartOffset()));
+        } else {
+            unrecorded.remove(Range.lessThan(fingerprints.getOldestVersion()));
+        }
+        if (!unrecorded.isEmpty()) {
+            findings.add(new Finding(
+                    "LOST: the fingerprints and source offsets of the batches at offsets %s, so a retry of one trains again."
+                            .formatted(LogScan.formatOffsets(unrecorded, 0)),
+                    Loss.FINGERPRINTS,
+                    Loss.ROW_OPERATIONS));
         }
         return findings;
     }

@@ -96,17 +96,20 @@ final class ShardDiagnosis {
                 .orElse(stored);
     }
 
-    String describeSource() {
+    Finding describeSource() {
         long version = baseStep.map(Step::getVersion).orElse(0L);
         return switch (source) {
             case TRAINER ->
-                "It continues from version %d, in the memory of %s."
-                        .formatted(version, trainerCopy.orElseThrow().trainer().getName());
-            case CHECKPOINT, DELTA_LOG -> "It continues from version %d.".formatted(version);
+                new Finding("It continues from version %d, in the memory of %s."
+                        .formatted(version, trainerCopy.orElseThrow().trainer().getName()));
+            case CHECKPOINT, DELTA_LOG -> new Finding("It continues from version %d.".formatted(version));
             case REMAINS ->
-                isCheckpointGone()
-                        ? "LOST: its parameters, except what the retained steps or events restore."
-                        : "LOST: the rows in lost fragments, and the updates of each row from the first lost step on.";
+                new Finding(
+                        isCheckpointGone()
+                                ? "LOST: its parameters, except what the retained steps or events restore."
+                                : "LOST: the rows in lost fragments, and the updates and deletions of each row from the first lost step on.",
+                        Loss.SHARD_UPDATES,
+                        Loss.ROW_OPERATIONS);
         };
     }
 

@@ -1,0 +1,23 @@
+package dev.tuvalu.node.recovery;
+
+/** A kind of lost state, and what its loss permits. */
+enum Loss {
+    EVENTS("Lost events are not trained, although their tokens complete. Send them again with a new batch_id; a"
+            + " Kafka consumer skips the lost records that lie below the cluster's source offsets."),
+    SHARD_UPDATES("A shard lacks the effect of events that other shards may have, so sending those again can train the"
+            + " others twice. Restore a snapshot to make the shards agree."),
+    FINGERPRINTS("Without its fingerprint or source offset, a batch that a client or a Kafka consumer sends again is"
+            + " trained twice, and recreates the rows that were deleted after it."),
+    ROW_OPERATIONS("Deleted rows may return. After the last batch is sent again, repeat the recent restores, imports"
+            + " and deletions, each deletion with a new batch_id.");
+
+    private final String consequence;
+
+    Loss(String consequence) {
+        this.consequence = consequence;
+    }
+
+    String describeConsequence() {
+        return "CONSEQUENCE: " + consequence;
+    }
+}
