@@ -38,6 +38,9 @@
           <StringMatchFilter text="Failed to perform posix_fadvise" onMatch="DENY" onMismatch="NEUTRAL"/>
           <!-- Every takeover and storage probe fences a ledger. -->
           <RegexFilter regex="Ledger fenced" onMatch="DENY" onMismatch="NEUTRAL"/>
+          <!-- A restarted storage node reports a missing entry with this code, and Tuvalu then recovers the ledger. -->
+          <RegexFilter regex="Unauthorized access to ledger.*|Failure while reading entries.*while recovering ledger"
+                       onMatch="DENY" onMismatch="NEUTRAL"/>
           <!-- Nodes start in any order, and Tuvalu logs what each is waiting for. -->
           <RegexFilter regex="Failed to create zookeeper client|Not enough bookies to create ledger"
                        onMatch="DENY" onMismatch="NEUTRAL"/>

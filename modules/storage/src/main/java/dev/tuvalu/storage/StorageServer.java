@@ -78,7 +78,7 @@ public final class StorageServer implements AutoCloseable {
         storageSettings = StorageSettings.fromConfig(config);
         settings = ServerSettings.fromConfig(config);
         ZooKeeperSecurity.configureProcess(storageSettings);
-        ProcessRestart.waitForDiskSpace(settings.dataDirectory());
+        ProcessRestart.waitForDiskSpace(settings.dataDirectory(), BookieDisk.measureJournalBytes(settings));
         directoryLock = DurableFiles.lockDirectory(settings.dataDirectory());
         lockedAtNanos = System.nanoTime();
         configuration = BookKeeperConfigurations.createBookieConfiguration(storageSettings, settings);

@@ -2,8 +2,10 @@ package dev.tuvalu.storage;
 
 import static dev.tuvalu.storage.TestCluster.retryUntilSuccess;
 import static dev.tuvalu.storage.TestCluster.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.core.storage.MetadataStore;
 import java.io.File;
@@ -12,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import org.apache.zookeeper.server.persistence.FileTxnLog;
 import org.awaitility.Awaitility;
@@ -123,6 +126,26 @@ class CoordinatorDiskGuardIT {
         assertThat(readValue()).isEqualTo("acknowledged");
     }
 
+    /** The last write is on two coordinators, and the one with the intact copy starts after the others. */
+    @Test
+    void zeroedLogTailDoesNotOutvoteAnIntactCoordinator() throws Exception {
+        lagging.kill();
+        writeValue("after the election");
+        writeValue("in the zeroed tail");
+        cluster.killAll();
+        Path log = findLastLog(damaged);
+        byte[] content = Files.readAllBytes(log);
+        Arrays.fill(content, Bytes.indexOf(content, "in the zeroed tail".getBytes(UTF_8)), content.length, (byte) 0);
+        Files.write(log, content);
+
+        lagging.start();
+        damaged.start();
+        assertNoQuorum(lagging, damaged);
+
+        cluster.startAll();
+        assertThat(readValue()).isEqualTo("in the zeroed tail");
+    }
+
     @Test
     void copyOfAllCoordinatorsStarts() throws Exception {
         cluster.killAll();
@@ -166,14 +189,7 @@ class CoordinatorDiskGuardIT {
 
     /** The record has its size and its end byte, but zeros between them. */
     private static void appendTornTransaction(NodeProcess coordinator, boolean hasLaterData) throws IOException {
-        File[] logs = FileTxnLog.getLogFiles(
-                coordinator
-                        .getDataDirectory()
-                        .resolve("zookeeper/version-2")
-                        .toFile()
-                        .listFiles(),
-                0);
-        Path file = logs[logs.length - 1].toPath();
+        Path file = findLastLog(coordinator);
         byte[] content = Files.readAllBytes(file);
         int end = content.length;
         while (content[end - 1] == 0) {
@@ -182,6 +198,14 @@ class CoordinatorDiskGuardIT {
         ByteBuffer torn = ByteBuffer.allocate(end + 20_000).put(content, 0, end);
         torn.putLong(123).putInt(10_000).put(new byte[10_000]).put((byte) 'B').putLong(hasLaterData ? 456 : 0);
         Files.write(file, torn.array());
+    }
+
+    private static Path findLastLog(NodeProcess coordinator) {
+        File directory =
+                coordinator.getDataDirectory().resolve("zookeeper/version-2").toFile();
+        return List.of(FileTxnLog.getLogFiles(directory.listFiles(), 0))
+                .getLast()
+                .toPath();
     }
 
     private void writeValue(String value) {

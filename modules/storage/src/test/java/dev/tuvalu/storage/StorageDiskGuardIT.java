@@ -11,11 +11,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tuvalu.core.runtime.FatalErrors;
 import dev.tuvalu.core.storage.LedgerStore.LedgerWriter;
 import dev.tuvalu.storage.bookkeeper.BookieMaintenance;
+import java.io.File;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Scanner;
+import java.util.concurrent.CompletionException;
 import org.apache.bookkeeper.net.BookieId;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
@@ -77,18 +82,24 @@ class StorageDiskGuardIT extends StorageNodeFixture {
         if (damage == Damage.EMPTY_DISK) {
             waitUntil(() -> assertThat(cluster.readEnsembleIds(ledgerId)).doesNotContain(damagedId));
         }
-        // The damaged node, or its replacement, gets a whole copy.
-        waitUntil(() -> {
-            lagging.pause();
-            intact.pause();
-            try {
-                assertHasEntries(ledgers, ledgerId, 200);
-            } finally {
-                lagging.resume();
-                intact.resume();
-                Thread.sleep(BookieMaintenance.INTERVAL);
-            }
-        });
+        // The damaged node, or its replacement, gets a whole copy. Until then a read may fail, but not return wrong
+        // contents.
+        Awaitility.await()
+                .atMost(TestCluster.TIMEOUT)
+                .dontCatchUncaughtExceptions()
+                .ignoreException(CompletionException.class)
+                .until(() -> {
+                    lagging.pause();
+                    intact.pause();
+                    try {
+                        assertHasEntries(ledgers, ledgerId, 200);
+                        return true;
+                    } finally {
+                        lagging.resume();
+                        intact.resume();
+                        Thread.sleep(BookieMaintenance.INTERVAL);
+                    }
+                });
     }
 
     /** The entries after the first 100 are only on the two nodes whose disks are replaced by copies. */
@@ -122,6 +133,26 @@ class StorageDiskGuardIT extends StorageNodeFixture {
         ensemble.getFirst().start().waitUntilReady();
 
         assertHasEntries(ledgers, writer.getLedgerId(), 100);
+    }
+
+    @Test
+    @Order(1) // It measures new disks.
+    void startAllocatesLessThanTheSpaceThatARestartWaitsFor() throws Exception {
+        NodeProcess node =
+                cluster.readEnsemble(createLedger(ledgers, 100).getLedgerId()).getFirst();
+        // RocksDB allocates a log at its first write, which is part of the first flush.
+        File index = node.getDataDirectory()
+                .resolve("bookie/ledgers/current/locations")
+                .toFile();
+        waitUntil(() ->
+                assertThat(index).isDirectoryContaining(file -> file.getName().endsWith(".log") && file.length() > 0));
+
+        Process du = new ProcessBuilder(
+                        "du", "-sm", node.getDataDirectory().resolve("bookie").toString())
+                .start();
+        try (var output = new Scanner(du.getInputStream(), StandardCharsets.UTF_8)) {
+            assertThat(output.nextInt()).as("allocated MiB").isLessThan(64);
+        }
     }
 
     @Test

@@ -6,7 +6,6 @@ import com.google.protobuf.ByteString;
 import dev.tuvalu.core.storage.LedgerStore;
 import dev.tuvalu.core.storage.LedgerStore.LedgerLabel;
 import dev.tuvalu.core.storage.LedgerStore.LedgerWriter;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -42,15 +41,15 @@ public final class TestLedgers {
         assertHasEntries(ledgers, ledgerId, expectedCount);
     }
 
+    /** Checks each response at once, so that a later failed read cannot hide wrong contents. */
     static void assertHasEntries(LedgerStore ledgers, long ledgerId, int expectedCount) {
-        List<ByteString> entries = new ArrayList<>();
-        while (entries.size() < expectedCount) {
-            entries.addAll(ledgers.read(ledgerId, entries.size(), expectedCount - entries.size(), 1 << 20)
-                    .join());
+        int entryCount = 0;
+        while (entryCount < expectedCount) {
+            for (ByteString entry : ledgers.read(ledgerId, entryCount, expectedCount - entryCount, 1 << 20)
+                    .join()) {
+                assertThat(entry).isEqualTo(createEntry(entryCount++));
+            }
         }
-        assertThat(entries)
-                .isEqualTo(IntStream.range(0, expectedCount)
-                        .mapToObj(TestLedgers::createEntry)
-                        .toList());
+        assertThat(entryCount).isEqualTo(expectedCount);
     }
 }

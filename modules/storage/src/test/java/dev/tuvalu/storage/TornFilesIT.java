@@ -13,12 +13,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Storage nodes after a power loss that has left writes half done. Each test starts with its ledger's three nodes killed,
@@ -68,19 +71,56 @@ class TornFilesIT extends StorageNodeFixture {
         }
     }
 
-    @Test
-    void tornLastRecordIsDiscardedWithoutTheThirdNode() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void tornLastRecordIsDiscardedWithoutTheThirdNode(boolean isThirdNodePaused) throws Exception {
         for (NodeProcess node : ensemble.subList(0, 2)) {
             zeroJournal(node, secondEntry, BLOCK_BYTES, Integer.MAX_VALUE);
             tearOtherFiles(node);
             node.start();
         }
         ensemble.subList(0, 2).forEach(NodeProcess::waitUntilReady);
+        if (isThirdNodePaused) {
+            ledgers = cluster.startAll().connect().ledgers();
+            assertHasEntries(ledgers, ledgerId, 10);
+            ensemble.getLast().pause();
+        }
 
         assertThat(TestCluster.retryUntilSuccess(() -> ledgers.recover(ledgerId)))
                 .isEqualTo(11);
         assertHasEntries(ledgers, ledgerId, 10);
         assertThat(ledgers.read(ledgerId, 10, 1, 1).join()).containsExactly(firstEntry);
+
+        cluster.startAll();
+        ensemble.getLast().waitForLog("Ledger %d was closed without this node's entries".formatted(ledgerId));
+    }
+
+    @Test
+    void zeroedJournalTailDoesNotOutvoteASlowIntactNode() throws Exception {
+        zeroJournal(ensemble.get(0), firstEntry, -RECORD_HEADER_BYTES, Integer.MAX_VALUE);
+        zeroJournal(ensemble.get(1), firstEntry, -RECORD_HEADER_BYTES, Integer.MAX_VALUE);
+        ledgers = cluster.startAll().connect().ledgers();
+
+        ensemble.getLast().pause();
+        var _ = ledgers.recover(ledgerId);
+        Thread.sleep(Duration.ofSeconds(2));
+        ensemble.getLast().resume();
+
+        assertRecoversBothEntries();
+    }
+
+    @Test
+    void corruptLastRecordDoesNotOutvoteAnIntactNodeThatStartsLater() throws Exception {
+        zeroJournal(ensemble.get(0), secondEntry, BLOCK_BYTES, BLOCK_BYTES);
+        zeroJournal(ensemble.get(1), firstEntry, -RECORD_HEADER_BYTES, Integer.MAX_VALUE);
+        ensemble.get(0).start();
+        ensemble.get(1).start();
+        ensemble.subList(0, 2).forEach(NodeProcess::waitUntilReady);
+
+        assertThatThrownBy(() -> ledgers.recover(ledgerId).join()).hasMessageContaining("waits for a storage node");
+
+        cluster.startAll();
+        assertRecoversBothEntries();
     }
 
     @Test
@@ -112,9 +152,14 @@ class TornFilesIT extends StorageNodeFixture {
 
         cluster.startAll();
 
+        assertRecoversBothEntries();
+    }
+
+    private void assertRecoversBothEntries() {
         assertThat(TestCluster.retryUntilSuccess(() -> ledgers.recover(ledgerId)))
                 .isEqualTo(12);
         assertThat(ledgers.read(ledgerId, 10, 1, 1).join()).containsExactly(firstEntry);
+        assertThat(ledgers.read(ledgerId, 11, 1, 1).join()).containsExactly(secondEntry);
     }
 
     private ByteString createRandomBytes(int sizeBytes) {

@@ -113,6 +113,8 @@ public final class BookKeeperConfigurations {
         // Clients read in batches, so read-ahead would only read entries twice.
         bookie.setProperty("dbStorage_readAheadCacheBatchSize", 0);
         bookie.setProperty("dbStorage_rocksDB_blockCacheSize", 16 << 20);
+        // RocksDB preallocates a log of this size, which must fit in the space that ProcessRestart waits for.
+        bookie.setProperty("dbStorage_rocksDB_writeBufferSizeMB", 16);
         bookie.setReadBufferBytes(64 << 10);
         // Small, frequent flushes keep an entry log's fsync from delaying the journal's.
         bookie.setFlushIntervalInBytes(4 << 20);

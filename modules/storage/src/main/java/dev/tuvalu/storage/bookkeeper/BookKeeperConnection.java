@@ -5,17 +5,20 @@ import static dev.tuvalu.storage.common.BlockingCalls.await;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import com.google.common.net.HostAndPort;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.BookKeeper;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.client.api.ListLedgersResult;
 import org.apache.bookkeeper.conf.ClientConfiguration;
+import org.apache.bookkeeper.discover.RegistrationClient;
 import org.apache.bookkeeper.net.BookieId;
 import org.apache.bookkeeper.net.BookieSocketAddress;
 import org.apache.bookkeeper.proto.BookieClient;
@@ -95,6 +98,14 @@ public record BookKeeperConnection(
     /** The client forgets the bookies' addresses when its ZooKeeper session is replaced, and reloads them late. */
     void reloadBookieAddresses() throws Exception {
         await(client.getMetadataClientDriver().getRegistrationClient().getWritableBookies());
+    }
+
+    /** Reads ZooKeeper, because the placement's sets follow it with a delay. That also reloads the addresses. */
+    Set<BookieId> readRegisteredBookies() throws Exception {
+        RegistrationClient registry = client.getMetadataClientDriver().getRegistrationClient();
+        return Sets.union(
+                await(registry.getWritableBookies()).getValue(),
+                await(registry.getReadOnlyBookies()).getValue());
     }
 
     public void close() throws BKException, InterruptedException {

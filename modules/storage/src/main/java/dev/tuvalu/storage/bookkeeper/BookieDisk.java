@@ -1,6 +1,8 @@
 package dev.tuvalu.storage.bookkeeper;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Streams;
+import com.google.common.io.MoreFiles;
 import dev.tuvalu.core.storage.MetadataStore;
 import dev.tuvalu.storage.common.ServerSettings;
 import dev.tuvalu.storage.disk.DiskCounter;
@@ -30,6 +32,7 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * bookie/disk-record       see {@link DiskRecord}
+ * bookie/rocksdb.ini       written at every start
  * bookie/journal, ledgers  BookKeeper's files
  * unused-TIME/             files that had no ID, or the ID of a running node; kept until the operator deletes them
  * </pre>
@@ -38,6 +41,19 @@ public final class BookieDisk {
     private static final Logger LOGGER = LoggerFactory.getLogger(BookieDisk.class);
     private static final Duration LIVENESS_TIMEOUT = DiskCounter.INTERVAL.multipliedBy(4);
     private static final Pattern COOKIE_PATTERN = Pattern.compile("(?s)bookieHost: \"(.+?)\".*instanceId: \"(.+?)\"");
+
+    /** RocksDB would preallocate 75 MiB for the small database of ledgers, and BookKeeper has no setting for that. */
+    private static final String LEDGER_DATABASE_OPTIONS = """
+            [Version]
+            rocksdb_version=9.0.0
+            options_file_version=1.1
+            [DBOptions]
+            create_if_missing=true
+            allow_fallocate=false
+            keep_log_file_num=30
+            log_file_time_to_roll=86400
+            [CFOptions "default"]
+            """;
 
     private final ServerSettings settings;
     private final BookieRegistry registry;
@@ -59,7 +75,14 @@ public final class BookieDisk {
         return getBookieDirectory(settings).resolve("ledgers");
     }
 
-    /** Makes the disk safe to serve, stores its bookie ID in {@code configuration}, and returns its counter. */
+    /** Returns an upper bound of the bytes that the replay of the journal writes to the entry logs. */
+    public static long measureJournalBytes(ServerSettings settings) {
+        return Streams.stream(MoreFiles.fileTraverser().breadthFirst(getJournalDirectory(settings)))
+                .mapToLong(file -> file.toFile().length())
+                .sum();
+    }
+
+    /** Makes the disk safe to serve, completes {@code configuration}, and returns its counter. */
     public DiskCounter prepareDisk(ServerConfiguration configuration) throws Exception {
         Optional<DiskRecord> stored = readRecord();
         Optional<DiskRecord> adopted = stored.isPresent() ? adoptDisk(stored.get()) : stored;
@@ -67,6 +90,9 @@ public final class BookieDisk {
         configuration.setBookieId(record.node());
         configuration.setProperty(BookieAuthentication.INSTANCE_ID_PROPERTY, record.cluster());
         writeCookies(configuration, record.cluster());
+        configuration.setLedgerMetadataRocksdbConf(
+                Files.writeString(directory.resolve("rocksdb.ini"), LEDGER_DATABASE_OPTIONS)
+                        .toString());
         DiskCounter counter = new DiskCounter(directory, record, metadata);
         // The disk may have been one ahead, so a single increment would not outdate an earlier copy.
         counter.increment();

@@ -108,10 +108,10 @@ public final class BookieRegistry extends ZKMetadataBookieDriver {
         }
     }
 
-    /** Metadata that was rolled back would give a new ledger the ID, and with it the entries, of one that it forgot. */
+    /** Returns an ID as {@link #generateLedgerId} does, above {@code highestStoredId}. Metadata that was rolled back would give a new ledger the ID, and with it the entries, of one that it forgot. */
     public long skipLedgerIds(long highestStoredId) throws Exception {
-        long ledgerId = -1;
-        while (ledgerId < highestStoredId) {
+        long ledgerId = generateLedgerId();
+        while (ledgerId <= highestStoredId) {
             ledgerId = generateLedgerId();
         }
         return ledgerId;

@@ -24,8 +24,8 @@ import org.slf4j.LoggerFactory;
  * BookKeeper's auto-recovery only replaces bookies that stay away.
  *
  * <p>Each closed ledger is checked once per process against the local index, which costs no reads of entries. Its
- * entries are read as well if a read of one has failed, and once, at a limited rate, if it is older than the process.
- * Not thread-safe.
+ * entries are read as well if a read of one has failed, and at a limited rate after a start or the discovery of
+ * a damaged file. Not thread-safe.
  */
 final class CopyRepair {
     private static final Logger LOGGER = LoggerFactory.getLogger(CopyRepair.class);
@@ -39,7 +39,6 @@ final class CopyRepair {
     private final RateLimiter byteRateLimiter;
     private final long scrubBytesPerRound;
     private final Set<Long> completeLedgerIds = new HashSet<>();
-    private final Set<Long> scrubbedLedgerIds = new HashSet<>();
 
     CopyRepair(BookKeeperConnection bookKeeper, GuardedLedgerStorage storage, ServerConfiguration configuration) {
         this.bookKeeper = bookKeeper;
@@ -54,27 +53,39 @@ final class CopyRepair {
     void repairClosedLedgers() throws Exception {
         Set<Long> ledgerIds = new HashSet<>(bookKeeper.listLedgerIds());
         Set<Long> corruptLedgerIds = storage.getCorruptLedgerIds();
+        Set<Long> unverifiedLedgerIds = storage.getUnverifiedLedgerIds();
         completeLedgerIds.retainAll(ledgerIds);
-        scrubbedLedgerIds.retainAll(ledgerIds);
+        unverifiedLedgerIds.retainAll(ledgerIds);
         corruptLedgerIds.retainAll(ledgerIds);
         long scrubbedBytes = 0;
         for (long ledgerId : ledgerIds) {
             boolean readsEntries = corruptLedgerIds.contains(ledgerId)
-                    || (ledgerId <= storage.getHighestLedgerIdAtStart()
-                            && !scrubbedLedgerIds.contains(ledgerId)
-                            && scrubbedBytes < scrubBytesPerRound);
+                    || (unverifiedLedgerIds.contains(ledgerId) && scrubbedBytes < scrubBytesPerRound);
             Optional<LedgerMetadata> metadata = readsEntries || !completeLedgerIds.contains(ledgerId)
                     ? bookKeeper.readMetadata(ledgerId).filter(LedgerMetadata::isClosed)
                     : Optional.empty();
             if (metadata.isPresent() && copyMissingEntries(metadata.get(), readsEntries)) {
-                completeLedgerIds.add(ledgerId);
+                if (completeLedgerIds.add(ledgerId)) {
+                    reportEntriesAfterEnd(metadata.get());
+                }
                 if (readsEntries) {
                     corruptLedgerIds.remove(ledgerId);
-                    scrubbedLedgerIds.add(ledgerId);
+                    unverifiedLedgerIds.remove(ledgerId);
                     scrubbedBytes +=
                             storage.ledgerExists(ledgerId) ? metadata.get().getLength() : 0;
                 }
             }
+        }
+    }
+
+    private void reportEntriesAfterEnd(LedgerMetadata metadata) throws BookieException {
+        long endEntryId = metadata.getLastEntryId() + 1;
+        if (LedgerLabels.isEndUnproven(metadata.getCustomMetadata())
+                && hasEntry(metadata.getLedgerId(), endEntryId, /* readsEntry= */ false)) {
+            LOGGER.error(
+                    "Ledger {} was closed without this node's entries from entryId={}. They were acknowledged only if another node's disk has lost fsynced writes",
+                    metadata.getLedgerId(),
+                    endEntryId);
         }
     }
 

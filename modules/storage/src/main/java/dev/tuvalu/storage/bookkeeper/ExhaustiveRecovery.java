@@ -1,27 +1,41 @@
 package dev.tuvalu.storage.bookkeeper;
 
+import static dev.tuvalu.storage.bookkeeper.LedgerProbe.EntryState.ABSENT;
+import static dev.tuvalu.storage.bookkeeper.LedgerProbe.EntryState.RESTARTED;
+import static dev.tuvalu.storage.bookkeeper.LedgerProbe.EntryState.STARTING;
+import static dev.tuvalu.storage.bookkeeper.LedgerProbe.EntryState.UNPROVEN;
+import static dev.tuvalu.storage.bookkeeper.LedgerProbe.EntryState.UNREACHABLE;
 import static dev.tuvalu.storage.common.BlockingCalls.await;
 
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.storage.LedgerStore;
-import dev.tuvalu.storage.bookkeeper.LedgerProbe.EntryState;
 import dev.tuvalu.storage.bookkeeper.LedgerProbe.ProbeResult;
 import dev.tuvalu.storage.disk.StoredEntries;
 import java.nio.ByteBuffer;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import org.apache.bookkeeper.client.LedgerMetadataBuilder;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.meta.LedgerManager;
+import org.apache.bookkeeper.net.BookieId;
 import org.apache.bookkeeper.versioning.Versioned;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Closes a ledger that BookKeeper's recovery could not, because fewer than two bookies can prove that they never had
- * the entry after its end. An unproven disk's response counts here, but only once every bookie has responded, so that no
- * entry is cut off that any of them has. Such an end is marked as unproven in the ledger's metadata.
+ * the entry after its end. It asks every bookie, so that no entry is cut off that a reachable one has.
+ *
+ * <pre>
+ * the third bookie   two bookies must lack the entry on disks that are
+ * responds           current or unproven
+ * is unregistered    current, and have run for ServerSettings.PEER_START_TIMEOUT
+ * </pre>
+ *
+ * <p>The end is marked as unproven in the ledger's metadata if a single faulty disk could have shortened the ledger.
  */
 final class ExhaustiveRecovery {
     private static final Logger LOGGER = LoggerFactory.getLogger(ExhaustiveRecovery.class);
@@ -47,7 +61,7 @@ final class ExhaustiveRecovery {
         ProbeResult next = probe.readEntry(
                 Math.max(lastConfirmed + 1, metadata.getAllEnsembles().lastKey()));
         while (!next.copies().isEmpty()) {
-            if (next.listBookies(EntryState.UNREACHABLE).size() >= metadata.getAckQuorumSize()) {
+            if (next.listBookies(UNREACHABLE).size() >= metadata.getAckQuorumSize()) {
                 throw createFailure(ledgerId, next);
             }
             probe.replicateEntry(next);
@@ -55,20 +69,37 @@ final class ExhaustiveRecovery {
             next = probe.readEntry(next.entryId() + 1);
         }
         int requiredCount = metadata.getWriteQuorumSize() - metadata.getAckQuorumSize() + 1;
-        int absentCount = next.listBookies(EntryState.ABSENT).size();
         LedgerMetadataBuilder closed = LedgerMetadataBuilder.from(metadata)
                 .withClosedState()
                 .withLastEntryId(next.entryId() - 1)
                 .withLength(ledgerBytes);
-        if (absentCount < requiredCount) {
-            if (!next.listBookies(EntryState.UNREACHABLE).isEmpty()
-                    || absentCount + next.listBookies(EntryState.UNPROVEN).size() < requiredCount) {
-                throw createFailure(ledgerId, next);
+        if (next.listBookies(ABSENT).size() < requiredCount) {
+            ProbeResult end = probe.identifyRestarts(next);
+            checkEnd(bookKeeper, ledgerId, end, requiredCount);
+            if (end.listBookies(ABSENT, STARTING, RESTARTED).size()
+                    < end.states().size()) {
+                LOGGER.warn("Closing ledger {} before entry {}: {}", ledgerId, end.entryId(), end.describeStates());
+                closed.withCustomMetadata(LedgerLabels.markEndUnproven(metadata.getCustomMetadata()));
             }
-            LOGGER.info("Closing ledger {} before entry {}: {}", ledgerId, next.entryId(), next.describeStates());
-            closed.withCustomMetadata(LedgerLabels.markEndUnproven(metadata.getCustomMetadata()));
         }
         await(ledgers.writeLedgerMetadata(ledgerId, closed.build(), stored.getVersion()));
+    }
+
+    private static void checkEnd(BookKeeperConnection bookKeeper, long ledgerId, ProbeResult end, int requiredCount)
+            throws Exception {
+        List<BookieId> unreachable = end.listBookies(UNREACHABLE);
+        int unprovenCount = unreachable.isEmpty() ? end.listBookies(UNPROVEN).size() : 0;
+        if (end.listBookies(ABSENT, STARTING, RESTARTED).size() + unprovenCount < requiredCount) {
+            throw createFailure(ledgerId, end);
+        }
+        if (!unreachable.isEmpty()
+                && (end.listBookies(ABSENT, RESTARTED).size() < requiredCount
+                        || !Collections.disjoint(unreachable, bookKeeper.readRegisteredBookies()))) {
+            throw new TuvaluException(
+                    ErrorCode.UNAVAILABLE,
+                    "The recovery of ledger %d waits for a storage node that may be starting or running, and may have entry %d: %s"
+                            .formatted(ledgerId, end.entryId(), end.describeStates()));
+        }
     }
 
     private static TuvaluException createFailure(long ledgerId, ProbeResult entry) {

@@ -2,6 +2,7 @@ package dev.tuvalu.storage.bookkeeper;
 
 import static dev.tuvalu.storage.common.BlockingCalls.await;
 
+import dev.tuvalu.storage.disk.GuardedLedgerStorage;
 import dev.tuvalu.storage.disk.StoredEntries;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.BKException.Code;
@@ -33,10 +35,12 @@ import org.apache.bookkeeper.proto.checksum.DigestManager;
  * that suffice. Every request fences the ledger. Methods block; not thread-safe.
  */
 final class LedgerProbe {
-    /** The state of one entry on one bookie; {@code GuardedLedgerStorage} explains the three ways to lack it. */
+    /** The state of one entry on one bookie; {@code GuardedLedgerStorage} explains the ways to lack it. */
     enum EntryState {
         PRESENT("has it"),
         ABSENT("never had it"),
+        STARTING("lacks it, and has just restarted"),
+        RESTARTED("lacks it, and has restarted"),
         UNPROVEN("lacks it, on a copied or torn disk"),
         LOST("lacks it, on an old or corrupt disk"),
         UNREACHABLE("is unreachable");
@@ -50,9 +54,9 @@ final class LedgerProbe {
 
     /** {@code copies} are intact, in the layout of {@link StoredEntries}. */
     record ProbeResult(long entryId, Map<BookieId, EntryState> states, List<ByteBuffer> copies) {
-        List<BookieId> listBookies(EntryState state) {
+        List<BookieId> listBookies(EntryState... selectedStates) {
             return states.keySet().stream()
-                    .filter(bookie -> states.get(bookie) == state)
+                    .filter(bookie -> List.of(selectedStates).contains(states.get(bookie)))
                     .toList();
         }
 
@@ -67,14 +71,21 @@ final class LedgerProbe {
 
     private static final byte[] NO_PASSWORD = {};
 
+    /** BookKeeper's recovery has already waited for such a bookie, and two whole timeouts would exceed the caller's. */
+    private static final long UNREGISTERED_TIMEOUT_SECONDS = 2;
+
+    private static final Response NO_RESPONSE = new Response(EntryState.UNREACHABLE, Optional.empty());
+
     private final BookieClient client;
+    private final Set<BookieId> registeredBookies;
     private final boolean usesProtocolV2;
     private final LedgerMetadata metadata;
     private final byte[] ledgerKey = StoredEntries.createLedgerKey();
     /** They receive no further requests, because each request to a paused bookie would take the whole timeout. */
     private final Set<BookieId> unreachableBookies = new HashSet<>();
 
-    LedgerProbe(BookKeeperConnection bookKeeper, LedgerMetadata metadata) {
+    LedgerProbe(BookKeeperConnection bookKeeper, LedgerMetadata metadata) throws Exception {
+        this.registeredBookies = bookKeeper.readRegisteredBookies();
         this.client = bookKeeper.client().getClientCtx().getBookieClient();
         this.usesProtocolV2 = bookKeeper.supportsBatchReads();
         this.metadata = metadata;
@@ -94,6 +105,19 @@ final class LedgerProbe {
 
     ProbeResult readEntry(long entryId) throws Exception {
         return readFromBookies(entryId, metadata.getEnsembleAt(entryId));
+    }
+
+    /** Returns {@code entry} with {@code STARTING} or {@code RESTARTED} for each {@code UNPROVEN} on a current disk. */
+    ProbeResult identifyRestarts(ProbeResult entry) throws Exception {
+        var states = new LinkedHashMap<>(entry.states());
+        List<BookieId> current = readFromBookies(
+                        GuardedLedgerStorage.CURRENT_DISK_ENTRY_ID, entry.listBookies(EntryState.UNPROVEN))
+                .listBookies(EntryState.ABSENT);
+        readFromBookies(GuardedLedgerStorage.PEER_TIMEOUT_ENTRY_ID, current)
+                .states()
+                .forEach((bookie, state) ->
+                        states.put(bookie, state == EntryState.ABSENT ? EntryState.RESTARTED : EntryState.STARTING));
+        return new ProbeResult(entry.entryId(), states, entry.copies());
     }
 
     /** Sends an entry to the reachable bookies that lack it, and returns when they have fsynced it. */
@@ -124,7 +148,7 @@ final class LedgerProbe {
 
     private CompletableFuture<Response> sendRead(BookieId bookie, long entryId) {
         if (unreachableBookies.contains(bookie)) {
-            return CompletableFuture.completedFuture(new Response(EntryState.UNREACHABLE, Optional.empty()));
+            return CompletableFuture.completedFuture(NO_RESPONSE);
         }
         var response = new CompletableFuture<Response>();
         client.readEntry(
@@ -136,7 +160,9 @@ final class LedgerProbe {
                 null,
                 BookieProtocol.FLAG_DO_FENCING | BookieProtocol.FLAG_HIGH_PRIORITY,
                 ledgerKey);
-        return response;
+        return registeredBookies.contains(bookie)
+                ? response
+                : response.completeOnTimeout(NO_RESPONSE, UNREGISTERED_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     }
 
     private static Response verifyCopy(ByteBuf buffer) {

@@ -100,8 +100,9 @@ public final class LedgerSalvage {
     }
 
     private void probeEntries(long ledgerId, long firstEntry, long endEntry, EntryConsumer consumer) throws Exception {
+        Optional<LedgerMetadata> metadata = bookKeeper.readMetadata(ledgerId);
         Optional<LedgerProbe> probe =
-                bookKeeper.readMetadata(ledgerId).map(metadata -> new LedgerProbe(bookKeeper, metadata));
+                metadata.isEmpty() ? Optional.empty() : Optional.of(new LedgerProbe(bookKeeper, metadata.get()));
         for (long entryId = firstEntry; entryId < endEntry; entryId++) {
             Optional<ByteBuffer> copy = Optional.empty();
             if (probe.isPresent()) {

@@ -1,6 +1,6 @@
 package dev.tuvalu.storage.disk;
 
-import com.google.common.collect.Streams;
+import dev.tuvalu.storage.common.ServerSettings;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.util.Set;
@@ -22,27 +22,39 @@ import org.apache.bookkeeper.stats.StatsLogger;
  *
  * <pre>
  * the entry is               its ledger was on a disk that was   the response is
- * absent                     current at every start              "no such entry"
+ * absent                     used by this process only           "no such entry"
+ * absent                     current at every start              "unauthorized"
  * absent                     unproven at some start              "unauthorized"
  * absent                     outdated at some start              an I/O error
  * corrupt or unreadable      any                                 an I/O error
  * </pre>
  *
- * <p>BookKeeper has the code "unknown ledger state" for the second case, but its client closes the connection on receiving
+ * <p>A disk that has lost its last writes looks like one that never received them, so no start leaves a proof.
+ *
+ * <p>BookKeeper has the code "unknown ledger state" for such doubt, but its client closes the connection on receiving
  * it in version 2 of the protocol. Every ledger has the same key, so "unauthorized" has no other meaning.
  *
  * <p>Public only because BookKeeper instantiates it by reflection.
  */
-public final class GuardedLedgerStorage extends DbLedgerStorage {
+public final class GuardedLedgerStorage extends DbLedgerStorage implements VerifyingEntryLogger.Owner {
+    /** No ledger has this entry. The response is "no such entry" if the disk was current at every start. */
+    public static final long CURRENT_DISK_ENTRY_ID = Long.MAX_VALUE - 1;
+
+    /** Like {@link #CURRENT_DISK_ENTRY_ID}, but only from {@link ServerSettings#PEER_START_TIMEOUT} after the start. */
+    public static final long PEER_TIMEOUT_ENTRY_ID = Long.MAX_VALUE - 2;
+
     public interface ReplayListener {
-        void handleReplay(long highestLedgerId) throws Exception;
+        /** Returns an ID above those of all existing ledgers, and not above that of any future one. */
+        long handleReplay(long highestLedgerId) throws Exception;
     }
 
     private final Set<Long> corruptLedgerIds = ConcurrentHashMap.newKeySet();
+    private final Set<Long> unverifiedLedgerIds = ConcurrentHashMap.newKeySet();
     private volatile DiskHistory history = DiskHistory.CURRENT;
-    private volatile ReplayListener onReplayed = _ -> {};
+    private volatile ReplayListener onReplayed = highestLedgerId -> highestLedgerId + 1;
     private volatile Runnable beforeShutdown = () -> {};
-    private volatile long highestLedgerIdAtStart;
+    private volatile long firstNewLedgerId;
+    private volatile long startNanos;
 
     /** Must precede the bookie's start. {@code onReplayed} runs after the journal's replay, before the registration. */
     public void prepareStart(DiskHistory history, ReplayListener onReplayed) {
@@ -50,8 +62,14 @@ public final class GuardedLedgerStorage extends DbLedgerStorage {
         this.onReplayed = onReplayed;
     }
 
-    public long getHighestLedgerIdAtStart() {
-        return highestLedgerIdAtStart;
+    /** Returns the mutable set of the ledgers whose entries have not been read since the start, or since a damaged file was found. */
+    public Set<Long> getUnverifiedLedgerIds() {
+        return unverifiedLedgerIds;
+    }
+
+    @Override
+    public void handleDamage() throws IOException {
+        getActiveLedgersInRange(0, Long.MAX_VALUE).forEach(unverifiedLedgerIds::add);
     }
 
     /** Returns the mutable set of the ledgers of which an entry could not be read. */
@@ -62,9 +80,10 @@ public final class GuardedLedgerStorage extends DbLedgerStorage {
     @Override
     public void start() {
         try {
-            highestLedgerIdAtStart =
-                    Streams.stream(getActiveLedgersInRange(0, Long.MAX_VALUE)).reduce(-1L, Math::max);
-            onReplayed.handleReplay(highestLedgerIdAtStart);
+            getActiveLedgersInRange(0, Long.MAX_VALUE).forEach(unverifiedLedgerIds::add);
+            firstNewLedgerId =
+                    onReplayed.handleReplay(unverifiedLedgerIds.stream().reduce(-1L, Math::max));
+            startNanos = System.nanoTime();
         } catch (Exception e) {
             throw new IllegalStateException("Cannot start the ledger storage: " + e.getMessage(), e);
         }
@@ -77,13 +96,16 @@ public final class GuardedLedgerStorage extends DbLedgerStorage {
             return super.getEntry(ledgerId, entryId);
         } catch (Bookie.NoEntryException | Bookie.NoLedgerException absent) {
             // A request for the last entry has a negative entryId, and its response is only a lower bound anyway.
-            DiskState state = entryId < 0 ? DiskState.CURRENT : history.getState(ledgerId);
+            if (entryId < 0) {
+                throw absent;
+            }
+            DiskState state = history.getState(ledgerId);
             if (state == DiskState.OUTDATED) {
                 throw new IOException("An old disk lacks entry %d of ledger %d".formatted(entryId, ledgerId), absent);
             }
-            if (state == DiskState.UNPROVEN) {
+            if (state == DiskState.UNPROVEN || !mayReportAbsence(ledgerId, entryId)) {
                 throw new BookieException.BookieUnauthorizedAccessException(
-                        "Not an access error: a copied or torn disk lacks entry %d of ledger %d"
+                        "Not an access error: a restarted node lacks entry %d of ledger %d"
                                 .formatted(entryId, ledgerId));
             }
             throw absent;
@@ -91,6 +113,13 @@ public final class GuardedLedgerStorage extends DbLedgerStorage {
             corruptLedgerIds.add(ledgerId);
             throw e;
         }
+    }
+
+    private boolean mayReportAbsence(long ledgerId, long entryId) {
+        return ledgerId >= firstNewLedgerId
+                || entryId == CURRENT_DISK_ENTRY_ID
+                || (entryId == PEER_TIMEOUT_ENTRY_ID
+                        && System.nanoTime() - startNanos >= ServerSettings.PEER_START_TIMEOUT.toNanos());
     }
 
     @Override
@@ -112,7 +141,7 @@ public final class GuardedLedgerStorage extends DbLedgerStorage {
                 ledgerManager,
                 ledgerDirectories,
                 indexDirectories,
-                new VerifyingEntryLogger(configuration, ledgerDirectories, allocator),
+                new VerifyingEntryLogger(configuration, ledgerDirectories, allocator, this),
                 stats,
                 writeCacheBytes,
                 readCacheBytes,

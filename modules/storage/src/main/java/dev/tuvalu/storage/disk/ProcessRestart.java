@@ -39,16 +39,17 @@ public final class ProcessRestart {
 
     private ProcessRestart() {}
 
-    /** Blocks a restarted process until the file system of {@code directory} has space. */
-    public static void waitForDiskSpace(Path directory) {
-        while (Boolean.getBoolean(RESTARTED_PROPERTY) && isFull(directory)) {
+    /** Blocks a restarted process until {@code directory} has space for its start, which also writes {@code replayBytes}. */
+    public static void waitForDiskSpace(Path directory, long replayBytes) {
+        while (Boolean.getBoolean(RESTARTED_PROPERTY) && lacksSpace(directory, MIN_FREE_BYTES + replayBytes)) {
             Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
         }
     }
 
     /** Restarts the process if a full disk can explain {@code error}, and otherwise halts it. */
     public static void restartIfDiskIsFull(Path directory, Throwable error) {
-        if (isFull(directory) || Throwables.getStackTraceAsString(error).contains("No space left on device")) {
+        if (lacksSpace(directory, MIN_FREE_BYTES)
+                || Throwables.getStackTraceAsString(error).contains("No space left on device")) {
             restartProcess(error);
         } else {
             FatalErrors.haltProcess(error);
@@ -59,7 +60,7 @@ public final class ProcessRestart {
     public static synchronized void restartProcess(Throwable error) {
         try {
             LOGGER.error(
-                    "Restarting once the data directory has {} free bytes: {}",
+                    "Restarting once the data directory has {} free bytes, and space to replay a journal: {}",
                     MIN_FREE_BYTES,
                     error.getMessage(),
                     error);
@@ -70,8 +71,8 @@ public final class ProcessRestart {
         FatalErrors.haltProcess(error);
     }
 
-    private static boolean isFull(Path directory) {
-        return Files.exists(directory) && directory.toFile().getUsableSpace() < MIN_FREE_BYTES;
+    private static boolean lacksSpace(Path directory, long sizeBytes) {
+        return Files.exists(directory) && directory.toFile().getUsableSpace() < sizeBytes;
     }
 
     private static void executeAgain() throws Throwable {

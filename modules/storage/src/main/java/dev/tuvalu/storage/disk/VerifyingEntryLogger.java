@@ -1,5 +1,9 @@
 package dev.tuvalu.storage.disk;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.tuvalu.storage.common.ServerSettings;
+import io.netty.buffer.AbstractByteBufAllocator;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
@@ -11,22 +15,45 @@ import org.apache.bookkeeper.bookie.LedgerDirsManager;
 import org.apache.bookkeeper.bookie.storage.EntryLogScanner;
 import org.apache.bookkeeper.conf.ServerConfiguration;
 import org.apache.bookkeeper.stats.NullStatsLogger;
+import org.jspecify.annotations.Nullable;
 
 /** BookKeeper's entry logs, from which no entry is read or compacted unless it matches its checksum. */
 final class VerifyingEntryLogger extends DefaultEntryLogger {
+    /** The ledger storage that owns the entry logs. */
+    interface Owner {
+        /** Returns the location that the index has for the entry, or 0. */
+        long getLocation(long ledgerId, long entryId) throws IOException;
+
+        /** Called when a scan has skipped bytes, which may have been an entry of any ledger. */
+        void handleDamage() throws IOException;
+    }
+
     private static final int HEADER_BYTES = 1024;
 
-    private final Path directory;
+    /** The IDs of the records that end a complete file and list its ledgers. They have no checksum. */
+    private static final long TRAILER_LEDGER_ID = -1;
 
-    VerifyingEntryLogger(ServerConfiguration configuration, LedgerDirsManager directories, ByteBufAllocator allocator)
+    private static final long TRAILER_ENTRY_ID = -2;
+
+    private final Path directory;
+    private final Owner owner;
+
+    VerifyingEntryLogger(
+            ServerConfiguration configuration, LedgerDirsManager directories, ByteBufAllocator allocator, Owner owner)
             throws IOException {
-        super(configuration, directories, null, NullStatsLogger.INSTANCE, allocator);
+        super(configuration, directories, null, NullStatsLogger.INSTANCE, new BoundedAllocator(allocator));
         this.directory = directories.getAllLedgerDirs().getFirst().toPath();
+        this.owner = owner;
     }
 
     @Override
     public ByteBuf readEntry(long ledgerId, long entryId, long location) throws IOException {
-        ByteBuf entry = super.readEntry(ledgerId, entryId, location);
+        ByteBuf entry;
+        try {
+            entry = super.readEntry(ledgerId, entryId, location);
+        } catch (IllegalArgumentException e) {
+            throw new IOException("Entry %d of ledger %d has a corrupt size".formatted(entryId, ledgerId), e);
+        }
         if (!StoredEntries.isIntact(entry.nioBuffer())) {
             entry.release();
             throw new IOException("Entry %d of ledger %d fails its checksum".formatted(entryId, ledgerId));
@@ -35,24 +62,85 @@ final class VerifyingEntryLogger extends DefaultEntryLogger {
     }
 
     /**
-     * Compaction points the index to every entry that it scans. It would therefore replace an intact entry with the torn
-     * copy that a power loss left at the end of an older file, or with the corrupt copy that a repair has superseded.
+     * Compaction points the index to every entry that it scans, and then deletes the file. The scan must therefore omit
+     * every torn or corrupt copy, which an intact one may have superseded, and no indexed entry that follows one.
      */
     @Override
     public void scanEntryLog(long entryLogId, EntryLogScanner scanner) throws IOException {
         try (MappedFile file = MappedFile.mapFile(directory.resolve(Long.toHexString(entryLogId) + ".log"))) {
-            for (int position = HEADER_BYTES; file.hasBytes(position, Integer.BYTES); ) {
-                int sizeBytes = file.content().getInt(position);
-                if (sizeBytes < Long.BYTES || !file.hasBytes(position + Integer.BYTES, sizeBytes)) {
+            for (int position = HEADER_BYTES; position < file.content().limit(); ) {
+                ByteBuffer entry = sliceRecord(file, position);
+                if (entry != null
+                        && entry.getLong(0) == TRAILER_LEDGER_ID
+                        && entry.getLong(StoredEntries.ENTRY_ID_OFFSET) == TRAILER_ENTRY_ID) {
                     return;
                 }
-                ByteBuffer entry = file.content().slice(position + Integer.BYTES, sizeBytes);
-                // The file's own list of ledgers has a negative ID.
-                if (entry.getLong(0) >= 0 && scanner.accept(entry.getLong(0)) && StoredEntries.isIntact(entry)) {
+                if (entry == null || !StoredEntries.isIntact(entry)) {
+                    owner.handleDamage();
+                    position = findIndexedRecord(entryLogId, file, position + 1);
+                    continue;
+                }
+                if (scanner.accept(entry.getLong(0))) {
                     scanner.process(entry.getLong(0), position, Unpooled.wrappedBuffer(entry));
                 }
-                position += Integer.BYTES + sizeBytes;
+                position += Integer.BYTES + entry.limit();
             }
+        }
+    }
+
+    /** Returns the file's size if there is none. A checksum would not do, because a payload can imitate a record. */
+    private int findIndexedRecord(long entryLogId, MappedFile file, int firstPosition) throws IOException {
+        for (int position = firstPosition; position < file.content().limit(); position++) {
+            ByteBuffer entry = sliceRecord(file, position);
+            if (entry != null
+                    && entry.getLong(0) >= 0
+                    && owner.getLocation(entry.getLong(0), entry.getLong(StoredEntries.ENTRY_ID_OFFSET))
+                            == (entryLogId << Integer.SIZE) + position + Integer.BYTES) {
+                return position;
+            }
+        }
+        return file.content().limit();
+    }
+
+    /** Returns null if the size at {@code position} is impossible. */
+    private static @Nullable ByteBuffer sliceRecord(MappedFile file, int position) {
+        int sizeBytes = file.hasBytes(position, Integer.BYTES) ? file.content().getInt(position) : 0;
+        return sizeBytes >= 2 * Long.BYTES && file.hasBytes(position + Integer.BYTES, sizeBytes)
+                ? file.content().slice(position + Integer.BYTES, sizeBytes)
+                : null;
+    }
+
+    /** BookKeeper allocates whatever size a record states, so a corrupt one would exhaust the memory. */
+    private static final class BoundedAllocator extends AbstractByteBufAllocator {
+        private final ByteBufAllocator delegate;
+
+        BoundedAllocator(ByteBufAllocator delegate) {
+            super(/* preferDirect= */ true);
+            this.delegate = delegate;
+        }
+
+        @Override
+        public ByteBuf buffer(int initialCapacity, int maxCapacity) {
+            checkArgument(
+                    initialCapacity <= ServerSettings.MAX_FRAME_BYTES,
+                    "sizeBytes=%s exceeds the largest entry",
+                    initialCapacity);
+            return delegate.buffer(initialCapacity, maxCapacity);
+        }
+
+        @Override
+        public boolean isDirectBufferPooled() {
+            return delegate.isDirectBufferPooled();
+        }
+
+        @Override
+        protected ByteBuf newHeapBuffer(int initialCapacity, int maxCapacity) {
+            return delegate.heapBuffer(initialCapacity, maxCapacity);
+        }
+
+        @Override
+        protected ByteBuf newDirectBuffer(int initialCapacity, int maxCapacity) {
+            return delegate.directBuffer(initialCapacity, maxCapacity);
         }
     }
 }

@@ -45,7 +45,7 @@ final class GuardedQuorumPeer extends QuorumPeer {
 
     private static final long ABSTAINING_ZXID = -1;
     private static final int TRAILER_BYTES = 33;
-    private static final int TRAILER_MAGIC = 0x54564702;
+    private static final int TRAILER_MAGIC = 0x54564703;
     private static final int HANDSHAKE_TIMEOUT_MILLIS = 5_000;
 
     private final VotingGuard guard;

@@ -1,5 +1,6 @@
 package dev.tuvalu.storage.zookeeper;
 
+import com.google.common.base.Ticker;
 import com.typesafe.config.ConfigException;
 import dev.tuvalu.storage.common.PeriodicTask;
 import dev.tuvalu.storage.common.ServerSettings;
@@ -62,7 +63,7 @@ public final class QuorumMember {
                     "%s lacks this node's node.host:node.port, %s"
                             .formatted(storage.coordinators(), settings.address()));
         }
-        ProcessRestart.waitForDiskSpace(settings.dataDirectory());
+        ProcessRestart.waitForDiskSpace(settings.dataDirectory(), /* replayBytes= */ 0);
         directoryLock = DurableFiles.lockDirectory(settings.dataDirectory());
         directory = settings.dataDirectory().resolve("zookeeper");
         DurableFiles.createDirectories(directory);
@@ -73,7 +74,8 @@ public final class QuorumMember {
             throw new IOException("%s belongs to %s, but this node is %s in cluster.coordinators"
                     .formatted(directory, record.node(), node));
         }
-        guard = new VotingGuard(storage.coordinators().size(), stored, hasData(), settings.createCluster());
+        guard = new VotingGuard(
+                storage.coordinators().size(), stored, hasData(), settings.createCluster(), Ticker.systemTicker());
         if (storage.coordinators().size() == 1 && !hasData() && !settings.createCluster()) {
             throw new IOException(directory + " is empty; set node.create_cluster=true to create a new cluster");
         }
@@ -100,7 +102,7 @@ public final class QuorumMember {
             case EMPTY -> "has an empty disk";
             case UNPROVEN -> "has a copied or torn disk";
             case OUTDATED -> "has an old disk";
-            case CURRENT -> "has its own disk";
+            case RESTARTED, CURRENT -> "has its own disk";
             case PROMOTED -> "votes with an empty, copied or old disk";
             case SYNCHRONIZED -> "";
         };
@@ -170,7 +172,9 @@ public final class QuorumMember {
         logAbstention();
         for (int round = 1; !ready.isDone() && !closed; round++) {
             Thread.sleep(GUARD_INTERVAL);
-            if (round % ROUNDS_PER_WARNING == 0 && !guard.getState().mayVote()) {
+            if (round % ROUNDS_PER_WARNING == 0
+                    && !guard.getState().mayVote()
+                    && guard.getState() != VotingGuard.State.RESTARTED) {
                 LOGGER.warn(
                         "No quorum yet, and this coordinator {}. Start every coordinator with its newest disk; if"
                                 + " those disks are gone, run \"tuvalu recover\"",
@@ -178,6 +182,7 @@ public final class QuorumMember {
             }
             if (peer.isAlive() && guard.isPromotable(peer.createReport())) {
                 if (guard.getState() != VotingGuard.State.EMPTY
+                        && guard.getState() != VotingGuard.State.RESTARTED
                         && storage.coordinators().size() > 1) {
                     Thread.sleep(REPORT_EXCHANGE_DURATION);
                 }
@@ -208,6 +213,10 @@ public final class QuorumMember {
                         "{} is a copy or has a torn log, and may be old. This coordinator votes once it has caught up"
                                 + " with a quorum of the others, or when all coordinators are running",
                         directory);
+            case RESTARTED ->
+                LOGGER.info(
+                        "This coordinator votes once it has caught up with a quorum of the others, or has compared its data with theirs. It waits {} s for an absent one",
+                        ServerSettings.PEER_START_TIMEOUT.toSeconds());
             default -> {}
         }
     }

@@ -1,5 +1,8 @@
 package dev.tuvalu.storage.zookeeper;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.base.Ticker;
+import dev.tuvalu.storage.common.ServerSettings;
 import dev.tuvalu.storage.disk.DiskRecord;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -16,9 +19,10 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * EMPTY        no data
- * UNPROVEN     files copied, unlabeled, or with a hole in their log  -> OUTDATED, like CURRENT
- * CURRENT      the server's own files; votes                         -> OUTDATED when a peer has a higher counter for it
+ * UNPROVEN     files copied, unlabeled, or with a hole in their log  -> OUTDATED, like RESTARTED
+ * RESTARTED    its own files, whose log may have lost its end        -> OUTDATED when a peer has a higher counter for it
  * OUTDATED
+ * CURRENT      votes; from RESTARTED
  * PROMOTED     votes; from EMPTY, UNPROVEN or OUTDATED
  * SYNCHRONIZED votes; from any state, once this process has led or followed; final
  * </pre>
@@ -27,13 +31,17 @@ import org.slf4j.LoggerFactory;
  * data are promoted, exactly as many as complete one. That quorum contains the newest data of all servers, which wins
  * its election. If a whole quorum is empty or outdated, a write may have been on those disks alone, and a promotion needs
  * the operator's {@link #acceptLoss}.
+ *
+ * <p>A restarted server does without the missing reports after {@link ServerSettings#PEER_START_TIMEOUT}. After twice that
+ * time it votes even if peers have reported newer data, because those have stopped again or cannot be promoted.
  */
 final class VotingGuard {
     enum State {
         EMPTY,
         UNPROVEN,
-        CURRENT,
+        RESTARTED,
         OUTDATED,
+        CURRENT,
         PROMOTED,
         SYNCHRONIZED;
 
@@ -57,18 +65,20 @@ final class VotingGuard {
     private final boolean createCluster;
     private final long diskCounter;
     private final Map<Integer, Report> peerReports = new HashMap<>();
+    private final Stopwatch sinceLastNewPeer;
     private State state;
     private boolean lossAccepted;
 
     /** {@code hasData} is whether this server has ever been part of a quorum. */
-    VotingGuard(int serverCount, Optional<DiskRecord> record, boolean hasData, boolean createCluster) {
+    VotingGuard(int serverCount, Optional<DiskRecord> record, boolean hasData, boolean createCluster, Ticker ticker) {
+        this.sinceLastNewPeer = Stopwatch.createStarted(ticker);
         this.serverCount = serverCount;
         this.createCluster = createCluster;
         this.diskCounter = record.map(DiskRecord::counter).orElse(Long.MAX_VALUE);
         if (!hasData) {
             state = State.EMPTY;
         } else {
-            state = record.filter(stored -> !stored.copied()).isPresent() ? State.CURRENT : State.UNPROVEN;
+            state = record.filter(stored -> !stored.copied()).isPresent() ? State.RESTARTED : State.UNPROVEN;
         }
     }
 
@@ -78,8 +88,11 @@ final class VotingGuard {
 
     /** {@code recordedCounter} is this server's {@code DiskCounter} in the peer's copy of the metadata. */
     synchronized void recordReport(Report peer, long recordedCounter) {
-        peerReports.put(peer.serverId(), peer);
-        if ((state == State.CURRENT || state == State.UNPROVEN) && recordedCounter > diskCounter) {
+        if (peerReports.put(peer.serverId(), peer) == null) {
+            sinceLastNewPeer.reset().start();
+        }
+        if ((state == State.RESTARTED || state == State.CURRENT || state == State.UNPROVEN)
+                && recordedCounter > diskCounter) {
             LOGGER.warn(
                     "This coordinator's disk is old: its counter is {}, but coordinator {} has recorded {}."
                             + " It does not vote until it has caught up",
@@ -110,7 +123,15 @@ final class VotingGuard {
         long damagedCount = reports.stream()
                 .filter(report -> report.state() == State.EMPTY || report.state() == State.OUTDATED)
                 .count();
-        if (lossAccepted ? reports.size() < quorumSize : !hasAllReports || damagedCount >= quorumSize) {
+        if (reports.size() < quorumSize) {
+            return false;
+        }
+        long timeoutCount =
+                state == State.RESTARTED ? sinceLastNewPeer.elapsed().dividedBy(ServerSettings.PEER_START_TIMEOUT) : 0;
+        if (timeoutCount >= 2) {
+            return true;
+        }
+        if (!lossAccepted && timeoutCount == 0 && (!hasAllReports || damagedCount >= quorumSize)) {
             return false;
         }
         long voterCount =
@@ -127,7 +148,7 @@ final class VotingGuard {
         if (!isPromotable(self)) {
             return false;
         }
-        state = State.PROMOTED;
+        state = state == State.RESTARTED ? State.CURRENT : State.PROMOTED;
         return true;
     }
 

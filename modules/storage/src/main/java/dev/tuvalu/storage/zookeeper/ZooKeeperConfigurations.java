@@ -99,6 +99,10 @@ final class ZooKeeperConfigurations {
                         // The default backs off to one minute, which a returning peer would have to wait for.
                         "fastleader.maxNotificationInterval",
                         "400",
+                        // A server that has received a snapshot has a gap in its log, so no peer may catch up from that
+                        // log.
+                        "snapshotSizeFactor",
+                        "-1",
                         "nio.numSelectorThreads",
                         "1",
                         "nio.numWorkerThreads",

@@ -8,6 +8,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import java.io.File;
+import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -19,42 +21,98 @@ import org.apache.bookkeeper.proto.LedgerMetadataFormat.DigestType;
 import org.apache.bookkeeper.proto.checksum.DigestManager;
 import org.apache.bookkeeper.util.ByteBufList;
 import org.apache.bookkeeper.util.DiskChecker;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class VerifyingEntryLoggerTest {
     private static final long LEDGER_ID = 7;
 
-    @Test
-    void tornEntryIsNeitherReadNorCompacted(@TempDir Path directory) throws Exception {
+    private final List<Long> locations = new ArrayList<>();
+    private boolean isDamageReported;
+    private Path logFile;
+
+    @AutoClose
+    private VerifyingEntryLogger logger;
+
+    @BeforeEach
+    void writeEntries(@TempDir Path directory) throws Exception {
         Files.createDirectory(directory.resolve("current"));
         var configuration = new ServerConfiguration().setLedgerDirNames(new String[] {directory.toString()});
         var directories =
                 new LedgerDirsManager(configuration, new File[] {directory.toFile()}, new DiskChecker(0.999f, 0.999f));
-        List<Long> scannedEntryIds = new ArrayList<>();
-        try (var logger = new VerifyingEntryLogger(configuration, directories, UnpooledByteBufAllocator.DEFAULT)) {
-            long intactLocation = logger.addEntry(LEDGER_ID, createEntry(0));
-            long tornLocation = logger.addEntry(LEDGER_ID, createEntry(1).setZero(40, 4));
-            logger.addEntry(LEDGER_ID, createEntry(2));
-            logger.flush();
+        var owner = new VerifyingEntryLogger.Owner() {
+            @Override
+            public long getLocation(long ledgerId, long entryId) {
+                return ledgerId == LEDGER_ID && entryId >= 0 && entryId < locations.size()
+                        ? locations.get((int) entryId)
+                        : 0;
+            }
 
-            logger.scanEntryLog(intactLocation >> 32, new EntryLogScanner() {
-                @Override
-                public boolean accept(long ledgerId) {
-                    return ledgerId == LEDGER_ID;
-                }
-
-                @Override
-                public void process(long ledgerId, long offset, ByteBuf entry) {
-                    scannedEntryIds.add(entry.getLong(StoredEntries.ENTRY_ID_OFFSET));
-                }
-            });
-
-            assertThat(scannedEntryIds).containsExactly(0L, 2L);
-            assertThat(logger.readEntry(LEDGER_ID, 0, intactLocation)).isEqualTo(createEntry(0));
-            assertThatThrownBy(() -> logger.readEntry(LEDGER_ID, 1, tornLocation))
-                    .hasMessage("Entry 1 of ledger 7 fails its checksum");
+            @Override
+            public void handleDamage() {
+                isDamageReported = true;
+            }
+        };
+        logger = new VerifyingEntryLogger(configuration, directories, UnpooledByteBufAllocator.DEFAULT, owner);
+        for (int entryId = 0; entryId < 4; entryId++) {
+            locations.add(logger.addEntry(LEDGER_ID, createEntry(entryId)));
         }
+        logger.flush();
+        logFile = directory.resolve("current/%x.log".formatted(locations.getFirst() >> 32));
+    }
+
+    @Test
+    void intactFileIsScannedWithoutAReport() throws Exception {
+        assertThat(scanEntryIds()).containsExactly(0L, 1L, 2L, 3L);
+        assertThat(isDamageReported).isFalse();
+    }
+
+    @Test
+    void tornEntryIsNeitherReadNorCompacted() throws Exception {
+        overwriteInt(locations.get(1) + 40, 0);
+
+        assertThat(scanEntryIds()).containsExactly(0L, 2L, 3L);
+        assertThat(logger.readEntry(LEDGER_ID, 0, locations.get(0))).isEqualTo(createEntry(0));
+        assertThatThrownBy(() -> logger.readEntry(LEDGER_ID, 1, locations.get(1)))
+                .hasMessage("Entry 1 of ledger 7 fails its checksum");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-1, 0, 20, 110, Integer.MAX_VALUE})
+    void corruptSizeCostsOnlyItsOwnEntryAndIsReported(int sizeBytes) throws Exception {
+        overwriteInt(locations.get(1) - Integer.BYTES, sizeBytes);
+
+        assertThat(scanEntryIds()).containsExactly(0L, 2L, 3L);
+        assertThat(isDamageReported).isTrue();
+        assertThatThrownBy(() -> logger.readEntry(LEDGER_ID, 1, locations.get(1)))
+                .isInstanceOf(IOException.class);
+    }
+
+    private void overwriteInt(long location, int value) throws IOException {
+        try (var file = new RandomAccessFile(logFile.toFile(), "rw")) {
+            file.seek(location & 0xFFFF_FFFFL);
+            file.writeInt(value);
+        }
+    }
+
+    private List<Long> scanEntryIds() throws IOException {
+        List<Long> entryIds = new ArrayList<>();
+        logger.scanEntryLog(locations.getFirst() >> 32, new EntryLogScanner() {
+            @Override
+            public boolean accept(long ledgerId) {
+                return ledgerId == LEDGER_ID;
+            }
+
+            @Override
+            public void process(long ledgerId, long offset, ByteBuf entry) {
+                entryIds.add(entry.getLong(StoredEntries.ENTRY_ID_OFFSET));
+            }
+        });
+        return entryIds;
     }
 
     private static ByteBuf createEntry(int entryId) throws Exception {

@@ -2,6 +2,7 @@ package dev.tuvalu.storage.zookeeper;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Ticker;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -30,7 +31,8 @@ class DurableSnapshotLogTest {
 
     @BeforeEach
     void openFilesAsTheServerDoes() throws IOException {
-        var peer = new GuardedQuorumPeer(new VotingGuard(1, Optional.empty(), false, true), "/tuvalu", () -> {});
+        var peer = new GuardedQuorumPeer(
+                new VotingGuard(1, Optional.empty(), false, true, Ticker.systemTicker()), "/tuvalu", () -> {});
         peer.setTxnFactory(new FileTxnSnapLog(directory.toFile(), directory.toFile()));
         files = peer.getTxnFactory();
     }

@@ -1,7 +1,9 @@
 package dev.tuvalu.storage.zookeeper;
 
+import static dev.tuvalu.storage.common.ServerSettings.PEER_START_TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Ticker;
 import com.google.common.collect.Collections2;
 import com.google.common.collect.Lists;
 import dev.tuvalu.storage.disk.DiskHistory;
@@ -16,13 +18,22 @@ import org.junit.jupiter.api.Test;
 
 class VotingGuardTest {
     private static final long COUNTER = 10;
-    private static final List<State> DISK_STATES = List.of(State.EMPTY, State.UNPROVEN, State.CURRENT, State.OUTDATED);
+    private static final List<State> DISK_STATES =
+            List.of(State.EMPTY, State.UNPROVEN, State.RESTARTED, State.OUTDATED);
+
+    private long nowNanos;
+    private final Ticker ticker = new Ticker() {
+        @Override
+        public long read() {
+            return nowNanos;
+        }
+    };
 
     @Test
     void emptyServerCreatesAClusterOnlyWhenConfiguredAndEveryPeerIsEmpty() {
         var self = new Report(0, State.EMPTY, 0, 0);
         for (boolean createCluster : new boolean[] {false, true}) {
-            VotingGuard guard = new VotingGuard(3, Optional.empty(), false, createCluster);
+            VotingGuard guard = new VotingGuard(3, Optional.empty(), false, createCluster, ticker);
             guard.recordReport(new Report(1, State.EMPTY, 0, 0), -1);
             assertThat(guard.promoteIfPossible(self)).isFalse();
             guard.recordReport(new Report(2, State.CURRENT, 1, 5), -1);
@@ -46,8 +57,11 @@ class VotingGuardTest {
     @Test
     void originalDiskAbstainsFromAHigherRecordedCounterUntilItIsSynchronized() {
         var peer = new Report(1, State.CURRENT, 1, 5);
-        VotingGuard guard = createGuard(State.CURRENT);
+        VotingGuard guard = createGuard(State.RESTARTED);
         guard.recordReport(peer, COUNTER);
+        nowNanos += PEER_START_TIMEOUT.toNanos();
+        assertThat(guard.promoteIfPossible(new Report(0, State.RESTARTED, 1, 5)))
+                .isTrue();
         assertThat(guard.getState().mayVote()).isTrue();
         guard.recordReport(peer, COUNTER + 1);
         assertThat(guard.getState().mayVote()).isFalse();
@@ -57,13 +71,42 @@ class VotingGuardTest {
     }
 
     @Test
+    void restartedServerWaitsForAnAbsentPeerFromTheLatestNewReport() {
+        var self = new Report(0, State.RESTARTED, 1, 5);
+        VotingGuard guard = createGuard(State.RESTARTED);
+        nowNanos += 3 * PEER_START_TIMEOUT.toNanos();
+        assertThat(guard.isPromotable(self)).isFalse();
+
+        guard.recordReport(new Report(1, State.RESTARTED, 1, 5), COUNTER);
+        nowNanos += PEER_START_TIMEOUT.toNanos() - 1;
+        guard.recordReport(new Report(1, State.CURRENT, 1, 5), COUNTER);
+        assertThat(guard.isPromotable(self)).isFalse();
+        nowNanos++;
+        assertThat(guard.isPromotable(self)).isTrue();
+    }
+
+    @Test
+    void restartedServerWithTheOldestDataVotesOnlyIfTheOthersFormNoQuorum() {
+        var self = new Report(0, State.RESTARTED, 1, 5);
+        VotingGuard guard = createGuard(State.RESTARTED);
+        guard.recordReport(new Report(1, State.RESTARTED, 1, 6), COUNTER);
+        guard.recordReport(new Report(2, State.RESTARTED, 1, 7), COUNTER);
+
+        nowNanos += 2 * PEER_START_TIMEOUT.toNanos() - 1;
+        assertThat(guard.isPromotable(self)).isFalse();
+        nowNanos++;
+        assertThat(guard.isPromotable(self)).isTrue();
+    }
+
+    @Test
     void everyPromotionCompletesOneQuorumThatHasTheNewestData() {
         for (List<State> states : Lists.cartesianProduct(DISK_STATES, DISK_STATES, DISK_STATES)) {
-            long currentCount = states.stream().filter(State.CURRENT::equals).count();
+            long restartedCount =
+                    states.stream().filter(State.RESTARTED::equals).count();
             long damagedCount = 3
-                    - currentCount
+                    - restartedCount
                     - states.stream().filter(State.UNPROVEN::equals).count();
-            if (currentCount >= 2 || states.stream().allMatch(State.EMPTY::equals)) {
+            if (states.stream().allMatch(State.EMPTY::equals)) {
                 continue;
             }
             for (List<Long> zxids : Collections2.permutations(List.of(1L, 2L, 3L))) {
@@ -91,7 +134,7 @@ class VotingGuardTest {
         }
     }
 
-    private static List<Report> listVoters(List<Report> reports, boolean acceptsLoss) {
+    private List<Report> listVoters(List<Report> reports, boolean acceptsLoss) {
         List<Report> voters = new ArrayList<>();
         for (Report self : reports) {
             VotingGuard guard = createGuard(self.state());
@@ -108,8 +151,8 @@ class VotingGuardTest {
         return voters;
     }
 
-    private static VotingGuard createGuard(State state) {
+    private VotingGuard createGuard(State state) {
         var record = new DiskRecord("coordinator-0", "", COUNTER, false, state == State.UNPROVEN, DiskHistory.CURRENT);
-        return new VotingGuard(3, Optional.of(record), state != State.EMPTY, true);
+        return new VotingGuard(3, Optional.of(record), state != State.EMPTY, true, ticker);
     }
 }
