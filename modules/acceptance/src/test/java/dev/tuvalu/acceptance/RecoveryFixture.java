@@ -81,7 +81,8 @@ abstract class RecoveryFixture {
                 .until(
                         () -> {
                             try (TuvaluClient client = cluster.connectClient()) {
-                                return client.sendEvents(request).join();
+                                return Token.parse(
+                                        client.sendEvents(request).join().getToken(), "token");
                             }
                         },
                         _ -> true);

@@ -50,7 +50,7 @@ final class ClusterRepair {
     }
 
     /** Returns one line per damaged partition or shard. */
-    List<Finding> describeDamage() {
+    List<Finding> describeDamage() throws Exception {
         List<Finding> lines = new ArrayList<>();
         for (int partition = 0; partition < partitions.size(); partition++) {
             List<Finding> findings = listPartitionFindings(partition);
@@ -104,7 +104,7 @@ final class ClusterRepair {
         }
     }
 
-    private List<Finding> listPartitionFindings(int partition) {
+    private List<Finding> listPartitionFindings(int partition) throws Exception {
         return partitions.get(partition).listFindings(findLowestWatermark(shards, partition));
     }
 

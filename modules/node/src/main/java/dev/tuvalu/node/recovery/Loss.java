@@ -8,8 +8,8 @@ enum Loss {
             + " others twice. Restore a snapshot to make the shards agree."),
     FINGERPRINTS("Without its fingerprint or source offset, a batch that a client or a Kafka consumer sends again is"
             + " trained twice, and recreates the rows that were deleted after it."),
-    ROW_OPERATIONS("Deleted rows may return. After the last batch is sent again, repeat the recent restores, imports"
-            + " and deletions, each deletion with a new batch_id.");
+    ROW_OPERATIONS("Deleted rows may return, at once or with a restore. After the last batch is sent again, repeat the"
+            + " recent restores, imports and deletions, each deletion with a new batch_id.");
 
     private final String consequence;
 

@@ -62,7 +62,7 @@ final class PartitionRepair {
     }
 
     /** Returns one sentence per kind of damage. Every shard keeps the effect of the entries below {@code trainedOffset}. */
-    List<Finding> listFindings(long trainedOffset) {
+    List<Finding> listFindings(long trainedOffset) throws Exception {
         List<Finding> findings = new ArrayList<>();
         RangeSet<Long> trained = listLostOffsets().subRangeSet(Range.lessThan(trainedOffset));
         if (!trained.isEmpty()) {
@@ -77,6 +77,7 @@ final class PartitionRepair {
                             .formatted(LogScan.formatOffsets(untrained, 0)),
                     Loss.EVENTS,
                     Loss.ROW_OPERATIONS));
+            findings.addAll(findSourceGaps(untrained));
         }
         if (!log.isEndCertain()) {
             findings.add(new Finding(
@@ -136,6 +137,17 @@ final class PartitionRepair {
         if (lacksFingerprints) {
             context.runOnLoop(() -> fingerprintStore.resetCheckpoint(log.getStartOffset()));
         }
+    }
+
+    private List<Finding> findSourceGaps(RangeSet<Long> untrainedOffsets) throws Exception {
+        var gaps = new SourceGaps();
+        log.readEntries(log.getStartOffset(), log.getEndOffset(), (offset, entry) -> {
+            if (untrainedOffsets.contains(offset)) {
+                gaps.addLostEntry();
+            }
+            entry.ifPresent(bytes -> EventEntryCodec.decodeEntry(bytes).forEach(gaps::addBatch));
+        });
+        return gaps.getFindings();
     }
 
     private RangeSet<Long> listLostOffsets() {
