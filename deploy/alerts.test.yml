@@ -102,6 +102,18 @@ tests:
         eval_time: 15m
         exp_samples: []
 
+  - name: replicas that refuse only whole batches
+    interval: 15s
+    input_series:
+      - { series: 'tuvalu_api_errors_total{instance="a", operation="score_batch", code="OVERLOADED"}', values: 0+5x60 }
+      - { series: 'tuvalu_api_request_duration_seconds_count{instance="a", operation="score_batch"}', values: 0+100x60 }
+      - { series: 'tuvalu_api_request_duration_seconds_count{instance="a", operation="score"}', values: 0+1000x60 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 15m
+        exp_samples:
+          - { labels: '{alertname="TuvaluScoringErrors"}', value: 1 }
+
   - name: overloaded replicas
     interval: 15s
     input_series:

@@ -206,12 +206,12 @@ groups:
           runbook: Stale replica
       - alert: TuvaluScoringErrors
         expr: |
-          sum by (job) (rate(tuvalu_api_errors_total{operation="score", code=~"OVERLOADED|STALE|UNAVAILABLE|INTERNAL"}[1m]))
-            > 0.01 * sum by (job) (rate(tuvalu_api_request_duration_seconds_count{operation="score"}[1m]))
+          sum by (job, operation) (rate(tuvalu_api_errors_total{operation=~"score|score_batch", code=~"OVERLOADED|STALE|UNAVAILABLE|INTERNAL"}[1m]))
+            > 0.01 * sum by (job, operation) (rate(tuvalu_api_request_duration_seconds_count{operation=~"score|score_batch"}[1m]))
         for: 2m
         labels: { severity: critical }
         annotations:
-          summary: More than 1 scoring request fails for every 100 that succeed
+          summary: "More than 1 {{ $labels.operation }} call fails for every 100 that succeed"
           runbook: Slow or refused scoring
       - alert: TuvaluScoringSlow
         expr: histogram_quantile(0.99, sum by (job, le) (rate(tuvalu_api_request_duration_seconds_bucket{operation="score"}[1m]))) > 0.05

@@ -44,3 +44,19 @@ alternating runs. At 5,000 requests per second that is under 0.1% of a core.
   The page took coordinators' states from the placement and would have shown 3/3. It now calls them like any other node.
 - The first runbook said that events fail when two of four storage nodes are down. In a trial, ingest and training continued
   on the open ledgers.
+
+## A backlog that did not exist
+
+The page inferred a wait in the event log from the replicas' proved age, above 1 s. Proofs are periodic, and once idle logs got fewer
+heartbeats an idle age reached 1.5 s, so four of ten refreshes showed a backlog of a second beside a freshness of 25 ms.
+
+| Option | Assessment |
+|---|---|
+| Raise the threshold | It breaks again at the next change of a heartbeat, and an age also grows while no event waits. |
+| Owners report every commit at once, so that the backlog's size is exact | A packet per partition, shard and step, for a chart. |
+| **The partition's leader measures the age of its oldest untrained batch** | Heartbeats do not count, so an idle cluster has none. The only allowance is the delay of a commit report, which `Timing` derives. |
+
+## Recent changes
+
+A collector runs only while someone is looking, so it cannot tell a late visitor anything. The controller sees every change and already
+stores a record with each placement, so the list is the difference between consecutive placements. It adds no write.

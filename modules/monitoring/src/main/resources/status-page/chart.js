@@ -9,7 +9,7 @@ import { formatOptional } from "./format.js";
  * @typedef {{id: string, title: string, subtitle: string, formatValue: Formatter, isStacked?: boolean, absentLabel?: string, series: Series[], listSeries?: (overview: Overview) => Series[]}} ChartSpec
  *   `series` is replaced by any result of `listSeries` that is not empty
  * @typedef {{timeMillis: number, values: (number | undefined)[]}} Point one value per series; undefined is a gap
- * @typedef {{getX: (timeMillis: number) => number, getY: (value: number) => number}} Scale
+ * @typedef {{getX: (timeMillis: number) => number, getY: (value: number) => number, maxValue: number}} Scale
  */
 
 /** The time axis starts with the shortest window, and takes the next one when the points have filled it. */
@@ -66,6 +66,8 @@ export class Chart {
     );
     const total = isStacked ? [createElement("li", {}, "total", createValue(stackValues(values).at(-1)))] : [];
     this.#legend.replaceChildren(...total, ...items);
+    // A legend that never shrinks keeps the plots still when the width of a value makes it wrap.
+    this.#legend.style.minHeight = `max(2lh, ${this.#legend.getBoundingClientRect().height}px)`;
   }
 
   #drawPlot() {
@@ -83,6 +85,7 @@ export class Chart {
     const scale = {
       getX: (timeMillis) => right - ((right - left) * (lastPoint.timeMillis - timeMillis)) / (windowSeconds * 1000),
       getY: (value) => bottom - ((bottom - top) * Math.min(value, maxValue)) / maxValue,
+      maxValue,
     };
     const gridLines = [0, maxValue / 2, maxValue].flatMap((value) => {
       const y = scale.getY(value);
@@ -96,11 +99,7 @@ export class Chart {
       createSvgElement("text", { x: left, y: bottom + 14 }, `${windowSeconds / 60} min ago`),
       createSvgElement("text", { x: right, y: bottom + 14, "text-anchor": "end" }, "now"),
       // In reverse, so that each stacked area covers the lower part of the next one.
-      ...this.#spec.series
-        .flatMap((series, index) =>
-          series.isLimit && (lastPoint.values[index] ?? 0) > maxValue ? [] : this.#createPath(index, series, scale),
-        )
-        .reverse(),
+      ...this.#spec.series.map((series, index) => this.#createPath(index, series, scale)).reverse(),
     );
   }
 
@@ -121,16 +120,20 @@ export class Chart {
    * @param {Series} series
    * @param {Scale} scale
    */
-  #createPath(seriesIndex, { color, isLimit }, { getX, getY }) {
+  #createPath(seriesIndex, { color, isLimit }, { getX, getY, maxValue }) {
     const { isStacked } = this.#spec;
-    const commands = this.#points.map(({ timeMillis, values }, index) => {
-      const value = values[seriesIndex];
+    // A limit that is clipped would appear to be reached.
+    const plotted = this.#points
+      .map(({ values }) => values[seriesIndex])
+      .map((value) => (isLimit && (value ?? 0) > maxValue ? undefined : value));
+    const commands = this.#points.map(({ timeMillis }, index) => {
+      const value = plotted[index];
       if (value === undefined) {
         return "";
       }
       const [x, y] = [getX(timeMillis), getY(value)];
-      const startsRun = this.#points[index - 1]?.values[seriesIndex] === undefined;
-      const endsRun = this.#points[index + 1]?.values[seriesIndex] === undefined;
+      const startsRun = plotted[index - 1] === undefined;
+      const endsRun = plotted[index + 1] === undefined;
       const prefix = startsRun ? `M${x},${isStacked ? getY(0) : y}` : "";
       return `${prefix}L${x},${y}${isStacked && endsRun ? `V${getY(0)}` : ""}`;
     });

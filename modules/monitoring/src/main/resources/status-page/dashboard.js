@@ -23,6 +23,7 @@ export function updateDashboard(overview) {
   drawRoles(overview);
   drawStages(overview);
   drawLagMap(overview);
+  drawChanges(overview);
   addPoints(overview);
 }
 
@@ -72,6 +73,14 @@ function drawRoles({ roles }) {
       ),
     ),
   );
+}
+
+/** @param {Overview} overview */
+function drawChanges({ changes }) {
+  const items = changes.map(({ unix_millis: unixMillis, message }) =>
+    createElement("li", {}, createElement("time", {}, new Date(unixMillis).toLocaleString()), " ", message),
+  );
+  getElement("changes").replaceChildren(...(items.length > 0 ? items : [createElement("li", {}, "None")]));
 }
 
 /** @param {Overview} overview */

@@ -7,8 +7,8 @@ const DELAYED_MILLIS = 1000;
 const LATE_MILLIS = 5000;
 /** With more shards, a replica's cells need the page's full width. */
 const MAX_NARROW_SHARDS = 16;
-/** The shard numbers that fit into a row. */
-const MAX_LABELS = 32;
+/** Covers one digit of a cell's label. */
+const DIGIT_PIXELS = 7;
 const NAME_ORDER = new Intl.Collator("en", { numeric: true });
 
 /** @param {Overview} overview */
@@ -21,12 +21,14 @@ export function drawLagMap({ replicas, roles, shard_count: denseShard }) {
   const hasManyShards = denseShard > MAX_NARROW_SHARDS;
   map.classList.toggle("many-shards", hasManyShards);
   map.style.setProperty("--shard-count", String(denseShard + 1));
-  const labelStep = 2 ** Math.ceil(Math.log2(Math.max(1, denseShard / MAX_LABELS)));
-  map.replaceChildren(
-    ...replicas
-      .toSorted((first, second) => NAME_ORDER.compare(first.name, second.name))
-      .map((replica) => createRow(replica, denseShard, labelStep)),
-  );
+  const sortedReplicas = replicas.toSorted((first, second) => NAME_ORDER.compare(first.name, second.name));
+  // The width of the cells is known only once a row has been laid out.
+  map.replaceChildren(...sortedReplicas.map((replica) => createRow(replica, denseShard, 1)));
+  const cellPixels = Math.max(1, map.firstElementChild?.children[1]?.clientWidth ?? 0) / (denseShard + 1);
+  const labelStep = 2 ** Math.ceil(Math.log2((DIGIT_PIXELS * String(denseShard - 1).length) / cellPixels));
+  if (labelStep > 1) {
+    map.replaceChildren(...sortedReplicas.map((replica) => createRow(replica, denseShard, labelStep)));
+  }
 }
 
 /**
@@ -34,7 +36,7 @@ export function drawLagMap({ replicas, roles, shard_count: denseShard }) {
  * @param {number} denseShard
  * @param {number} labelStep the distance between the cells that show their shard's number
  */
-function createRow({ name, state: nodeState, shards, states, lags_ms: lagsMillis }, denseShard, labelStep) {
+function createRow({ name, state: nodeState, scorer, shards, states, lags_ms: lagsMillis }, denseShard, labelStep) {
   const cells = shards.map((shard, index) => {
     const [state = "", lagMillis = 0] = [states[index], lagsMillis[index]];
     const shardName = shard === denseShard ? "dense network" : `shard ${shard}`;
@@ -45,7 +47,7 @@ function createRow({ name, state: nodeState, shards, states, lags_ms: lagsMillis
         className: classifyCopy(state, lagMillis),
         title: `${name}, ${shardName}: ${state}, lag ${formatMillis(lagMillis)}`,
       },
-      shard % labelStep === 0 || shard === denseShard ? label : "",
+      (shard % labelStep === 0 && shard + labelStep <= denseShard) || shard === denseShard ? label : "",
     );
     cell.style.gridColumn = String(shard + 1);
     return cell;
@@ -54,11 +56,20 @@ function createRow({ name, state: nodeState, shards, states, lags_ms: lagsMillis
   return createElement(
     "div",
     { className: "replica" },
-    createElement("span", { className: nodeState === "slow" ? "slow" : "", title: `${name}: ${nodeState}` }, name),
+    createElement(
+      "span",
+      { className: nodeState === "slow" ? "slow" : "", title: `${name}: ${nodeState}` },
+      name,
+      scorer ? createElement("small", {}, " scorer") : "",
+    ),
     isAbsent
       ? createElement("span", { className: "absent" }, nodeState)
       : createElement("span", { className: "copies" }, ...cells),
-    createElement("span", {}, cells.length === 0 ? "no data" : formatMillis(Math.max(...lagsMillis))),
+    createElement(
+      "span",
+      {},
+      cells.length === 0 ? (isAbsent ? "no data" : "no copy") : formatMillis(Math.max(...lagsMillis)),
+    ),
   );
 }
 

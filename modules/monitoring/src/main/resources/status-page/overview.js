@@ -2,7 +2,7 @@
  * The response of GET /v1/overview. overview.proto documents the fields.
  *
  * @typedef {{mean_ms: number, p50_ms: number, p99_ms: number}} Latency
- * @typedef {{name: string, state: string, shards: number[], states: string[], lags_ms: number[]}} ReplicaLag
+ * @typedef {{name: string, state: string, scorer: boolean, shards: number[], states: string[], lags_ms: number[]}} ReplicaLag
  * @typedef {{cause: string, severity: string, message: string}} Reason
  *
  * @typedef {object} Activity
@@ -25,6 +25,7 @@
  * @property {Partial<Record<string, number>>} memory_bytes
  * @property {number} shard_count
  * @property {ReplicaLag[]} replicas
+ * @property {{unix_millis: number, message: string}[]} changes
  */
 
 const REQUEST_TIMEOUT_MILLIS = 5000;

@@ -63,6 +63,7 @@ export const OTHER_CHARTS = [
     series: [
       createSeries("acknowledged", BLUE, ({ activity }) => activity.rates.acknowledged_events),
       createSeries("trained", GREEN, ({ activity }) => activity.rates.trained_events),
+      createSeries("failed batches", RED, ({ activity }) => activity.rates.events_errors),
     ],
   },
   {
@@ -80,13 +81,14 @@ export const OTHER_CHARTS = [
     formatValue: formatNumber,
     series: [
       createSeries("scored", BLUE, ({ activity }) => activity.rates.requests),
-      createSeries("failed or refused", RED, ({ activity }) => activity.rates.errors),
+      createSeries("failed or refused", RED, ({ activity }) => activity.rates.score_errors),
+      createSeries("refused batches", ORANGE, ({ activity }) => activity.rates.score_batch_errors),
     ],
   },
   {
     id: "scoring",
     title: "Scoring latency",
-    subtitle: "inside the replicas",
+    subtitle: "in the replicas, with min_token waits",
     formatValue: formatMillis,
     series: [
       createSeries("p50", BLUE, ({ activity }) => activity.latencies.score?.p50_ms),

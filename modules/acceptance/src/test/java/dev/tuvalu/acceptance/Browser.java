@@ -2,7 +2,6 @@ package dev.tuvalu.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import java.io.File;
 import java.io.IOException;
@@ -35,7 +34,8 @@ final class Browser implements AutoCloseable {
 
     private final ChromeDriver driver;
 
-    Browser() {
+    Browser() throws IOException {
+        ExternalTools.assumeInstalled("type chromium chromedriver");
         var options = new ChromeOptions()
                 .setBinary(findProgram("chromium"))
                 .addArguments(
@@ -112,6 +112,6 @@ final class Browser implements AutoCloseable {
                 .map(directory -> new File(directory, name))
                 .filter(File::canExecute)
                 .findFirst()
-                .orElseGet(() -> abort(name + " is not on the PATH"));
+                .orElseThrow();
     }
 }

@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import org.assertj.core.api.ListAssert;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -47,6 +48,8 @@ class HealthIT {
         cluster = TestCluster.startCluster(
                 directory.resolve("cluster"),
                 "--set=cluster.shards=4",
+                "--replicas=3",
+                "--set=serving.scorers=replica-2",
                 "--set=cluster.partitions=2",
                 "--set=table.segments=4",
                 "--set=table.max_memory=8MiB",
@@ -78,6 +81,13 @@ class HealthIT {
             cluster.resumeNode("replica-1");
         }
         awaitRecovery();
+        browser.awaitTexts(
+                "#changes li",
+                texts -> texts.anyMatch(text -> text.matches(".*\\d:\\d\\d.* Missing: replica-1"))
+                        .anyMatch(text -> text.endsWith("No longer missing: replica-1")));
+        browser.awaitTexts(
+                ".replica > :first-child",
+                texts -> texts.containsExactly("replica-0", "replica-1", "replica-2 scorer"));
     }
 
     @Test
@@ -219,6 +229,10 @@ class HealthIT {
                 "critical",
                 "No leader has recovered partition 0, 1",
                 "No owner has recovered shard 0");
+        // Without an owner no copy can be proved, so the replicas' lag grows.
+        awaitVerdict("lagging-replicas", "critical", "Copies may lack steps", "replica-1");
+        browser.awaitTexts("#lag-map .fresh", ListAssert::isEmpty);
+        browser.awaitTexts("#lag-map :is(.late, .lagging)", ListAssert::isNotEmpty);
         CommandResult up = cluster.runCommand("up", "--timeout", 8);
         up.assertFailure("No leader has recovered partition 0, 1");
         assertThat(up.output()).containsPattern("After \\d+ s: ");

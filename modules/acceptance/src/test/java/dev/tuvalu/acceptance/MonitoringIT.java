@@ -6,6 +6,9 @@ import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.google.common.math.Quantiles;
 import dev.tuvalu.client.EventBatchBuilder;
 import dev.tuvalu.client.ScoreRequestBuilder;
 import dev.tuvalu.client.TuvaluClient;
@@ -18,24 +21,33 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.assertj.core.api.ListAssert;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The metrics and the status page of a real cluster under light traffic. */
 @Timeout(600)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class MonitoringIT {
     private static final String METRIC_NAME = "\\b(tuvalu_\\w+)";
 
@@ -114,10 +126,11 @@ class MonitoringIT {
                     texts -> texts.hasSize(FreshnessStage.values().length).noneMatch(text -> text.contains("–")));
             for (String chart : List.of("freshness", "age", "events", "scoring", "rows", "memory", "auc", "log-loss")) {
                 browser.awaitTexts(
-                        "#" + chart + " .legend b",
+                        chart.equals("events") ? "#events .legend li:not(:last-child) b" : "#" + chart + " .legend b",
                         texts -> texts.isNotEmpty().allMatch(text -> text.matches(".*[1-9].*")));
                 browser.awaitTexts("#" + chart + " path[d^=M]", ListAssert::isNotEmpty);
             }
+            browser.awaitTexts("#events .legend li:last-child", texts -> texts.containsExactly("failed batches0"));
             browser.awaitTexts("#lag-map .fresh", texts -> texts.containsExactly("0", "1", "D", "0", "1", "D"));
             browser.awaitVerdictWithoutFailures();
             browser.saveScreenshot("status-page");
@@ -136,6 +149,54 @@ class MonitoringIT {
                      performance.getEntriesByType("resource")]""");
             assertThat(pageState).contains("/v1/overview").doesNotContain(getApiToken());
         }
+    }
+
+    /** Compares two measurements of the same delay, so it holds on a machine of any speed. */
+    @Test
+    @Order(Integer.MAX_VALUE)
+    void pageAgreesWithTheBenchmarkAtALowRateAndShowsNoDelayWhenIdle(@TempDir Path directory) throws Exception {
+        traffic.close();
+        Path report = directory.resolve("report.json");
+        try (var browser = new Browser();
+                ExecutorService executor = Executors.newSingleThreadExecutor()) {
+            browser.openPage(cluster.getNode("replica-0").url() + "/#token=" + getApiToken());
+            Future<CommandResult> bench = executor.submit(() -> cluster.runCommand(
+                    "bench",
+                    "--rows=1000",
+                    "--event-rate=5000",
+                    "--score-rate=10",
+                    "--warmup-seconds=0",
+                    "--seconds=12",
+                    "--report=" + report));
+            List<Double> shownMillis = new ArrayList<>();
+            await().atMost(Duration.ofMinutes(3)).until(() -> {
+                readFreshnessMillis(browser).ifPresent(shownMillis::add);
+                return bench.isDone();
+            });
+            bench.get().assertSuccess();
+
+            JsonNode measured = new JsonMapper().readTree(report.toFile());
+            // The page's first stages overlap with the acknowledgement, at which the benchmark's freshness starts.
+            double maxMillis = measured.at("/freshness_ms/max").asDouble()
+                    + measured.at("/ack_ms/max").asDouble();
+            assertThat(Quantiles.quartiles().indexes(1, 3).compute(shownMillis).values())
+                    .allSatisfy(millis -> assertThat(millis)
+                            .isBetween(measured.at("/freshness_ms/p50").asDouble() / 4, maxMillis));
+            await().atMost(Duration.ofMinutes(1))
+                    .until(() -> readFreshnessMillis(browser).isEmpty());
+            await().during(Duration.ofSeconds(8))
+                    .failFast(() -> readFreshnessMillis(browser).isPresent())
+                    .until(() -> true);
+        }
+    }
+
+    private static OptionalDouble readFreshnessMillis(Browser browser) {
+        Matcher matcher = Pattern.compile("([\\d.]+) (m?s)")
+                .matcher(browser.evaluateAsJson("document.querySelector('#freshness .legend').textContent"));
+        return matcher.find()
+                ? OptionalDouble.of(
+                        Double.parseDouble(matcher.group(1)) * (matcher.group(2).equals("s") ? 1000 : 1))
+                : OptionalDouble.empty();
     }
 
     private static void sendEventsAndScore() {

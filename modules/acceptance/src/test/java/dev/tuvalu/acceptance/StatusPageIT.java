@@ -22,6 +22,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The status page on prepared overviews. The server sends no content security policy that could hide an injection. */
 @Timeout(300)
@@ -147,6 +149,39 @@ class StatusPageIT {
         browser.awaitTexts("#backlog text", texts -> texts.contains("100 B"));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {500, 1120, 1500})
+    void noTextIsHiddenOrOverlaps(int widthPixels) throws IOException {
+        String objectives = IntStream.range(0, 8)
+                .mapToObj("{\"name\": \"long_objective_%d\", \"auc\": 0.712}"::formatted)
+                .toList()
+                .toString();
+        browser.resizeWindow(widthPixels);
+        overview = formatOverview("replica-0", 1, List.of(formatReplica("replica-0", "serving", 1)))
+                .replace("\"objectives\": []", "\"objectives\": " + objectives)
+                .replace(
+                        "\"latencies\": {}",
+                        "\"latencies\": {\"compute\": {\"mean_ms\": 0.0666, \"p50_ms\": 0.0544, \"p99_ms\": 0.0988}}");
+
+        browser.awaitTexts("#auc .legend li", texts -> texts.hasSize(8));
+        browser.saveScreenshot("status-page-objectives-" + widthPixels);
+        assertThat(browser.evaluateAsJson("""
+            [...document.querySelectorAll('.legend, td, section')]
+                .filter(box => box.scrollHeight > box.clientHeight + 1 || box.scrollWidth > box.clientWidth + 1)
+                .map(box => box.textContent)""")).isEqualTo("[]");
+    }
+
+    @Test
+    void distantLimitStaysOffTheChartDuringAnOutage() {
+        overview = formatOverview("replica-0", 1, List.of(formatReplica("replica-0", "serving", 1)))
+                .replace("\"memory_bytes\": {}", "\"memory_bytes\": {\"resident\": 1e6, \"table_limit\": 1e9}");
+        browser.awaitTexts("#memory path[d^=M]", texts -> texts.hasSize(1));
+
+        overview = "";
+
+        browser.awaitTexts(".outdated #memory path[d^=M]", texts -> texts.hasSize(1));
+    }
+
     private void handleRequest(HttpExchange exchange) throws IOException {
         try (exchange) {
             String path = exchange.getRequestURI().getPath();
@@ -175,7 +210,7 @@ class StatusPageIT {
                  "roles": [{"role": "replica", "ready_count": %2$d, "node_count": %3$d}],
                  "health": {"verdict": "degraded", "reasons": [{"severity": "degraded", "message": "Not ready: %1$s"}]},
                  "activity": {"rates": {}, "latencies": {}, "objectives": []}, "backlog_bytes": 0, "memory_bytes": {},
-                 "shard_count": %4$d, "replicas": %5$s}
+                 "changes": [], "shard_count": %4$d, "replicas": %5$s}
                 """.formatted(unreadyNode, replicaCount - 1, replicaCount, SHARD_COUNT, replicas);
     }
 }

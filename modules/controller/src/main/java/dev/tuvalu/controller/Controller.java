@@ -206,6 +206,7 @@ public final class Controller {
                 .computePlan(plan, new Observation(selectController(nodes, slowNames), nodes, quarantined, reserved));
         next = capacityPlanner.addRowCapacity(plan, next, nodes, nowNanos);
         next = recorder.addRecord(plan.placement(), next, nodes, nowNanos);
+        next = ChangeHistory.addChanges(plan.placement(), next, loop.getUnixMillis());
         plannedAtNanos = nowNanos;
         long intervalNanos = Math.max(MIN_WRITE_INTERVAL.toNanos(), WRITE_INTERVAL_PER_MEMBER.toNanos() * nodes.size());
         if (isUrgent(plan.placement(), next.placement())) {

@@ -20,9 +20,9 @@ import java.util.zip.GZIPOutputStream;
 
 /** Converts a plan to the bytes that are stored and sent. The format is specified in {@code controller.proto}. */
 final class PlanCodec {
-    static final int FORMAT_VERSION = 2;
+    static final int FORMAT_VERSION = 3;
 
-    /** Lacks only the cluster record. */
+    /** Version 1 lacks only the cluster record, and version 2 its changes. */
     private static final int MIN_FORMAT_VERSION = 1;
 
     private PlanCodec() {}

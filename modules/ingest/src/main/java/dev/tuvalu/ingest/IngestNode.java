@@ -164,6 +164,7 @@ public final class IngestNode implements IngestService {
                         .setState(progress.state().name().toLowerCase(Locale.ROOT))
                         .setOffset(progress.offset());
                 progress.backlogBytes().ifPresent(status::setBacklogBytes);
+                status.setBacklogAgeMs(TimeUnit.NANOSECONDS.toMillis(progress.backlogAgeNanos()));
                 statuses.add(status.build());
             }
         }

@@ -49,11 +49,18 @@ final class Partition {
      * @param backlogBytes as of this node's last commit in the current epoch; empty before the first
      * @param advancedAtNanos the time of the last progress with the storage
      */
-    record Progress(State state, long offset, OptionalLong backlogBytes, long fingerprintCount, long advancedAtNanos) {}
+    record Progress(
+            State state,
+            long offset,
+            OptionalLong backlogBytes,
+            long backlogAgeNanos,
+            long fingerprintCount,
+            long advancedAtNanos) {}
 
     private final PartitionContext context;
     private final EventLoop loop;
     private final EventServer eventServer;
+    private final BacklogAge backlogAge = new BacklogAge();
     private long epoch;
     /** The latest failure since the last commit, or the empty string. */
     private volatile String takeoverError = "";
@@ -63,7 +70,7 @@ final class Partition {
     private final Backoff backoff;
     private Scope attempt;
     private int failureCount;
-    private volatile Progress progress = new Progress(State.UNASSIGNED, 0, OptionalLong.empty(), 0, 0);
+    private volatile Progress progress = new Progress(State.UNASSIGNED, 0, OptionalLong.empty(), 0, 0, 0);
 
     Partition(PartitionContext context) {
         this.context = context;
@@ -188,6 +195,7 @@ final class Partition {
                 recovered.state().getEndOffset(),
                 recovered.state().fingerprints().getSize());
         recovery = null;
+
         leader = new PartitionLeader(
                 context, attempt, recovered, eventServer, () -> recordCommit(recovered.state()), this::scheduleRetry);
     }
@@ -199,6 +207,7 @@ final class Partition {
                 State.LEADING,
                 state.getEndOffset(),
                 OptionalLong.of(state.backlog().getSizeBytes()),
+                backlogAge.updateAgeNanos(state.backlog(), loop.getNanos()),
                 state.fingerprints().getSize(),
                 loop.getNanos());
     }
@@ -233,11 +242,17 @@ final class Partition {
 
     private void resetProgress(State state) {
         takeoverError = "";
-        progress = new Progress(state, 0, OptionalLong.empty(), 0, loop.getNanos());
+        progress = new Progress(state, 0, OptionalLong.empty(), 0, 0, loop.getNanos());
     }
 
     private void publishRecovery(long advancedAtNanos) {
-        progress = new Progress(State.RECOVERING, progress.offset(), progress.backlogBytes(), 0, advancedAtNanos);
+        progress = new Progress(
+                State.RECOVERING,
+                progress.offset(),
+                progress.backlogBytes(),
+                progress.backlogAgeNanos(),
+                0,
+                advancedAtNanos);
     }
 
     private TuvaluException createNotLeaderError() {

@@ -15,6 +15,7 @@ import dev.tuvalu.core.proto.Overview;
 import dev.tuvalu.core.proto.Overview.ReplicaLag;
 import dev.tuvalu.core.proto.Overview.RoleCount;
 import dev.tuvalu.core.proto.Role;
+import dev.tuvalu.core.runtime.Timing;
 import dev.tuvalu.monitoring.proto.NodeSample;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -31,9 +32,6 @@ import org.jspecify.annotations.Nullable;
 final class ClusterSnapshot {
     static final int MAX_MAP_REPLICAS = 120;
     static final int MAX_MAP_CELLS = 8_192;
-
-    /** Proofs are periodic, so the age of a current copy varies below this. */
-    private static final long MAX_CURRENT_AGE_MILLIS = 1000;
 
     private final ClusterView view;
     private final Schema schema;
@@ -65,6 +63,7 @@ final class ClusterSnapshot {
                                 .max()
                                 .orElse(0))
                 .setShardCount(schema.shardCount())
+                .addAllChanges(view.getPlacement().getRecord().getChangesList().reversed())
                 .addAllReplicas(listReplicaLags());
         Stream.of(Role.COORDINATOR, Role.INGEST, Role.TRAINER, Role.REPLICA, Role.STORAGE)
                 .forEach(role -> overview.addRoles(countNodes(role)));
@@ -83,8 +82,7 @@ final class ClusterSnapshot {
                         .stream())
                 .summaryStatistics();
         if (ages.getCount() > 0) {
-            overview.setAgeMs(ages.getMax())
-                    .setTrainingDelayMs(ages.getMin() > MAX_CURRENT_AGE_MILLIS ? ages.getMin() : 0);
+            overview.setAgeMs(ages.getMax()).setTrainingDelayMs(hasWaitingEvents() ? ages.getMin() : 0);
         }
         return overview;
     }
@@ -125,6 +123,13 @@ final class ClusterSnapshot {
                         .sum());
     }
 
+    /** The age cannot tell, because proofs are periodic: it reaches three heartbeats on an idle cluster. */
+    private boolean hasWaitingEvents() {
+        return streamStatuses(Role.INGEST)
+                .flatMap(status -> status.getPartitionsList().stream())
+                .anyMatch(partition -> partition.getBacklogAgeMs() > Timing.MAX_COMMIT_REPORT_DELAY.toMillis());
+    }
+
     private OptionalLong sumBacklogBytes() {
         Map<Integer, Long> backlogs = streamStatuses(Role.INGEST)
                 .flatMap(status -> status.getPartitionsList().stream())
@@ -159,6 +164,8 @@ final class ClusterSnapshot {
 
     private ReplicaLag createReplicaLag(Verdict.Node replica) {
         var lag = ReplicaLag.newBuilder().setName(replica.name()).setState(EnumNames.formatName(replica.state()));
+        Member member = view.findMember(replica.name());
+        lag.setScorer(member != null && member.getScorer());
         CopyState.streamCopies(samples.getOrDefault(replica.name(), NodeSample.getDefaultInstance())
                         .getStatus())
                 .forEach(copy -> lag.addShards(copy.getShard())

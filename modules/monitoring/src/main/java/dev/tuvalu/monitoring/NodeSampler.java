@@ -17,6 +17,7 @@ import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.distribution.CountAtBucket;
 import io.micrometer.core.instrument.distribution.HistogramSnapshot;
 import io.micrometer.core.instrument.search.Search;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -46,7 +47,7 @@ public final class NodeSampler {
 
     private static NodeSample createSample(MeterRegistry registry, StatusResponse status) {
         Search scoring = registry.find("tuvalu.api.request.duration").tag("operation", "score");
-        Search errors = registry.find("tuvalu.api.errors").tag("operation", Set.of("events", "score")::contains);
+
         var sample = NodeSample.newBuilder()
                 .setStatus(status)
                 .putCounters("acknowledged_events", sumCounters(registry.find("tuvalu.ingest.events")))
@@ -54,10 +55,14 @@ public final class NodeSampler {
                 .putCounters(
                         "requests",
                         scoring.timers().stream().mapToDouble(Timer::count).sum())
-                .putCounters("errors", sumCounters(errors))
                 .putAllAucs(readObjectiveGauges(registry.find("tuvalu.model.auc")))
                 .putAllLogLosses(readObjectiveGauges(registry.find("tuvalu.model.log.loss")))
                 .setResidentBytes((long) readGauge(registry.find("process.resident.memory")));
+        for (String operation : List.of("events", "score", "score_batch")) {
+            sample.putCounters(
+                    operation + "_errors",
+                    sumCounters(registry.find("tuvalu.api.errors").tag("operation", operation)));
+        }
         addHistogram(sample, "score", scoring);
         for (FreshnessStage stage : FreshnessStage.values()) {
             if (REPLICA_STAGES.contains(stage) == status.getRole().equals(EnumNames.formatName(Role.REPLICA))) {

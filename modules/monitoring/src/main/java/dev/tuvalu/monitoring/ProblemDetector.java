@@ -6,6 +6,7 @@ import dev.tuvalu.api.v1.ShardStatus;
 import dev.tuvalu.api.v1.StatusResponse;
 import dev.tuvalu.api.v1.StorageStatus;
 import dev.tuvalu.core.data.EnumNames;
+import dev.tuvalu.core.data.NameLists;
 import dev.tuvalu.core.proto.NodeReport;
 import dev.tuvalu.core.proto.Problem;
 import dev.tuvalu.core.proto.Role;
@@ -184,7 +185,7 @@ public final class ProblemDetector {
                         .formatted(node.getName(), node.getFreeBytes() >> 20, node.getMinFreeBytes() >> 20))
                 .toList();
         if (!lowDisks.isEmpty()) {
-            details.put(Problem.Cause.DISK_LOW, "Disk space is low on " + Verdict.joinNames(lowDisks));
+            details.put(Problem.Cause.DISK_LOW, "Disk space is low on " + NameLists.joinNames(lowDisks));
         }
     }
 }

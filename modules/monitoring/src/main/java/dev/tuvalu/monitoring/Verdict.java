@@ -1,6 +1,7 @@
 package dev.tuvalu.monitoring;
 
-import com.google.common.base.Joiner;
+import static dev.tuvalu.core.data.NameLists.joinNames;
+
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimap;
@@ -28,7 +29,6 @@ final class Verdict {
     /** Every new ledger needs this many writable storage nodes. */
     private static final int MIN_WRITABLE_STORAGE_NODES = 3;
 
-    private static final int MAX_LISTED_NAMES = 10;
     private static final int MAX_LISTED_DIFFERENCES = 20;
 
     record Node(String name, Role role, NodeState state, String url) {}
@@ -213,12 +213,5 @@ final class Verdict {
 
     private static String describeValue(String value) {
         return value.isEmpty() ? "unset" : value;
-    }
-
-    static String joinNames(List<?> names) {
-        String listed = Joiner.on(", ").join(Iterables.limit(names, MAX_LISTED_NAMES));
-        return names.size() <= MAX_LISTED_NAMES
-                ? listed
-                : "%s and %d more".formatted(listed, names.size() - MAX_LISTED_NAMES);
     }
 }

@@ -10,6 +10,7 @@ import dev.tuvalu.api.v1.ClusterHealth;
 import dev.tuvalu.api.v1.StorageStatus;
 import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.core.data.EnumNames;
+import dev.tuvalu.core.proto.ClusterRecord;
 import dev.tuvalu.core.proto.Overview;
 import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.core.proto.ShardAssignment;
@@ -166,6 +167,42 @@ class HealthTest {
         assertThat(awaitReason(HealthCause.ROLE_UNAVAILABLE)).contains("No trainer");
         awaitReason(HealthCause.TRAINING_BEHIND);
         assertThat(collectOverview().getTrainingDelayMs()).isGreaterThan(5000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 10})
+    void overviewShowsNoTrainingDelayWhileEventsAreTrainedAtOnce(int batchesPerRound) {
+        for (int round = 0; round < 60; round++) {
+            for (int index = 0; index < batchesPerRound; index++) {
+                scenario.sendBatch(index);
+                scenario.simulator.runFor(ofMillis(100));
+            }
+            scenario.simulator.runFor(ofMillis(37));
+            assertThat(collectOverview().getTrainingDelayMs()).isZero();
+        }
+    }
+
+    @Test
+    void overviewListsALossItsTakeoverAndTheReturnAfterEveryNodeHasRestarted() {
+        SimulatedNode trainer = scenario.cluster.getNode("trainer-1");
+        trainer.getProcess().crash();
+        scenario.simulator.runFor(ofSeconds(30));
+        trainer.getProcess().restart();
+        scenario.awaitStableCluster();
+        scenario.cluster.listNodes().forEach(node -> node.getProcess().restart());
+        scenario.awaitStableCluster();
+
+        List<ClusterRecord.Change> changes = collectOverview().getChangesList().reversed().stream()
+                .dropWhile(change -> !change.getMessage().equals("Missing: trainer-1"))
+                .toList();
+
+        assertThat(changes.get(1).getMessage()).startsWith("Shards moved from trainer-1 to ");
+        assertThat(changes)
+                .filteredOn(change -> change.getMessage().equals("No longer missing: trainer-1"))
+                .first()
+                .satisfies(change -> assertThat(
+                                change.getUnixMillis() - changes.getFirst().getUnixMillis())
+                        .isBetween(28_000L, 32_000L));
     }
 
     @Test

@@ -18,6 +18,9 @@ public final class Timing {
     /** Every log gets an entry, and so every stream a message, at least this often. */
     public static final Duration MAX_HEARTBEAT_INTERVAL = Duration.ofMillis(500);
 
+    /** An idle owner reports a commit with its next heartbeat step, from which the report reaches the partition's leader. */
+    public static final Duration MAX_COMMIT_REPORT_DELAY = MAX_HEARTBEAT_INTERVAL.multipliedBy(2);
+
     /** A stream without a message for this long has lost its peer. */
     public static final Duration MIN_STREAM_TIMEOUT = Duration.ofMillis(1250);
 
