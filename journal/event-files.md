@@ -45,7 +45,8 @@ Hardwood reads Parquet in 0.7 MB without Hadoop, which Apache's reader needs. Wi
 distribution grew from 123 to 126 MB. Of 1,500 single-byte corruptions of a small file without page checksums, 259 were
 errors and 1,237 gave all rows. Three cut the footer short, and the library returned no rows. Comparing with the footer's
 row count did not catch those, because the count was lost too, so a file without rows is a note. One, a page header
-with a wrong size, makes Hardwood 1.0.1 loop forever. That is not handled.
+with a wrong size, makes Hardwood 1.0.1 loop forever. Its caller waits interruptibly on a queue, so a watchdog now ends a call that
+exceeds 30 s. A time limiter with a second thread would have cost a hand-over per row.
 
 ## Speed
 
@@ -80,3 +81,19 @@ Training dominates `evaluate`. Its user CPU seconds, all threads included:
 | JSON Lines | 28.2-29.6 | 28.8-30.1 |
 | CSV, shuffled | 23.9-25.3, with a wrong result | 32.0-34.2 |
 | Parquet | | 33.4-36.0 |
+
+## String IDs accept anything
+
+Integer IDs refuse most export mistakes by themselves. With string IDs, `NA`, `1001.0` and `a|b` were all valid, so a file could train
+one row for every anonymous user without a word.
+
+| Option | Assessment |
+|---|---|
+| Repair them: drop `.0`, split at any separator, treat markers as null | Silently wrong for Namibia, for version `2.0` and for a tag with a comma. |
+| A note | The model is already wrong when the note is read. |
+| **Refuse the row, and name the option for each reading** | One more option, `--verbatim-ids`. |
+
+Optional columns had the same weakness: a renamed one was simply absent. Refusing every difference between files would also refuse a
+history in which a feature was added later, so only a file that has another unused column in its stead is an error.
+
+`import` had its own CSV and JSON parsers, and so none of these rules. It now supplies only a `RecordType` to the scanner of event files.

@@ -115,10 +115,16 @@ final class EvaluateCommand extends Subcommand {
                 result.withObjectProperty("objectives")
                         .set(objectives.get(objective), formatJson(quality.eventCount(), quality));
             }
-            getOutput().println(input.skipsInvalidRows() ? result.put("skipped", summary.skippedCount()) : result);
+            getOutput()
+                    .println(
+                            (input.skipsInvalidRows() || summary.skippedCount() > 0)
+                                    ? result.put("skipped", summary.skippedCount())
+                                    : result);
             return;
         }
-        String skipped = input.skipsInvalidRows() ? ", %d skipped".formatted(summary.skippedCount()) : "";
+        String skipped = (input.skipsInvalidRows() || summary.skippedCount() > 0)
+                ? ", %d skipped".formatted(summary.skippedCount())
+                : "";
         printLine(summary.eventCount() + " events" + skipped, qualities.getFirst());
         for (int objective = 0; objective < objectives.size(); objective++) {
             Quality quality = qualities.get(objective);

@@ -4,21 +4,23 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.dataset.EmbeddingReader;
-import dev.tuvalu.dataset.EmbeddingWriter;
+import dev.tuvalu.dataset.InputFiles;
+import dev.tuvalu.dataset.InputOptions;
 import dev.tuvalu.dataset.snapshot.RowImporter;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
-@Command(name = "import", description = "Sets one feature's rows from a file in the format of \"tuvalu export\".")
+@Command(name = "import", description = "Sets one feature's rows from files with the columns of \"tuvalu export\".")
 final class ImportCommand extends Subcommand {
-    @Parameters(paramLabel = "FILE", description = "The input, whose name ends in .csv or .jsonl.")
-    private Path file = Path.of("");
+    @Mixin
+    private final FileOptions input = new FileOptions();
 
     @Option(names = "--feature", paramLabel = "NAME", required = true, description = "Such as clip.")
     private String featureName = "";
@@ -34,11 +36,12 @@ final class ImportCommand extends Subcommand {
 
     @Override
     public Integer call() throws IOException {
-        EmbeddingWriter.Format format = EmbeddingWriter.selectFormat(file);
-        checkArgument(
-                Files.isRegularFile(file.toRealPath()),
-                "%s: expected a regular file, because it is read repeatedly",
-                file);
+        List<Path> files = input.listFiles();
+        for (Path file : files) {
+            checkArgument(
+                    InputFiles.isRegularFile(file), "%s: expected a regular file, because it is read repeatedly", file);
+        }
+        Set<String> printedNotices = new HashSet<>();
         try (var model = new RemoteModel(cluster.resolveEndpoint(), timeout.getTimeout())) {
             Schema schema = Schema.fromConfig(model.readModelConfig());
             int feature = schema.findFeature(featureName);
@@ -47,10 +50,16 @@ final class ImportCommand extends Subcommand {
                     "--feature is \"%s\"; expected one of %s",
                     featureName,
                     schema.features().stream().map(Schema.Feature::name).toList());
-            RowImporter.Result result = new RowImporter(
-                            model,
-                            featureName,
-                            consumer -> EmbeddingReader.readFile(file, format, schema, feature, consumer))
+            RowImporter.Result result = new RowImporter(model, featureName, consumer -> {
+                        EmbeddingReader.Summary summary = EmbeddingReader.readFiles(
+                                files,
+                                input.createInputOptions(InputOptions.Events.DEFAULTS),
+                                schema,
+                                feature,
+                                consumer);
+                        summary.notices().stream().filter(printedNotices::add).forEach(input::printNotice);
+                        return summary.rowCount();
+                    })
                     .importRows(allowEviction);
             getOutput()
                     .printf(

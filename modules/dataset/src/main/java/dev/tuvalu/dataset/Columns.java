@@ -1,5 +1,6 @@
 package dev.tuvalu.dataset;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.stream.Collectors.joining;
 
 import dev.tuvalu.api.ErrorMessages;
@@ -10,9 +11,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The distinct columns that are read from every file. A column is referenced by its index here, not in a file. */
 final class Columns {
+    /** The object or struct that can hold the objectives' columns. */
+    static final String LABELS = "labels";
+
     private static final int MAX_LISTED_NAMES = 30;
 
     private final List<String> names = new ArrayList<>();
@@ -20,6 +27,12 @@ final class Columns {
 
     /** Every file must have at least one of these, unless the list is empty. */
     private final List<String> alternativeNames = new ArrayList<>();
+
+    /** By objective, in the schema's order. */
+    private final Map<String, Integer> labelColumns = new LinkedHashMap<>();
+
+    /** The columns whose values are in the names of the current file's directories. */
+    private Set<String> partitionNames = Set.of();
 
     private int weightColumn = -1;
 
@@ -41,6 +54,13 @@ final class Columns {
         return addOptionalColumn(name);
     }
 
+    /** A column that {@code columnNames} names is always required. */
+    int addColumn(String field, boolean optional, Map<String, String> columnNames) {
+        return optional && !columnNames.containsKey(field)
+                ? addOptionalColumn(field)
+                : addRequiredColumn(field, columnNames.getOrDefault(field, field));
+    }
+
     /** Makes a required column unnecessary in a file that has another column of this group. */
     void addAlternative(int column) {
         alternativeNames.add(names.get(column));
@@ -51,6 +71,50 @@ final class Columns {
             names.add(normalizeName(name));
         }
         return findColumn(name);
+    }
+
+    void addLabelColumn(String objective, int column) {
+        labelColumns.put(objective, column);
+    }
+
+    Map<String, Integer> getLabelColumns() {
+        return labelColumns;
+    }
+
+    /** Lets the next file lack the columns of {@code partitions}, and returns their values by column. */
+    Map<Integer, String> startFile(Map<String, String> partitions) {
+        partitionNames = partitions.keySet();
+        return partitionNames.stream()
+                .filter(names::contains)
+                .collect(Collectors.toMap(names::indexOf, partitions::get));
+    }
+
+    /** Throws unless each key of {@code columnNames} is one of {@code fields}, and only {@code ignorableFields} have no name. */
+    static void checkColumnNames(Map<String, String> columnNames, List<String> fields, Set<String> ignorableFields) {
+        columnNames.forEach((field, name) -> {
+            checkArgument(
+                    fields.contains(field),
+                    "--column names %s; expected one of %s",
+                    ErrorMessages.quoteValue(field),
+                    fields);
+            checkArgument(
+                    ignorableFields.contains(field) || !name.isBlank(), "--column %s= lacks the column's name", field);
+        });
+    }
+
+    /** Converts an error whose message completes a sentence about the value of {@code column}. */
+    InvalidRowException createRowError(RecordReader record, int column, IllegalArgumentException error) {
+        String value = record.getValue(column);
+        String problem = value == null || value.isBlank()
+                ? "the value is missing"
+                : (record.getElements(column) == null ? ErrorMessages.quoteValue(value.strip()) : "the list") + " "
+                        + error.getMessage();
+        if (value == null && !findMissingNames(record.getColumnNames()).isEmpty()) {
+            problem += "; the record " + describeMissingColumns(record.getColumnNames());
+        } else if (value != null && IdParser.NULL_MARKERS.contains(value)) {
+            problem += "; --null TEXT reads it as a missing value";
+        }
+        return new InvalidRowException(record.describeLocation(column) + " (" + getName(column) + "): " + problem);
     }
 
     void setWeightColumn(int column) {
@@ -76,8 +140,9 @@ final class Columns {
     }
 
     List<String> findMissingNames(List<String> header) {
-        List<String> normalizedHeader =
-                header.stream().map(Columns::normalizeName).toList();
+        List<String> normalizedHeader = Stream.concat(
+                        header.stream().map(Columns::normalizeName), partitionNames.stream())
+                .toList();
         return requiredNamesByField.values().stream()
                 .filter(name -> alternativeNames.contains(name)
                         ? Collections.disjoint(alternativeNames, normalizedHeader)

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads delimited text. Two kinds of line are not records of their own: a line above the header, and a line inside a
- * quoted value. Each is an error if it is an event, and otherwise a notice.
+ * quoted value. Each is an error if it has the values of a record, and otherwise a notice.
  */
 final class DelimitedRecordReader implements RecordReader {
     private static final String QUOTE_REMEDY = "write a quote inside a quoted value as \"\", not as \\\""
@@ -25,7 +25,7 @@ final class DelimitedRecordReader implements RecordReader {
     private final String fileName;
     private final BufferedReader text;
     private final DelimitedHeader header;
-    private final EventParser eventParser;
+    private final RecordType type;
     private final Notices notices;
     private final int[] positions;
     private final Iterator<CsvRecord> records;
@@ -35,16 +35,15 @@ final class DelimitedRecordReader implements RecordReader {
 
     /** @param text starts at the first line of the file */
     DelimitedRecordReader(
-            String fileName, BufferedReader text, DelimitedHeader header, EventParser eventParser, Notices notices)
+            String fileName, BufferedReader text, DelimitedHeader header, RecordType type, Notices notices)
             throws IOException {
         this.fileName = fileName;
         this.text = text;
         this.header = header;
-        this.eventParser = eventParser;
+        this.type = type;
         this.notices = notices;
         lineNumber = header.lineNumber();
-        positions = eventParser
-                .getColumns()
+        positions = type.getColumns()
                 .findPositions(header.names(), lineNumber == 0 ? "--header" : describeLine() + ": the header");
         for (lineNumber = 1; lineNumber < header.lineNumber(); lineNumber++) {
             skipTitleLine(text.readLine());
@@ -106,7 +105,7 @@ final class DelimitedRecordReader implements RecordReader {
     }
 
     private void skipTitleLine(String line) throws IOException {
-        if (isEvent(line)) {
+        if (isRecord(line)) {
             throw new IOException("%s is an event, but the header is on line %d; move the header to the first line"
                     .formatted(describeLine(), header.lineNumber()));
         }
@@ -122,7 +121,7 @@ final class DelimitedRecordReader implements RecordReader {
         }
         String[] lines = String.join(header.delimiter(), values).split("\r\n|\r|\n", -1);
         String location = "%s: lines %d to %d".formatted(fileName, lineNumber, lineNumber + lines.length - 1);
-        if (Arrays.stream(lines).filter(this::isEvent).limit(2).count() > 1) {
+        if (Arrays.stream(lines).filter(this::isRecord).limit(2).count() > 1) {
             throw new IOException(location + ": a quoted value spans these lines, although several of them are events; "
                     + QUOTE_REMEDY);
         }
@@ -140,9 +139,9 @@ final class DelimitedRecordReader implements RecordReader {
         }
     }
 
-    private boolean isEvent(String line) {
+    private boolean isRecord(String line) {
         List<String> lineValues = header.splitLine(line);
-        return eventParser.isEvent(column -> selectValue(lineValues, column));
+        return type.isRecord(column -> selectValue(lineValues, column));
     }
 
     private @Nullable String selectValue(List<String> lineValues, int column) {

@@ -1,10 +1,8 @@
 package dev.tuvalu.dataset;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Reads each row of the input once into a sorter, and checks the properties of the input as a whole. */
 final class EventLoader {
@@ -16,10 +14,9 @@ final class EventLoader {
     private final EventParser parser;
     private final Tally timedEvents = new Tally();
     private final Tally untimedEvents = new Tally();
-    private @Nullable InvalidRowException firstError;
+
     private List<String> untimedColumnNames = List.of();
-    private long rowCount;
-    private long invalidCount;
+
     private long reorderedCount;
     private double minTimestamp = Double.POSITIVE_INFINITY;
     private double maxTimestamp = Double.NEGATIVE_INFINITY;
@@ -39,55 +36,21 @@ final class EventLoader {
         this.schema = schema;
         this.options = options;
         this.sorter = sorter;
-        timestamps = new TimestampParser(options.timestampUnit(), notices);
-        parser = new EventParser(schema, options.columnNames(), timestamps, notices);
+        timestamps = new TimestampParser(options.events().timestampUnit(), notices);
+        parser = new EventParser(schema, options, timestamps, notices);
     }
 
     SortedEvents.Summary loadFiles(List<Path> files) throws IOException {
-        boolean hasContent = false;
-        long totalBytes = files.stream().mapToLong(InputFiles::getSizeBytes).sum();
-        try (var progress = new Progress("Reading", totalBytes, " KiB", 1024)) {
-            var readers = new RecordReaderFactory(parser, options, notices, progress);
-            for (Path file : files) {
-                long previousRowCount = rowCount;
-                try (InputStream bytes = InputFiles.openFile(file);
-                        RecordReader records = readers.openReader(file, bytes)) {
-                    if (records != null) {
-                        hasContent = true;
-                        loadRecords(records);
-                    }
-                }
-                if (rowCount == previousRowCount) {
-                    notices.recordOccurrence("files without rows", () -> InputFiles.getDisplayName(file));
-                }
-            }
-        }
-        if (!hasContent) {
-            throw new IOException(InputFiles.getDisplayName(files.getFirst()) + " is empty");
-        }
+        long rowCount = new InputScanner(parser, options, notices)
+                .scanFiles(files, (record, rowNumber) -> addEvent(parser.parseEvent(record, rowNumber), record));
         sorter.finishInput();
-        return summarizeInput();
-    }
-
-    private void loadRecords(RecordReader records) throws IOException {
-        while (true) {
-            try {
-                if (!records.readRecord()) {
-                    return;
-                }
-                addEvent(parser.parseEvent(records, rowCount + 1), records);
-            } catch (InvalidRowException error) {
-                if (!options.skipInvalid()) {
-                    throw new IOException(error.getMessage() + "; --skip-invalid skips such rows", error);
-                }
-                firstError = firstError == null ? error : firstError;
-                invalidCount++;
-            }
-            rowCount++;
-        }
+        return summarizeInput(rowCount);
     }
 
     private void addEvent(Event event, RecordReader records) throws IOException {
+        if (event.getOutcome().weight() == 0) {
+            return;
+        }
         Tally tally = event.hasTimestamp() ? timedEvents : untimedEvents;
         tally.positiveMask |= event.getOutcome().positiveMask();
         tally.negativeMask |=
@@ -113,17 +76,9 @@ final class EventLoader {
         sorter.addEvent(event);
     }
 
-    private SortedEvents.Summary summarizeInput() throws IOException {
+    private SortedEvents.Summary summarizeInput(long rowCount) throws IOException {
         boolean hasTimestamps = timedEvents.count > 0;
         Tally events = hasTimestamps ? timedEvents : untimedEvents;
-        if (firstError != null) {
-            if (events.count == 0) {
-                throw new IOException(
-                        "all %d rows are invalid; the first is %s".formatted(rowCount, firstError.getMessage()));
-            }
-            notices.addStatement(
-                    "skipped invalid rows: %d; the first is %s".formatted(invalidCount, firstError.getMessage()));
-        }
         TimestampUnit unit = timestamps.resolveUnit();
         if (hasTimestamps) {
             describeTimestamps();

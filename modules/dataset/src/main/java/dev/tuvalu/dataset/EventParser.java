@@ -1,7 +1,6 @@
 package dev.tuvalu.dataset;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static dev.tuvalu.api.ErrorMessages.quoteValue;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
@@ -10,14 +9,14 @@ import com.google.common.primitives.ImmutableLongArray;
 import dev.tuvalu.api.Limits;
 import dev.tuvalu.api.v1.Topology;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Selects the columns of an event, and converts their text to values. Every format's values are parsed here. */
-final class EventParser {
+final class EventParser implements RecordType {
     static final String ACTION = "action";
     static final String WEIGHT = "weight";
     static final String TIMESTAMP = "timestamp_ms";
@@ -35,8 +34,8 @@ final class EventParser {
     private final boolean hasVariableIdCounts;
     private final int actionColumn;
 
-    /** By objective, in the schema's order. */
-    private final Map<String, Integer> labelColumns = new LinkedHashMap<>();
+    private final Map<String, Integer> labelColumns = columns.getLabelColumns();
+    private final @Nullable String defaultAction;
 
     /** -1 if weights are not read. */
     private final int weightColumn;
@@ -50,17 +49,25 @@ final class EventParser {
     /** The column that is being parsed, for the error message. */
     private int currentColumn;
 
-    EventParser(EventSchema schema, Map<String, String> columnNames, TimestampParser timestamps, Notices notices) {
+    EventParser(EventSchema schema, InputOptions options, TimestampParser timestamps, Notices notices) {
+        Map<String, String> columnNames = options.columnNames();
+        defaultAction = options.events().defaultAction();
+        checkArgument(
+                defaultAction == null || schema.getActionNames().contains(defaultAction),
+                "--action is \"%s\"; expected one of %s",
+                defaultAction,
+                schema.getActionNames());
         this.schema = schema;
         this.timestamps = timestamps;
         this.notices = notices;
         checkColumnNames(schema, columnNames);
         idParsers = schema.features().stream()
-                .map(feature -> new IdParser(feature, addColumn(feature.getName(), feature.getOptional(), columnNames)))
+                .map(feature -> new IdParser(
+                        feature, columns.addColumn(feature.getName(), feature.getOptional(), columnNames), options))
                 .toList();
         hasVariableIdCounts = idParsers.stream().anyMatch(IdParser::hasVariableIdCount);
         for (String objective : schema.objectives()) {
-            labelColumns.put(objective, addOutcomeColumn(objective, columnNames));
+            columns.addLabelColumn(objective, addOutcomeColumn(objective, columnNames));
         }
         actionColumn = addOutcomeColumn(ACTION, columnNames);
         boolean readsWeights = schema.features().stream()
@@ -68,7 +75,7 @@ final class EventParser {
                 && (columnNames.containsKey(WEIGHT)
                         ? !columnNames.get(WEIGHT).isEmpty()
                         : columns.findColumn(WEIGHT) < 0);
-        weightColumn = readsWeights ? addColumn(WEIGHT, /* optional= */ true, columnNames) : -1;
+        weightColumn = readsWeights ? columns.addColumn(WEIGHT, /* optional= */ true, columnNames) : -1;
         columns.setWeightColumn(weightColumn);
         String timestampName = columnNames.get(TIMESTAMP);
         timestampRequired = timestampName != null && !timestampName.isEmpty();
@@ -80,12 +87,9 @@ final class EventParser {
         }
     }
 
-    Columns getColumns() {
+    @Override
+    public Columns getColumns() {
         return columns;
-    }
-
-    Map<String, Integer> getLabelColumns() {
-        return labelColumns;
     }
 
     boolean readsTimestamps() {
@@ -97,7 +101,7 @@ final class EventParser {
             var ids = ImmutableLongArray.builder(idParsers.size());
             int[] idCounts = hasVariableIdCounts ? new int[idParsers.size()] : null;
             for (int feature = 0; feature < idParsers.size(); feature++) {
-                currentColumn = idParsers.get(feature).column();
+                currentColumn = idParsers.get(feature).getColumn();
                 int idCount = idParsers
                         .get(feature)
                         .parseIds(record.getValue(currentColumn), record.getElements(currentColumn), ids);
@@ -110,20 +114,22 @@ final class EventParser {
             double timestamp = currentColumn < 0 ? Event.NO_TIMESTAMP : parseTimestamp(record, currentColumn);
             return new Event(rowNumber, timestamp, ids.build().toArray(), idCounts, outcome);
         } catch (IllegalArgumentException error) {
-            throw new InvalidRowException(describeError(record, currentColumn, error));
+            throw columns.createRowError(record, currentColumn, error);
         }
     }
 
-    /** Tests whether text that a reader would pass over has the IDs and the action or a label of an event. */
-    boolean isEvent(IntFunction<@Nullable String> values) {
+    @Override
+    public boolean isRecord(IntFunction<@Nullable String> values) {
         try {
-            if (labelColumns.values().stream()
-                    .map(values::apply)
-                    .noneMatch(value -> value != null && BINARY_LABELS.containsKey(Columns.normalizeName(value)))) {
+            if (defaultAction == null
+                    && labelColumns.values().stream()
+                            .map(values::apply)
+                            .noneMatch(value ->
+                                    value != null && BINARY_LABELS.containsKey(Columns.normalizeName(value)))) {
                 findAction(getRequiredText(values.apply(actionColumn)));
             }
             idParsers.forEach(
-                    parser -> parser.parseIds(values.apply(parser.column()), null, ImmutableLongArray.builder()));
+                    parser -> parser.parseIds(values.apply(parser.getColumn()), null, ImmutableLongArray.builder()));
             return true;
         } catch (IllegalArgumentException error) {
             return false;
@@ -141,27 +147,14 @@ final class EventParser {
                 .addAll(schema.objectives())
                 .add(ACTION, TIMESTAMP, WEIGHT)
                 .build();
-        columnNames.forEach((field, name) -> {
-            checkArgument(fields.contains(field), "--column names %s; expected one of %s", quoteValue(field), fields);
-            checkArgument(
-                    field.equals(TIMESTAMP) || field.equals(WEIGHT) || !name.isBlank(),
-                    "--column %s= lacks the column's name",
-                    field);
-        });
+        Columns.checkColumnNames(columnNames, fields, Set.of(TIMESTAMP, WEIGHT));
     }
 
-    /** A column that the options name is always required. */
-    private int addColumn(String field, boolean optional, Map<String, String> columnNames) {
-        return optional && !columnNames.containsKey(field)
-                ? columns.addOptionalColumn(field)
-                : columns.addRequiredColumn(field, columnNames.getOrDefault(field, field));
-    }
-
-    /** A file needs the action or one objective. */
+    /** Without a default action, a file needs the action or one objective. */
     private int addOutcomeColumn(String field, Map<String, String> columnNames) {
         boolean isAnyNamed =
                 columnNames.containsKey(ACTION) || schema.objectives().stream().anyMatch(columnNames::containsKey);
-        int column = addColumn(field, isAnyNamed, columnNames);
+        int column = columns.addColumn(field, isAnyNamed || defaultAction != null, columnNames);
         if (!isAnyNamed) {
             columns.addAlternative(column);
         }
@@ -200,7 +193,7 @@ final class EventParser {
         if (omittedMask != allObjectives) {
             return new Event.Outcome(-1, positiveMask, omittedMask, weight);
         }
-        if (!labelColumns.isEmpty() && isMissing(record.getValue(actionColumn))) {
+        if (defaultAction == null && !labelColumns.isEmpty() && isMissing(record.getValue(actionColumn))) {
             throw new InvalidRowException("%s: the row has neither an action nor a label of %s"
                     .formatted(record.describeLocation(actionColumn), schema.objectives()));
         }
@@ -220,6 +213,10 @@ final class EventParser {
         String text = getRequiredText(record.getValue(weightColumn));
         float weight =
                 DecimalNumbers.isNumber(text.startsWith(".") ? "0" + text : text) ? Float.parseFloat(text) : Float.NaN;
+        if (weight == 0) {
+            notices.recordOccurrence("skipped events with the weight 0", () -> record.describeLocation(weightColumn));
+            return 0;
+        }
         checkArgument(
                 Limits.isValidWeight(weight), "is not %s; --column weight= ignores all weights", Limits.WEIGHT_RANGE);
         if (weight != 1) {
@@ -229,6 +226,9 @@ final class EventParser {
     }
 
     private int parseAction(RecordReader record) {
+        if (defaultAction != null && isMissing(record.getValue(actionColumn))) {
+            return findAction(defaultAction);
+        }
         String text = getRequiredText(record.getValue(actionColumn));
         Integer exactIndex = actionIndexes.get(text);
         if (exactIndex != null) {
@@ -268,17 +268,6 @@ final class EventParser {
         return isMissing(value) && !timestampRequired
                 ? Event.NO_TIMESTAMP
                 : timestamps.parseTimestamp(getRequiredText(value), () -> record.describeLocation(column));
-    }
-
-    private String describeError(RecordReader record, int column, IllegalArgumentException error) {
-        String value = record.getValue(column);
-        String problem = value == null || value.isBlank()
-                ? "the value is missing"
-                : quoteValue(value.strip()) + " " + error.getMessage();
-        if (value == null && !columns.findMissingNames(record.getColumnNames()).isEmpty()) {
-            problem += "; the record " + columns.describeMissingColumns(record.getColumnNames());
-        }
-        return record.describeLocation(column) + " (" + columns.getName(column) + "): " + problem;
     }
 
     private static String getRequiredText(@Nullable String value) {

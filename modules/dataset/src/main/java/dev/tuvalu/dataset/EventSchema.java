@@ -2,7 +2,6 @@ package dev.tuvalu.dataset;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSortedMap;
-import dev.tuvalu.api.Limits;
 import dev.tuvalu.api.v1.Topology;
 import java.util.List;
 
@@ -24,8 +23,7 @@ public record EventSchema(
                 topology.getFeaturesList(),
                 ImmutableSortedMap.copyOf(topology.getActionLabelsMap()),
                 List.copyOf(topology.getObjectivesList()),
-                // A cluster of release 0.1.0 lists no limit.
-                topology.getMaxEvents() == 0 ? Limits.MAX_EVENTS : topology.getMaxEvents());
+                topology.getMaxEvents());
     }
 
     /** Returns the action names in the order to which {@link Event.Outcome#actionIndex} refers. */

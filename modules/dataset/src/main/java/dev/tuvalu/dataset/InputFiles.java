@@ -1,21 +1,33 @@
 package dev.tuvalu.dataset;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Splitter;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.URLDecoder;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.commons.io.input.CloseShieldInputStream;
 
 /** Resolves a command's {@code FILE} arguments: files, directories of part files, and {@code -} for standard input. */
 public final class InputFiles {
     private static final Path STANDARD_INPUT = Path.of("-");
+
+    /** Delta Lake, Hudi, Iceberg, Spark's streaming sink and Paimon list a table's current files in these. */
+    private static final Pattern TABLE_LOG_NAME =
+            Pattern.compile("_delta_log|\\.hoodie|.*\\.metadata\\.json|_spark_metadata|manifest-list-.*");
 
     private InputFiles() {}
 
@@ -25,6 +37,7 @@ public final class InputFiles {
         Set<Path> visitedPaths = new HashSet<>();
         for (Path argument : arguments) {
             int previousCount = files.size();
+            checkNoEnclosingTable(argument);
             addFiles(argument, files, visitedPaths);
             if (files.size() == previousCount) {
                 throw new IOException(argument + ": the directory has no file whose name begins without _ or .");
@@ -36,6 +49,23 @@ public final class InputFiles {
     /** Returns false for standard input and for a pipe. */
     public static boolean isRegularFile(Path file) {
         return !file.equals(STANDARD_INPUT) && Files.isRegularFile(file);
+    }
+
+    /** Returns the values of the directories that are named COLUMN=VALUE, as Hive and Spark write them, by normalized column. */
+    static Map<String, String> parsePartitions(Path file) {
+        Map<String, String> partitions = new HashMap<>();
+        for (Path directory : requireNonNull(file.toAbsolutePath().normalize().getParent())) {
+            List<String> parts = Splitter.on('=').limit(2).splitToList(directory.toString());
+            if (parts.size() == 2 && isRegularFile(file)) {
+                // Only a percent sign before two hexadecimal digits is an escape.
+                String value = URLDecoder.decode(
+                        parts.get(1).replaceAll("%(?!\\p{XDigit}{2})", "%25").replace("+", "%2B"), UTF_8);
+                partitions.put(
+                        Columns.normalizeName(parts.getFirst()),
+                        value.equals("__HIVE_DEFAULT_PARTITION__") ? "" : value);
+            }
+        }
+        return partitions;
     }
 
     /** Returns 0 when the size is unknown. */
@@ -53,6 +83,28 @@ public final class InputFiles {
                 : new FileInputStream(file.toFile());
     }
 
+    /** One partition of a table has replaced files too. */
+    private static void checkNoEnclosingTable(Path argument) throws IOException {
+        Path root = argument.toAbsolutePath().normalize();
+        if (!Files.isDirectory(root) || !String.valueOf(root.getFileName()).contains("=")) {
+            return;
+        }
+        try (Stream<Path> siblings = Files.list(requireNonNull(root.getParent()))) {
+            for (Path sibling : siblings.toList()) {
+                checkNoTableLog(sibling);
+            }
+        }
+        checkNoEnclosingTable(root.getParent());
+    }
+
+    private static void checkNoTableLog(Path entry) throws IOException {
+        if (TABLE_LOG_NAME.matcher(entry.getFileName().toString()).matches()) {
+            throw new IOException(
+                    entry
+                            + " is the log of a table, whose directory also has replaced and deleted rows; export the table's current rows as plain files");
+        }
+    }
+
     private static void addFiles(Path path, List<Path> files, Set<Path> visitedPaths) throws IOException {
         boolean isDirectory = !path.equals(STANDARD_INPUT) && Files.isDirectory(path);
         if (!path.equals(STANDARD_INPUT) && !Files.exists(path)) {
@@ -68,6 +120,7 @@ public final class InputFiles {
         try (Stream<Path> entries = Files.list(path)) {
             for (Path entry : entries.sorted().toList()) {
                 String name = entry.getFileName().toString();
+                checkNoTableLog(entry);
                 if (!name.startsWith("_") && !name.startsWith(".")) {
                     addFiles(entry, files, visitedPaths);
                 }

@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.commons.io.input.ProxyReader;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,11 @@ final class JsonRecordReader implements RecordReader {
     private static final JsonFactory JSON = JsonFactory.builder()
             .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
             .build();
+
+    /** The limit that the parser of delimited text has too. */
+    private static final int MAX_RECORD_LENGTH = 16 << 20;
+
+    private static final int MAX_ELEMENTS = 1 << 16;
 
     private final String fileName;
     private final BufferedReader text;
@@ -40,6 +46,7 @@ final class JsonRecordReader implements RecordReader {
     private JsonParser parser;
     private JsonLocation recordLocation = JsonLocation.NA;
     private int keyCount;
+    private int recordLength;
 
     /** Why the current object is invalid. It is read to its end first, so that the next one can be read. */
     private @Nullable String objectError;
@@ -47,20 +54,32 @@ final class JsonRecordReader implements RecordReader {
     private long lineNumber;
 
     /** @param parsesEachLine confines a syntax error to its line, but requires that no object spans lines */
-    JsonRecordReader(String fileName, BufferedReader text, EventParser eventParser, boolean parsesEachLine)
-            throws IOException {
+    JsonRecordReader(String fileName, BufferedReader text, Columns columns, boolean parsesEachLine) throws IOException {
         this.fileName = fileName;
-        this.text = text;
-        this.columns = eventParser.getColumns();
-        this.labelColumns = eventParser.getLabelColumns();
+        this.text = new BufferedReader(new ProxyReader(text) {
+            @Override
+            protected void afterRead(int characterCount) throws IOException {
+                recordLength += characterCount;
+                if (recordLength > MAX_RECORD_LENGTH) {
+                    throw new IOException("a record after line %d exceeds %d characters"
+                            .formatted(
+                                    Math.max(
+                                            lineNumber, parser.currentLocation().getLineNr() - 1),
+                                    MAX_RECORD_LENGTH));
+                }
+            }
+        });
+        this.columns = columns;
+        this.labelColumns = columns.getLabelColumns();
         this.parsesEachLine = parsesEachLine;
         this.values = new String[columns.getCount()];
         this.locations = new JsonLocation[columns.getCount()];
-        this.parser = parsesEachLine ? JSON.createParser("") : JSON.createParser(text);
+        this.parser = parsesEachLine ? JSON.createParser("") : JSON.createParser(this.text);
     }
 
     @Override
     public boolean readRecord() throws IOException {
+        recordLength = 0;
         try {
             JsonToken token = findRecordStart();
             if (token == null) {
@@ -140,7 +159,7 @@ final class JsonRecordReader implements RecordReader {
         for (keyCount = 0; parser.nextToken() == JsonToken.FIELD_NAME; keyCount++) {
             String key = parser.currentName();
             int column = findColumn(key);
-            if (parser.nextToken() == JsonToken.START_OBJECT && !labelColumns.isEmpty() && key.equals("labels")) {
+            if (parser.nextToken() == JsonToken.START_OBJECT && !labelColumns.isEmpty() && key.equals(Columns.LABELS)) {
                 readLabels();
             } else if (column >= 0) {
                 readValue(column);
@@ -177,7 +196,11 @@ final class JsonRecordReader implements RecordReader {
         if (parser.isExpectedStartArrayToken()) {
             var elements = new ArrayList<String>();
             while (parser.nextToken() != JsonToken.END_ARRAY) {
-                elements.add(getTokenText());
+                if (elements.size() < MAX_ELEMENTS) {
+                    elements.add(getTokenText());
+                } else if (objectError == null) {
+                    objectError = "%s: the list has over %d elements".formatted(describeLocation(column), MAX_ELEMENTS);
+                }
                 parser.skipChildren();
             }
             elementsByColumn.put(column, elements);

@@ -9,13 +9,17 @@ import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.reader.RowReader;
+import dev.hardwood.row.StructAccessor;
 import dev.hardwood.schema.ColumnProjection;
 import dev.hardwood.schema.SchemaNode;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,51 +30,72 @@ final class ParquetRecordReader implements RecordReader {
     /** Up to this magnitude, a float holds every integer. */
     private static final float MAX_EXACT_FLOAT = (1 << 24) - 1;
 
+    /** A page header with a wrong size makes the library loop. */
+    static final Duration STALL_TIMEOUT = Duration.ofSeconds(30);
+
     private final Path path;
+    private final StallWatchdog watchdog;
     private final Columns columns;
     private final ParquetFileReader file;
     private final List<String> columnNames;
     /** Null for an absent optional column. */
     private final @Nullable SchemaNode[] nodes;
 
+    /** The columns that are fields of the struct {@link Columns#LABELS}. */
+    private final BitSet nestedColumns = new BitSet();
+
     private final RowReader rows;
     private final @Nullable String[] values;
     private final Map<Integer, List<String>> elementsByColumn = new HashMap<>();
     private long rowNumber;
 
-    private ParquetRecordReader(Path path, ParquetFileReader file, Columns columns) throws IOException {
+    private ParquetRecordReader(Path path, ParquetFileReader file, Columns columns, StallWatchdog watchdog)
+            throws IOException {
+        this.watchdog = watchdog;
         this.path = path;
         this.columns = columns;
         this.file = file;
-        List<SchemaNode> fileNodes = file.getFileSchema().getRootNode().children();
+        List<SchemaNode> rootNodes = file.getFileSchema().getRootNode().children();
+        List<SchemaNode> fileNodes = new ArrayList<>(rootNodes);
+        for (SchemaNode node : rootNodes) {
+            if (node instanceof SchemaNode.GroupNode group && group.name().equals(Columns.LABELS)) {
+                group.children().stream()
+                        .filter(child -> columns.getLabelColumns().containsValue(columns.findColumn(child.name())))
+                        .forEach(fileNodes::add);
+            }
+        }
         columnNames = fileNodes.stream().map(SchemaNode::name).toList();
         int[] positions = columns.findPositions(columnNames, path + ": the schema");
         nodes = new SchemaNode[positions.length];
         values = new String[positions.length];
         for (int column = 0; column < positions.length; column++) {
             nodes[column] = positions[column] < 0 ? null : fileNodes.get(positions[column]);
+            nestedColumns.set(column, positions[column] >= rootNodes.size());
         }
         String[] usedNames = Arrays.stream(positions)
                 .filter(position -> position >= 0)
-                .mapToObj(columnNames::get)
+                .mapToObj(position -> position < rootNodes.size() ? columnNames.get(position) : Columns.LABELS)
+                .distinct()
                 .toArray(String[]::new);
         // A projection takes a name with a dot for the path of a nested column.
         boolean hasDottedName = Arrays.stream(usedNames).anyMatch(name -> name.contains("."));
-        rows = file.buildRowReader()
+        rows = watchdog.runCall(() -> file.buildRowReader()
                 .projection(hasDottedName ? ColumnProjection.all() : ColumnProjection.columns(usedNames))
-                .build();
+                .build());
     }
 
-    static ParquetRecordReader openFile(Path path, Columns columns) throws IOException {
+    static ParquetRecordReader openFile(Path path, Columns columns, Duration stallTimeout) throws IOException {
         ParquetFileReader file;
         try {
             file = ParquetFileReader.open(InputFile.of(path));
         } catch (IOException | RuntimeException error) {
             throw createReadError(path, error);
         }
+        var watchdog = new StallWatchdog(stallTimeout);
         try {
-            return new ParquetRecordReader(path, file, columns);
+            return new ParquetRecordReader(path, file, columns, watchdog);
         } catch (IOException | RuntimeException error) {
+            watchdog.close();
             file.close();
             Throwables.throwIfInstanceOf(error, IOException.class);
             throw createReadError(path, error);
@@ -80,7 +105,7 @@ final class ParquetRecordReader implements RecordReader {
     @Override
     public boolean readRecord() throws IOException {
         try {
-            if (!rows.hasNext()) {
+            if (!watchdog.runCall(rows::hasNext)) {
                 // Some damage to the metadata makes the library end early without an error.
                 long expectedRowCount = file.getFileMetaData().numRows();
                 checkState(rowNumber == expectedRowCount, "read %s rows; expected %s", rowNumber, expectedRowCount);
@@ -93,6 +118,7 @@ final class ParquetRecordReader implements RecordReader {
                 SchemaNode node = nodes[column];
                 values[column] = node == null ? null : formatValue(node, column);
                 if (node instanceof SchemaNode.GroupNode group
+                        && !nestedColumns.get(column)
                         && group.isList()
                         && group.getListElement() instanceof SchemaNode.PrimitiveNode element
                         && !rows.isNull(node.name())) {
@@ -131,22 +157,24 @@ final class ParquetRecordReader implements RecordReader {
 
     @Override
     public void close() throws IOException {
-        try (file) {
+        try (file;
+                watchdog) {
             rows.close();
         }
     }
 
     private String formatValue(SchemaNode node, int column) {
-        if (rows.isNull(node.name())) {
+        StructAccessor parent = nestedColumns.get(column) ? rows.getStruct(Columns.LABELS) : rows;
+        if (parent == null || parent.isNull(node.name())) {
             return "";
         }
         if (!(node instanceof SchemaNode.PrimitiveNode primitive)) {
             return NESTED_VALUE;
         }
         if (primitive.type() == PhysicalType.INT96) {
-            return rows.getTimestamp(node.name()).toString();
+            return parent.getTimestamp(node.name()).toString();
         }
-        Object value = rows.getValue(node.name());
+        Object value = parent.getValue(node.name());
         return value instanceof Number number && Double.isNaN(number.doubleValue())
                 ? columns.formatNan(column)
                 : formatPrimitive(primitive, value);
@@ -183,6 +211,8 @@ final class ParquetRecordReader implements RecordReader {
         String problem = cause instanceof UnsupportedOperationException
                 ? "uses an unsupported feature; rewrite it with the codec snappy, zstd or gzip"
                 : "is damaged";
-        return new IOException("%s: the Parquet file %s (%s)".formatted(path, problem, cause.getMessage()), error);
+        // The library's advice to add a dependency is for programmers.
+        String detail = String.valueOf(cause.getMessage()).replaceFirst(": required library not found.*", "");
+        return new IOException("%s: the Parquet file %s (%s)".formatted(path, problem, detail), error);
     }
 }

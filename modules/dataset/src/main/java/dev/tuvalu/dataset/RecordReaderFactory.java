@@ -20,7 +20,7 @@ import org.apache.commons.io.input.BOMInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** Selects a file's reader by its content. */
-record RecordReaderFactory(EventParser eventParser, InputOptions options, Notices notices, Progress progress) {
+record RecordReaderFactory(RecordType type, InputOptions options, Notices notices, Progress progress) {
     private static final int BUFFER_BYTES = 1 << 16;
     /** Bounds the title lines and the header, from which the format is determined. */
     private static final int PREVIEW_LENGTH = 1 << 16;
@@ -38,7 +38,7 @@ record RecordReaderFactory(EventParser eventParser, InputOptions options, Notice
         InputStream rawContent = new BufferedInputStream(progress.countBytes(bytes), BUFFER_BYTES);
         if (InputFiles.isRegularFile(path) && isParquet(peekSignature(rawContent))) {
             checkNoHeaderOption(fileName, "Parquet");
-            return ParquetRecordReader.openFile(path, eventParser.getColumns());
+            return ParquetRecordReader.openFile(path, type.getColumns(), ParquetRecordReader.STALL_TIMEOUT);
         }
         byte[] signature;
         BufferedReader text;
@@ -59,10 +59,10 @@ record RecordReaderFactory(EventParser eventParser, InputOptions options, Notice
             checkNoHeaderOption(fileName, "JSON");
             boolean parsesEachLine =
                     options.skipInvalid() && preview.stripLeading().startsWith("{");
-            return new JsonRecordReader(fileName, text, eventParser, parsesEachLine);
+            return new JsonRecordReader(fileName, text, type.getColumns(), parsesEachLine);
         }
-        var header = DelimitedHeader.findHeader(fileName, preview.lines().toList(), eventParser.getColumns(), options);
-        return new DelimitedRecordReader(fileName, text, header, eventParser, notices);
+        var header = DelimitedHeader.findHeader(fileName, preview.lines().toList(), type.getColumns(), options);
+        return new DelimitedRecordReader(fileName, text, header, type, notices);
     }
 
     private void checkNoHeaderOption(String fileName, String format) throws IOException {

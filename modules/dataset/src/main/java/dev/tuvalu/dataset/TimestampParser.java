@@ -23,11 +23,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class TimestampParser {
     /** A DateTimeFormatter with these optional parts is several times slower; see journal/event-files.md. */
-    private static final Pattern DATE_TIME = Pattern.compile("(\\d{4})[-/](\\d\\d)[-/](\\d\\d)[T ](\\d\\d):(\\d\\d)"
-            + "(?::(\\d\\d)(?:\\.(\\d{1,9}))?)? ?(Z|UTC|[+-][\\d:]{2,5})?");
+    private static final Pattern DATE_TIME = Pattern.compile("(\\d{4})[-/](\\d\\d)[-/](\\d\\d)(?:[T ](\\d\\d):(\\d\\d)"
+            + "(?::(\\d\\d)(?:\\.(\\d{1,9}))?)? ?(Z|UTC|[+-][\\d:]{2,5})?)?");
 
     private static final String NOT_A_TIMESTAMP =
-            "is neither a number nor an ISO 8601 date and time, such as 2024-01-31T12:00:00Z; "
+            "is neither a number nor an ISO 8601 date, such as 2024-01-31T12:00:00Z; "
                     + EventParser.IGNORE_TIMESTAMPS_REMEDY;
 
     private final @Nullable TimestampUnit declaredUnit;

@@ -49,21 +49,21 @@ class EmbeddingReaderTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            a.csv   | ;                                                  | the header is missing
-            a.csv   | id,bias,embedding_0;1,0,0                          | line 2: embedding_1 is missing
-            a.csv   | id,bias,embedding_0,embedding_1,embedding_2        | line 1: "embedding_2" is unknown
-            a.csv   | id,id,bias,embedding_0,embedding_1;1,2,0,0,0       | id occurs twice
+            a.csv   | ;                                                  | is empty
+            a.csv   | id,bias,embedding_0;1,0,0                          | line 2 (embedding_1): the value is missing
+            a.csv   | id,bias,embedding_0,embedding_1,embedding_2;1,0,0,0,0 | (embedding_2): "0" is beyond model.dimension
+            a.csv   | id,id,bias,embedding_0,embedding_1;1,2,0,0,0       | has the column "id" more than once
             a.csv   | id,bias,embedding_0,embedding_1;1,0,0,0;2,0,0      | line 3
             a.csv   | id,bias,embedding_0,embedding_1;1,0,0,0,0          | line 2
-            a.csv   | id,bias,embedding_0,embedding_1;x,0,0,0            | id: "x" is not an integer
-            a.csv   | id,bias,embedding_0,embedding_1;1,NaN,0,0          | bias: "NaN" is not a number from -8 to 8
-            a.csv   | id,bias,embedding_0,embedding_1;1,0,,0             | embedding_0: "" is not a number
-            a.jsonl | {"id":1,"bias":0,"embedding":[0,8.1]}              | embedding_1: "8.1" is not a number
-            a.jsonl | {"id":1,"bias":0,"embedding":[0,0,0]}              | more elements than model.dimension
-            a.jsonl | {"id":null,"bias":0,"embedding":[0,0]}             | id is missing
-            a.jsonl | {"id":[1],"bias":0,"embedding":[0,0]}              | expected a number or a string
+            a.csv   | id,bias,embedding_0,embedding_1;x,0,0,0            | (id): "x" is not an integer
+            a.csv   | id,bias,embedding_0,embedding_1;1,NaN,0,0          | (bias): "NaN" is not a number from -8 to 8
+            a.csv   | id,bias,embedding_0,embedding_1;1,0,,0             | (embedding_0): the value is missing
+            a.jsonl | {"id":1,"bias":0,"embedding":[0,8.1]}              | has the element "8.1", which is not a number
+            a.jsonl | {"id":1,"bias":0,"embedding":[0,0,0]}              | has 3 elements; model.dimension is 2
+            a.jsonl | {"id":null,"bias":0,"embedding":[0,0]}             | (id): the value is missing
+            a.jsonl | {"id":[1],"bias":0,"embedding":[0,0]}              | (id): the list is not an integer
             a.jsonl | {"id":1,"bias":0,"embedding":[0,0]};{"embedding":[ | line 2
-            a.jsonl | [1]                                                | expected a JSON object
+            a.jsonl | {"id":1,"embedding":[0,0]};[1] | expected a JSON object
             """)
     void namesTheLineAndTheCauseOfAnError(String fileName, String lines, String expectedText) {
         assertThatThrownBy(() -> readRows(fileName, lines, ""))
@@ -109,6 +109,29 @@ class EmbeddingReaderTest {
         assertThat(readRows(fileName, exported.toString(), settings)).containsExactly(rows);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                ",ID,Embedding_0,Embedding_1;0, a ,1,2",
+                "Exported rows;id\tembedding;a\t[1. 2.]",
+                "\uFEFFid,embedding;a,\"[1.0, 2.0]\"",
+                "[{\"id\": \"a\", \"embedding\": [1, 2], \"note\": {}}]"
+            })
+    void readsWhatEventFilesMayContainAndSetsAnAbsentBiasToZero(String lines) throws IOException {
+        var expected = new RowValuesBuilder(3);
+        expected.addRow(CLIP_FEATURE, StringIds.hashId("a"), new short[] {4096, 8192, 0}, 0, 0, 0);
+
+        assertThat(readRows("a.csv", lines, "features.clip.id_type = string")).containsExactly(expected.takeRows());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"17.0, floating-point", "Jos\uFFFD, not valid UTF-8"})
+    void refusesAStringIdThatAnExportHasChanged(String id, String expectedText) {
+        assertThatThrownBy(() -> readRows(
+                        "a.csv", "id,bias,embedding_0,embedding_1;" + id + ",0,0,0", "features.clip.id_type = string"))
+                .hasMessageContaining(expectedText);
+    }
+
     private static Config createConfig(String settings) {
         return ConfigFactory.parseString("model.dimension = 2\n" + settings)
                 .withFallback(ConfigFactory.defaultReference());
@@ -118,9 +141,9 @@ class EmbeddingReaderTest {
         Path file = Files.writeString(directory.resolve(fileName), lines.replace(';', '\n'));
         var schema = Schema.fromConfig(createConfig(settings));
         var rows = new ArrayList<RowValues>();
-        EmbeddingReader.readFile(
-                file,
-                EmbeddingWriter.selectFormat(file),
+        EmbeddingReader.readFiles(
+                List.of(file),
+                InputOptions.DEFAULTS,
                 schema,
                 CLIP_FEATURE,
                 operation -> rows.add(operation.getWrittenRows()));

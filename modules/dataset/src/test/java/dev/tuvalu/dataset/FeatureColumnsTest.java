@@ -80,12 +80,15 @@ class FeatureColumnsTest {
     @CsvSource(delimiter = '|', textBlock = """
             a,,1 2 3 4,1,0,1 | (tags): "1 2 3 4" has 4 IDs; the feature's max_ids is 3
             a,,1 x,1,0,1 | has the element "x", which is not an integer
-            a,,[1],1,0,1 | separated by spaces
+            a,,1;2,1,0,1 | --list-separator
+            7.0,,1,1,0,1 | floating-point number
+            \\N,,1,1,0,1 | --null
+            a,NA,1,1,0,1 | --null
             ,,1,1,0,1 | (user): the value is missing
             a\uFFFD,,1,1,0,1 | is not valid UTF-8
             a,,1,2,0,1 | (finish): "2" is not 0, 1
             a,,1,,,1 | neither an action nor a label
-            a,,1,1,0,0 | (weight): "0" is not a number above 0
+            a,,1,1,0,-1 | (weight): "-1" is not a number above 0
             a,,1,1,0,1e7 | (weight)
             {"user": "a", "tags": [], "finish": 1, "weight": NaN} | (weight): "NaN"
             {"user": ["a"], "tags": [], "finish": 1} | is not a string
@@ -109,7 +112,15 @@ class FeatureColumnsTest {
         Path file = Files.writeString(directory.resolve("events"), content);
         var batches = new ArrayList<SendEventsRequest>();
         try (var history = SortedEvents.loadFiles(
-                List.of(file), SCHEMA, new InputOptions(columnNames, List.of(), true, false, null))) {
+                List.of(file),
+                SCHEMA,
+                new InputOptions(
+                        columnNames,
+                        List.of(),
+                        true,
+                        false,
+                        InputOptions.Values.DEFAULTS,
+                        InputOptions.Events.DEFAULTS))) {
             notices = history.getSummary().notices();
             new FileReplayer(history, batch -> completedFuture(batches.add(batch)))
                     .replayEvents("", Double.POSITIVE_INFINITY);

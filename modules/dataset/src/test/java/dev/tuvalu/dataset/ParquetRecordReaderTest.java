@@ -8,12 +8,14 @@ import com.google.common.primitives.Bytes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -88,6 +90,21 @@ class ParquetRecordReaderTest {
                     .isThrownBy(() -> readEvents(FEATURES, file))
                     .withMessageContaining(file + ": the Parquet file is damaged");
         }
+    }
+
+    @Test
+    @Timeout(120)
+    void refusesAPageHeaderOnWhichTheLibraryLoops() throws IOException {
+        byte[] content = Files.readAllBytes(locateFixture("snappy-row-groups"));
+        // A byte of the first page header, which belongs to the column "title".
+        content[23] ^= 1;
+        Path file = Files.write(directory.resolve("events"), content);
+        var columns = new Columns();
+        columns.addOptionalColumn("title");
+
+        assertThatIOException()
+                .isThrownBy(() -> ParquetRecordReader.openFile(file, columns, Duration.ofSeconds(1)))
+                .withMessageContaining("is damaged (decoding made no progress");
     }
 
     @Test

@@ -33,7 +33,8 @@ class SortedEventsTest {
     private static final List<String> EXPECTED_EVENTS = List.of("[0, -1] skip", "[7, 8] like");
     private static final EventSchema SCHEMA =
             TestSchemas.createSchema(List.of("user", "clip"), ImmutableSortedMap.of("like", true, "skip", false));
-    private static final InputOptions SKIP_INVALID = new InputOptions(Map.of(), List.of(), true, true, null);
+    private static final InputOptions SKIP_INVALID = new InputOptions(
+            Map.of(), List.of(), true, true, InputOptions.Values.DEFAULTS, InputOptions.Events.DEFAULTS);
 
     private SortedEvents.Summary summary;
 
@@ -217,7 +218,13 @@ class SortedEventsTest {
     @ValueSource(strings = {",", "\t", "::"})
     void readsFileWithDeclaredHeader(String delimiter) throws IOException {
         Path file = writeFile("events", "-1 0 a;b skip\n8 7 c like\n".replace(" ", delimiter));
-        var options = new InputOptions(Map.of(), List.of("clip", "user", "note", "action"), true, false, null);
+        var options = new InputOptions(
+                Map.of(),
+                List.of("clip", "user", "note", "action"),
+                true,
+                false,
+                InputOptions.Values.DEFAULTS,
+                InputOptions.Events.DEFAULTS);
 
         assertThat(readEvents(options, file)).isEqualTo(EXPECTED_EVENTS);
     }
@@ -294,7 +301,8 @@ class SortedEventsTest {
     }
 
     private static InputOptions selectColumns(Map<String, String> columnNames) {
-        return new InputOptions(columnNames, List.of(), true, false, null);
+        return new InputOptions(
+                columnNames, List.of(), true, false, InputOptions.Values.DEFAULTS, InputOptions.Events.DEFAULTS);
     }
 
     private Path writeFile(String name, String text) throws IOException {

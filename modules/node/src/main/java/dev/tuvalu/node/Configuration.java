@@ -11,10 +11,15 @@ import com.typesafe.config.ConfigValue;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.data.SchemaParser;
 import dev.tuvalu.model.ModelSettings;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Loads the configuration: overrides, then a file, then the defaults of every module. */
@@ -45,10 +50,7 @@ public final class Configuration {
 
     /** Returns only the keys that {@code file} and {@code overrides} set, with substitutions unresolved. */
     public static Config parseConfig(@Nullable Path file, List<String> overrides) {
-        Config supplied = file == null
-                ? ConfigFactory.empty()
-                : ConfigFactory.parseFile(
-                        file.toFile(), ConfigParseOptions.defaults().setAllowMissing(false));
+        Config supplied = file == null ? ConfigFactory.empty() : parseFile(file);
         for (String override : overrides) {
             checkArgument(override.indexOf('=') > 0, "Override is \"%s\"; expected KEY=VALUE", override);
             supplied = ConfigFactory.parseString(
@@ -109,5 +111,23 @@ public final class Configuration {
                     table,
                     idType);
         }
+    }
+
+    /** HOCON ends a line only at a line feed, so a comment before a lone carriage return would hide the rest of the file. */
+    private static Config parseFile(Path file) {
+        Config config = ConfigFactory.parseFile(
+                file.toFile(), ConfigParseOptions.defaults().setAllowMissing(false));
+        try {
+            checkArgument(
+                    !Files.isRegularFile(file)
+                            || !Pattern.compile("\\r[^\\r\\n]")
+                                    .matcher(Files.readString(file, StandardCharsets.ISO_8859_1))
+                                    .find(),
+                    "%s has a line that ends with a carriage return only; expected LF or CRLF",
+                    file);
+        } catch (IOException error) {
+            throw new UncheckedIOException("Cannot read " + file, error);
+        }
+        return config;
     }
 }

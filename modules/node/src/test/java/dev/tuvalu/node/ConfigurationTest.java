@@ -1,6 +1,7 @@
 package dev.tuvalu.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.typesafe.config.Config;
 import com.typesafe.config.ConfigFactory;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class ConfigurationTest {
     private static final Pattern DOCUMENTED_KEY = Pattern.compile("(?m)^\\| `([a-z_.]+)` \\| `([^`]+)` \\| \\S.* \\|$");
@@ -28,6 +30,13 @@ class ConfigurationTest {
 
         assertThat(listValues(documented))
                 .containsExactlyInAnyOrderEntriesOf(listValues(Configuration.loadConfig(null, List.of())));
+    }
+
+    @Test
+    void refusesAFileWhoseLinesEndWithCarriageReturns(@TempDir Path directory) throws IOException {
+        Path file = Files.writeString(directory.resolve("tuvalu.conf"), "# Comment\rcluster.shards = 2\r");
+
+        assertThatThrownBy(() -> Configuration.loadConfig(file, List.of())).hasMessageContaining("carriage return");
     }
 
     private static Map<String, ConfigValue> listValues(Config config) {

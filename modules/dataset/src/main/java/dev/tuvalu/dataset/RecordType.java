@@ -1,0 +1,12 @@
+package dev.tuvalu.dataset;
+
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** What a {@link RecordReader} must know about the records of its file: events, or the rows of an import. */
+interface RecordType {
+    Columns getColumns();
+
+    /** Tests whether text that a reader would pass over, given by column, is a record. */
+    boolean isRecord(IntFunction<@Nullable String> values);
+}
