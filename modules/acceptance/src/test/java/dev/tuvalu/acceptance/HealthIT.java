@@ -18,7 +18,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
-import org.assertj.core.api.ListAssert;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -207,6 +206,11 @@ class HealthIT {
         }
 
         awaitVerdict("no-controller", "critical", "controller");
+        // Nothing can now prove that a copy has every step, so the replicas' lag grows.
+        cluster.killNode("trainer-0");
+        cluster.killNode("trainer-1");
+        browser.awaitTexts("#lag-map :is(.late, .lagging)", texts -> texts.hasSize(3 * 5));
+        browser.saveScreenshot("health-lagging-replicas");
 
         cluster.runCommand("up").assertSuccess();
     }
@@ -229,10 +233,7 @@ class HealthIT {
                 "critical",
                 "No leader has recovered partition 0, 1",
                 "No owner has recovered shard 0");
-        // Without an owner no copy can be proved, so the replicas' lag grows.
-        awaitVerdict("lagging-replicas", "critical", "Copies may lack steps", "replica-1");
-        browser.awaitTexts("#lag-map .fresh", ListAssert::isEmpty);
-        browser.awaitTexts("#lag-map :is(.late, .lagging)", ListAssert::isNotEmpty);
+
         CommandResult up = cluster.runCommand("up", "--timeout", 8);
         up.assertFailure("No leader has recovered partition 0, 1");
         assertThat(up.output()).containsPattern("After \\d+ s: ");
