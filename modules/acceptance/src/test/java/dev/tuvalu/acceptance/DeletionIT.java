@@ -6,7 +6,6 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.google.common.primitives.Longs;
-import dev.tuvalu.api.Limits;
 import dev.tuvalu.api.v1.DeleteRowsRequest;
 import dev.tuvalu.api.v1.RowsRequest;
 import dev.tuvalu.api.v1.RowsResponse;
@@ -21,14 +20,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,12 +38,6 @@ class DeletionIT {
 
     /** Covers two checkpoints of each log and the age of a ledger. */
     private static final Duration TRUNCATION_TIME = Duration.ofSeconds(6);
-
-    /** Their 170 MB in three copies exceed one journal file and one entry log on each of the four storage nodes. */
-    private static final int ROLLOVER_BATCH_COUNT = 104;
-
-    private static final int MAX_ATTEMPTS = 3;
-    private static final int SEARCHES_PER_ATTEMPT = 20;
 
     private static Path directory;
 
@@ -72,7 +62,7 @@ class DeletionIT {
     }
 
     @Test
-    void deletedIdLeavesEveryFileOnceTrafficHasReplacedTheOpenFiles() throws Throwable {
+    void deletedIdLeavesEveryFileOfAnIdleCluster() throws Exception {
         long user = 0x5EC2_E7A1_1CE5_B0B1L;
         trainUser(user);
 
@@ -82,17 +72,11 @@ class DeletionIT {
         assertThat(response.statusCode()).isEqualTo(200);
         assertAbsent(
                 user, new JsonMapper().readTree(response.body()).get("token").asText());
-        var batch = new EventBatchBuilder(FEATURES);
-        IntStream.range(0, Limits.MAX_EVENTS).forEach(_ -> batch.addEvent("like", 1, 1, 1, 1));
-        waitUntilErased(user, () -> {
-            for (int index = 0; index < ROLLOVER_BATCH_COUNT; index++) {
-                client.sendEvents(batch.build(UUID.randomUUID().toString())).join();
-            }
-        });
+        waitUntilErased(user);
     }
 
     @Test
-    void deletedIdLeavesEveryFileOfAnIdleClusterOnceItsStorageNodesHaveRestarted() throws Throwable {
+    void deletedIdLeavesEveryFileAlthoughTheStorageNodesReplayTheirJournals() throws Exception {
         long user = 0x1D1E_C1B5_7E25_ED17L;
         trainUser(user);
 
@@ -103,12 +87,12 @@ class DeletionIT {
                 .build();
         assertAbsent(user, client.deleteRows(request).join().getToken());
 
-        waitUntilErased(user, () -> {
-            for (int index = 0; index < 4; index++) {
-                cluster.killNode("storage-" + index);
-            }
-            cluster.runCommand("up").assertSuccess();
-        });
+        for (int index = 0; index < 4; index++) {
+            cluster.killNode("storage-" + index);
+        }
+        cluster.runCommand("up").assertSuccess();
+
+        waitUntilErased(user);
     }
 
     @ParameterizedTest
@@ -148,19 +132,10 @@ class DeletionIT {
         assertThat(rows.getPresentList()).containsExactly(false);
     }
 
-    /** Replacing the open files erases an ID only after its ledgers' deletion, which is late on a busy machine. */
-    private static void waitUntilErased(long user, Executable replaceOpenFiles) throws Throwable {
-        for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
-            Thread.sleep(TRUNCATION_TIME);
-            replaceOpenFiles.execute();
-            for (int search = 0; search < SEARCHES_PER_ATTEMPT; search++) {
-                Thread.sleep(Duration.ofSeconds(2));
-                if (listFilesWithId(user).isEmpty()) {
-                    return;
-                }
-            }
-        }
-        assertThat(listFilesWithId(user)).isEmpty();
+    private static void waitUntilErased(long user) {
+        await().pollInterval(Duration.ofSeconds(2))
+                .atMost(TIMEOUT)
+                .untilAsserted(() -> assertThat(listFilesWithId(user)).isEmpty());
     }
 
     private static List<Path> listFilesWithId(long id) throws IOException {

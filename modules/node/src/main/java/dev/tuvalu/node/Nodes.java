@@ -52,7 +52,7 @@ public final class Nodes implements AutoCloseable {
         var node = new Nodes(MemoryLimit.fitToHeap(
                 MemoryLimit.resolveMemoryLimit(config), Runtime.getRuntime().maxMemory()));
         if (node.settings.role() == Role.STORAGE) {
-            return StorageServer.start(config);
+            return StorageServer.start(config, config.getDuration("checkpoint.interval"));
         }
         try {
             node.startRole().join();

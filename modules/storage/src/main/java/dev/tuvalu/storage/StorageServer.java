@@ -12,6 +12,7 @@ import dev.tuvalu.storage.bookkeeper.BookieMaintenance;
 import dev.tuvalu.storage.bookkeeper.BookieRegistry;
 import dev.tuvalu.storage.bookkeeper.CurrentLedgerListing;
 import dev.tuvalu.storage.bookkeeper.DrainRequests;
+import dev.tuvalu.storage.bookkeeper.FileRollover;
 import dev.tuvalu.storage.bookkeeper.StorageMembership;
 import dev.tuvalu.storage.common.PeriodicTask;
 import dev.tuvalu.storage.common.ServerSettings;
@@ -84,8 +85,12 @@ public final class StorageServer implements AutoCloseable {
         configuration = BookKeeperConfigurations.createBookieConfiguration(storageSettings, settings);
     }
 
-    /** Validates the configuration, locks the data directory, and starts the bookie in the background. */
-    public static StorageServer start(Config config) {
+    /**
+     * Validates the configuration, locks the data directory, and starts the bookie in the background.
+     *
+     * @param rolloverInterval see {@link FileRollover}
+     */
+    public static StorageServer start(Config config, Duration rolloverInterval) {
         StorageServer server;
         try {
             server = new StorageServer(config);
@@ -94,7 +99,7 @@ public final class StorageServer implements AutoCloseable {
         }
         Thread.ofPlatform().name("bookie-launcher").start(() -> {
             try {
-                server.launchBookie();
+                server.launchBookie(rolloverInterval);
             } catch (Exception | Error e) {
                 server.handleFailure(e);
             }
@@ -126,7 +131,7 @@ public final class StorageServer implements AutoCloseable {
         }
     }
 
-    private void launchBookie() throws Exception {
+    private void launchBookie(Duration rolloverInterval) throws Exception {
         loadRocksDbLibrary();
         BookieRegistry registry = BookieRegistry.connect(configuration, settings.machine());
         // On an existing ensemble, the registry's session lacks the identity that the metadata's ACL requires.
@@ -171,6 +176,10 @@ public final class StorageServer implements AutoCloseable {
             }
         });
 
+        PeriodicTask.start(
+                "file-rollover",
+                BookieMaintenance.INTERVAL,
+                new FileRollover(bookie, rolloverInterval)::requestDueRollover);
         // The delay leaves the processors to the other nodes of a cluster that is starting.
         Thread.sleep(BookieMaintenance.INTERVAL);
         BookieMaintenance maintenance = new BookieMaintenance(configuration, registry.getZooKeeper(), bookie);

@@ -4,6 +4,7 @@ import com.typesafe.config.Config;
 import com.typesafe.config.ConfigFactory;
 import java.io.File;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /** Runs the server that the configuration file in the first argument describes, until standard input closes. */
@@ -20,7 +21,7 @@ final class NodeMain {
             Runtime.getRuntime().addShutdownHook(new Thread(server::close));
             readiness = server.getReadiness();
         } else {
-            StorageServer server = StorageServer.start(config);
+            StorageServer server = StorageServer.start(config, Duration.ofMinutes(5));
             Runtime.getRuntime().addShutdownHook(new Thread(server::close));
             readiness = server.getReadiness();
         }
