@@ -9,6 +9,7 @@ import dev.tuvalu.loadgen.audit.ShardCopies;
 import dev.tuvalu.loadgen.connection.GrpcConnection;
 import dev.tuvalu.monitoring.NodeState;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import picocli.CommandLine.Command;
@@ -20,11 +21,14 @@ final class VerifyCommand extends Subcommand {
     @Mixin
     private final ClusterOptions cluster = new ClusterOptions();
 
+    @Mixin
+    private final TimeoutOption timeout = new TimeoutOption();
+
     @Override
     public Integer call() throws IOException {
         DigestVerifier.Result result;
         try (GrpcConnection connection = cluster.resolveEndpoint().openConnection()) {
-            result = new DigestVerifier(connection).verifyCopies();
+            result = new DigestVerifier(connection).verifyCopies(timeout.getTimeout(), List.of());
         }
         var omissions = new TreeMap<>(result.omissions());
         addInactiveNodes(omissions);

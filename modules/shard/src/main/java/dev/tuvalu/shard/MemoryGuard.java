@@ -70,7 +70,7 @@ public final class MemoryGuard {
                 && copy.getState() instanceof SparseState sparse
                 && sparse.getTable().getRowCount() > 0) {
             String message = ("Shard %d does not fit: it needs about %d bytes, and all tables already use %d bytes"
-                            + " of sparse.getTable().max_memory = %d. %s")
+                            + " of table.max_memory = %d. %s")
                     .formatted(
                             copy.getShard(),
                             sparse.getTable().estimateCompleteBytes(),

@@ -227,6 +227,31 @@ class ModelLifecycleTest {
                 ImmutableMap.<String, Consumer<RowOperation.Builder>>builder()
                         .put("is empty", RowOperation.Builder::clear)
                         .put(
+                                "restore_id",
+                                operation -> operation.setRestorePhase(RowOperation.RestorePhase.RESTORE_PHASE_BEGIN))
+                        .put(
+                                "restore_phase",
+                                operation -> operation.setRestoreId(1).setRestorePhaseValue(3))
+                        .put(
+                                "timestamps: has the length",
+                                operation -> operation
+                                        .setRestoreId(1)
+                                        .getCarriedDeletionsBuilder()
+                                        .addDigests(1))
+                        .put(
+                                "latest_timestamp",
+                                operation -> operation
+                                        .setRestoreId(1)
+                                        .getCarriedDeletionsBuilder()
+                                        .setLatestTimestamp(-1))
+                        .put(
+                                "not ascending",
+                                operation -> operation
+                                        .setRestoreId(1)
+                                        .getCarriedDeletionsBuilder()
+                                        .addAllDigests(List.of(2L, 1L))
+                                        .addAllTimestamps(List.of(0L, 0L)))
+                        .put(
                                 "segment_count",
                                 operation -> operation.getReplacedRangeBuilder().setSegmentCount(3))
                         .put(

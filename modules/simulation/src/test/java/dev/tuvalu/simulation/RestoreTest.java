@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.api.v1.RowOperation;
 import dev.tuvalu.dataset.snapshot.ModelRestorer;
 import dev.tuvalu.dataset.snapshot.Snapshot;
 import dev.tuvalu.simulation.history.RowKey;
@@ -16,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -132,6 +134,41 @@ class RestoreTest {
 
         assertThat(fixture.readRows()).isEqualTo(expected);
         assertThat(fixture.scenario.cluster.getHistory().getDenseEventCount()).isEqualTo(250);
+    }
+
+    @Test
+    void shardsAgreeOnTheLastOfSimultaneousRestores() {
+        var fixture = new LifecycleFixture(directory, "cluster.partitions=3");
+        fixture.scenario.network.setDelayRange(Duration.ofMillis(1), Duration.ofMillis(10));
+        var traffic = new LifecycleTraffic(fixture.scenario.cluster, fixture.scenario.traffic);
+        List<RowOperation> beginnings = LongStream.rangeClosed(1, 4)
+                .mapToObj(id -> RowOperation.newBuilder()
+                        .setRestoreId(id)
+                        .setRestorePhase(RowOperation.RestorePhase.RESTORE_PHASE_BEGIN)
+                        .build())
+                .toList();
+        for (int round = 0; round < 10; round++) {
+            fixture.scenario.cluster.awaitResult(traffic.sendOperations(beginnings), Scenario.TIMEOUT);
+
+            assertThat(fixture.createModel().readLifecycle().shards().stream()
+                            .map(shard -> shard.getOperationState().getRestoreId())
+                            .distinct())
+                    .hasSize(1);
+        }
+    }
+
+    @Test
+    void failsAndStaysIncompleteIfAnAcknowledgedOperationIsLost() throws IOException {
+        var fixture = new LifecycleFixture(directory);
+        fixture.scenario.trainRange(0, 100);
+        Path snapshot = fixture.takeSnapshot();
+        SimulatedModel model = fixture.createModel();
+        model.isLost = operation -> operation.getReplacedRange().getFirstSegment() == 2;
+
+        assertThatThrownBy(() -> fixture.restoreSnapshot(snapshot, model, DEFAULT_OPTIONS))
+                .hasMessageContaining("of 400 rows");
+
+        assertThat(model.reportsIncompleteRestore()).isTrue();
     }
 
     @Test

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Runs the code of the snapshot, restore and import commands against a scenario, whose time advances during each call. */
@@ -28,6 +29,7 @@ final class SimulatedModel implements ClusterModel {
     Consumer<RowOperation> beforeOperation = _ -> {};
 
     Consumer<SnapshotPartRequest> beforeRead = _ -> {};
+    Predicate<RowOperation> isLost = _ -> false;
 
     SimulatedModel(Scenario scenario) {
         this.scenario = scenario;
@@ -72,6 +74,9 @@ final class SimulatedModel implements ClusterModel {
     @Override
     public void sendOperation(RowOperation operation) {
         beforeOperation.accept(operation);
+        if (isLost.test(operation)) {
+            return;
+        }
         sentToken = sentToken.merge(cluster.awaitResult(scenario.traffic.sendOperation(operation), Scenario.TIMEOUT));
     }
 
