@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tuvalu.dataset.snapshot.ModelRestorer;
 import dev.tuvalu.dataset.snapshot.SnapshotFiles;
+import dev.tuvalu.testkit.SimulatedProcess;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,6 +46,26 @@ class DeletionRecordTest {
 
         assertThat(result.deletedCount()).isEqualTo(19);
         assertThat(fixture.listUsers()).containsExactly(0L);
+    }
+
+    /** The clocks of the successive owners differ by up to an hour. */
+    @Test
+    void repeatedDeletionFollowsTheSnapshotWhateverTheOwnersClocks() throws IOException {
+        var fixture = new LifecycleFixture(directory, "cluster.shards=1");
+        SimulatedCluster cluster = fixture.scenario.cluster;
+        for (int round = 0; round < 4; round++) {
+            fixture.scenario.trainRange(0, 1);
+            Path snapshot = fixture.takeSnapshot();
+            SimulatedProcess owner =
+                    cluster.getNode(cluster.getView().getShard(0).getOwner()).getProcess();
+            owner.crash();
+            fixture.deleteUsers(0, 1);
+            fixture.scenario.simulator.runFor(Duration.ofSeconds(5));
+            owner.restart();
+            fixture.scenario.awaitStableCluster();
+
+            assertThat(fixture.restoreSnapshot(snapshot).deletedCount()).isEqualTo(1);
+        }
     }
 
     @Test

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.RowOperation;
+import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.dataset.snapshot.ModelRestorer;
 import dev.tuvalu.dataset.snapshot.Snapshot;
 import dev.tuvalu.simulation.history.RowKey;
@@ -40,6 +41,24 @@ class RestoreTest {
         trainInBatches(fixture, 5000, 10_000);
 
         assertThat(fixture.restoreSnapshot(snapshot)).isEqualTo(new ModelRestorer.Result(expected.size(), 0, 0, false));
+
+        assertThat(fixture.readRows()).isEqualTo(expected);
+    }
+
+    @Test
+    void clusterRestoresItsOwnSnapshotAfterItsCapacityHasFallenBelowItsRowCount() throws IOException {
+        var fixture = new LifecycleFixture(directory, "table.max_memory=2000000");
+        trainInBatches(fixture, 0, 2000);
+        Path snapshot = fixture.takeSnapshot();
+        Map<RowKey, RowValue> expected = fixture.readRows();
+        SimulatedNode smallReplica = fixture.scenario.cluster.addNode(Role.REPLICA, "table.max_memory=100000");
+        fixture.scenario.simulator.runFor(Duration.ofSeconds(5));
+        smallReplica.getProcess().crash();
+        assertThat(4 * fixture.scenario.cluster.getView().getPlacement().getShardRowCapacity())
+                .isLessThan(expected.size());
+        trainInBatches(fixture, 2000, 4000);
+
+        fixture.restoreSnapshot(snapshot);
 
         assertThat(fixture.readRows()).isEqualTo(expected);
     }
