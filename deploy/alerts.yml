@@ -62,6 +62,13 @@ groups:
         annotations:
           summary: "A log has no writer: {{ $labels.cause }}"
           runbook: Stuck recovery
+      - alert: TuvaluRestoreIncomplete
+        expr: max by (job) (tuvalu_cluster_unhealthy{cause="restore_incomplete"} == 1)
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: A restore has not finished, so the model is partly restored
+          runbook: Undoing bad events
       - alert: TuvaluLedgersUnderReplicated
         expr: max by (job) (tuvalu_cluster_unhealthy{cause="ledgers_under_replicated"} == 1)
         for: 5m

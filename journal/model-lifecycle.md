@@ -59,5 +59,4 @@ fields, and the search for retained rows. Nothing was tuned.
 
 The first test deleted an ID, restarted each storage node at once, and failed: one node still had the ID in its *new* entry log minutes
 later. The restart must have preceded the deletion of the ID's ledgers, while a journal replay, a repair or a compaction could still copy an entry. The documented stages are
-therefore sequential. BookKeeper closes its files by size only, so an idle cluster has no bound in time; its heartbeats should fill 64 MiB in hours, which was
-not measured.
+therefore sequential. BookKeeper closes its files by size only, so an idle cluster needed [a timed rollover](deletion-record.md#idle-disks).
