@@ -18,7 +18,7 @@ Only the last was built; the others fail on paper.
 | Kafka transactions | They cover only writes to Kafka. |
 | **The cluster stores each source's offset with the events** | Needs a field in the API, the event log and the checkpoint, and ties a Kafka partition to one worker. |
 
-## Design
+## First design
 
 A batch names a source and a range of offsets. The source's name selects the partition, whose leader logs the batch only if it
 starts at or above the source's offset. Every response carries the committed offset. So no epoch or fencing is needed: any number
@@ -36,6 +36,27 @@ of consumers may send any ranges of the same records. Such batches use no finger
   them. They are therefore written at least once, not exactly once.
 - **`auto.offset.reset` is `none`.** With `earliest`, Kafka's client skips deleted records with an informational message, and after a
   truncation it rereads offsets that the cluster then discards as duplicates.
+
+## The cluster's offsets decide
+
+The first design prevented duplicates but not losses. Its first two choices were wrong guesses: a consumer started at the group's
+offset in Kafka, and ingest accepted the gap. Whatever moved that offset skipped records without an error: a second cluster in the group, a
+restore into a new cluster, a commit to a recreated topic of the same name, a truncated log.
+
+Ranges must now be adjacent. They include offsets without events, and a batch may be empty, so transaction markers and compaction make no gap.
+Trailing markers are saved too, or their deletion by retention would look like lost records. A gap is an error and not a response with a lower offset,
+which an existing connector would take for success.
+
+| Problem | Rejected | Chosen |
+|---|---|---|
+| Two clusters in one group | The cluster's ID in `group.id` breaks ACLs and lag monitors. Refusing the second cluster prevents a migration with both running. | An assignor that divides all partitions once per cluster |
+| A recreated topic | Checking the ID only at an assignment: the client keeps its offsets without a rebalance. | One metadata request between each fetch and its batches |
+| A truncated log | Rewinding automatically, which would let a write token train records twice | The leader epoch is stored with the offset, and the error names the divergence. |
+| A removed or lost offset | Treating the source as new, so that a supervisor's restart trains the topic again | Commits carry the cluster's ID. A commit without a stored offset is an error. |
+| A rewind that a retry delivers twice | Compare-and-set: a replay of an idle topic ends at the same offset again. | The update has a fingerprint, as any batch. |
+| Offsets of a snapshot | An exact cut needs a pause of training. | Offsets from before the first row, which lose nothing, and from after the last, which bound the repeats |
+| A replay recreates a deleted user | Deleting again afterwards also removes users who have returned, and writes the ID to disk first. | The consumer drops records older than the deletion. |
+| Unbounded heap | A byte limit alone: one poll of 10,000 decompressed records can exceed it. | Polls of 250 records, joined into rounds of 3 MiB, under a limit of 128 MiB |
 
 ## Failures
 

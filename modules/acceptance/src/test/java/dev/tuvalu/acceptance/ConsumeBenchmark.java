@@ -34,7 +34,9 @@ class ConsumeBenchmark {
                 String group = "run-" + run;
                 long startNanos = System.nanoTime();
                 Process consumer = consumers.startConsumer("events", group);
-                await().atMost(Duration.ofMinutes(5)).until(() -> broker.sumCommittedOffsets(group) == EVENT_COUNT);
+                await().atMost(Duration.ofMinutes(5))
+                        .failFast("The consumer has exited; its output is in " + directory, () -> !consumer.isAlive())
+                        .until(() -> broker.sumCommittedOffsets(group), sum -> sum == EVENT_COUNT);
                 System.out.printf(
                         "RESULT partitions=%d events_per_second=%.0f consumer_cpu_us_per_event=%.2f%n",
                         partitionCount,

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.RateLimiter;
+import dev.tuvalu.api.v1.DeleteRowsRequest;
 import dev.tuvalu.kafka.ClusterAssignor;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -248,6 +249,7 @@ class ConsumeIT {
         assertThat(cluster.runCommand("sources", "--remove", source).output()).doesNotContain(source);
 
         consumers.awaitExit(process).assertFailure("that offset was removed or lost");
+        consumers.awaitExit(startConsumer(name)).assertFailure("that offset was removed or lost");
         assertThat(readEventCounts(3400, 2)).containsExactly(1L, 2L);
     }
 
@@ -287,6 +289,32 @@ class ConsumeIT {
         }
 
         assertThat(readEventCounts(3500, 3)).containsOnly(1L);
+    }
+
+    @Test
+    void runningConsumerLearnsOfDeletion() throws Exception {
+        String name = "deletion";
+        broker.createTopic(name, 1);
+        produceEvents(name, "none", 3700);
+        Process process = startConsumer(name);
+        awaitCommittedOffsets(name, 1);
+
+        long earlierMillis = System.currentTimeMillis();
+        try (var client = cluster.connectClient();
+                var producer = broker.createProducer(Map.of())) {
+            client.deleteRows(DeleteRowsRequest.newBuilder()
+                            .setBatchId(name)
+                            .setFeature("user")
+                            .addIds(3700)
+                            .build())
+                    .join();
+
+            awaitCondition(() -> {
+                producer.send(new ProducerRecord<>(name, 0, earlierMillis, null, formatEvent(3700)))
+                        .get();
+                return !consumers.scrapeMetrics(process).contains("tuvalu_consumer_dropped_records_total 0.0");
+            });
+        }
     }
 
     @Test

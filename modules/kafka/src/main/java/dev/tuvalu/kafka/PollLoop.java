@@ -17,6 +17,7 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,6 +39,9 @@ final class PollLoop implements ConsumerRebalanceListener {
     private final Map<TopicPartition, PartitionPipeline> pipelines = new HashMap<>();
     private final RateLimiter synchronizations = RateLimiter.create(SYNCHRONIZATIONS_PER_SECOND);
     private boolean isFinished;
+
+    /** Kafka logs a stack trace for an exception that a listener throws, so this one is thrown after the poll. */
+    private @Nullable RuntimeException assignmentFailure;
 
     PollLoop(ConsumedTopic topic, ConsumedRanges ranges, TuvaluClient client, ConsumerMetrics metrics) {
         this.topic = topic;
@@ -76,9 +80,15 @@ final class PollLoop implements ConsumerRebalanceListener {
 
     @Override
     public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
-        topic.checkId();
-        ClusterOffsets offsets = ClusterOffsets.fetchOffsets(client);
-        partitions.forEach(partition -> startPipeline(partition, offsets));
+        try {
+            topic.checkId();
+            ClusterOffsets offsets = ClusterOffsets.fetchOffsets(client);
+            partitions.forEach(partition -> startPipeline(partition, offsets));
+        } catch (RuntimeException error) {
+            assignmentFailure = error;
+            partitions.forEach(partition -> consumer.seek(partition, 0));
+            consumer.pause(partitions);
+        }
     }
 
     @Override
@@ -102,6 +112,9 @@ final class PollLoop implements ConsumerRebalanceListener {
         boolean hasAdvanced = false;
         for (long sizeBytes = 0; sizeBytes < MAX_BUFFERED_BYTES; hasAdvanced = true) {
             ConsumerRecords<byte[], byte[]> records = consumer.poll(hasAdvanced ? Duration.ZERO : POLL_TIMEOUT);
+            if (assignmentFailure != null) {
+                throw assignmentFailure;
+            }
             records.nextOffsets().forEach((partition, nextPosition) -> {
                 PartitionPipeline pipeline = requireNonNull(pipelines.get(partition));
                 pipeline.addRecords(records.records(partition), nextPosition);
