@@ -69,5 +69,6 @@ which an existing connector would take for success.
 
 The first series ran at a machine load of 70 to over 400: 259,000 and 221,000 events/s with one partition, and 261,000, 302,000 and
 316,000 with sixteen. The third run with one partition coincided with the highest load and did not finish in 5 minutes. Its logs
-were not kept, so its cause is unproved. The second series, which is in the manual, ran at a lower load, and every run finished.
+were not kept, so its cause is unproved. The second series ran at a lower load, and gave 245,000 to 379,000 and 279,000 to 464,000.
 No run had an idle machine.
+With adjacent ranges, small polls and the check of the topic's ID, one run each at a load of about 60 gave 393,000 and 426,000 events/s, at 3.8 and 3.6 µs of CPU per event instead of 3.1 to 3.8.
