@@ -43,3 +43,7 @@ exactly as a power loss does, so the full disk depends on the journal's repair a
 
 RocksDB preallocates two logs of 71 MiB per storage node. On a volume of 400 MiB, three nodes can therefore use so much that none
 finds the 64 MiB for which a restart waits, so `FullDiskIT` mounts 700 MiB.
+
+That also meant that a node restarted with 64 MiB free and then asked for 142. Waiting for more would keep a node down whose entries a
+recovery needs, so the start shrank instead: the index's log is now 18 MiB, and the ledger database preallocates nothing. A restart also
+waits for the size of the journal, which its replay writes again.

@@ -64,7 +64,7 @@ class MetadataRecoveryIT extends RecoveryFixture {
             deleteLastLedger("/logs/events-" + partition);
         }
 
-        assertThat(recoverCluster())
+        assertThat(acceptLoss())
                 .contains("LOST: the fingerprints and source offsets", "is trained twice", "Deleted rows may return");
 
         startAllNodes();
@@ -104,7 +104,7 @@ class MetadataRecoveryIT extends RecoveryFixture {
         appendStepInsideEntry(token, trainedCount);
         deleteLastLedger("/logs/deltas-0");
 
-        assertThat(recoverCluster()).contains("Shard 0: Stored").doesNotContain("LOST");
+        assertThat(acceptLoss()).contains("Shard 0: Stored").doesNotContain("LOST");
 
         startAllNodes();
         RowsResponse rows = readRows("trainer-0");

@@ -66,6 +66,10 @@ abstract class RecoveryFixture {
         await().atMost(TIMEOUT)
                 .untilAsserted(
                         () -> cluster.runCommand("recover").assertFailure("Nothing was changed", "--accept-loss"));
+        return acceptLoss();
+    }
+
+    String acceptLoss() throws IOException {
         CommandResult result = cluster.runCommand("recover", "--accept-loss");
         result.assertSuccess();
         return result.output();

@@ -31,7 +31,6 @@ class FullDiskIT {
     void nodesResumeWithTheirEntriesOnceSpaceReturns(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
             throws Exception {
         Path disk = Files.createDirectory(directory.resolve("disk"));
-        // RocksDB preallocates 142 MiB per storage node, and a restart needs 64 MiB beyond that.
         assumeTrue(new ProcessBuilder("mount", "-t", "tmpfs", "-o", "size=700m", "tmpfs", disk.toString())
                         .start()
                         .waitFor()

@@ -31,7 +31,7 @@ import java.util.stream.Stream;
  */
 public final class ClusterRecovery {
     /** Longer than an election with abstaining coordinators, which needs no operator. */
-    private static final Duration QUORUM_TIMEOUT = ServerSettings.PEER_START_TIMEOUT.plusSeconds(5);
+    private static final Duration QUORUM_TIMEOUT = Duration.ofSeconds(10);
 
     private static final Duration START_TIMEOUT = Duration.ofMinutes(1);
 
@@ -60,7 +60,7 @@ public final class ClusterRecovery {
     /** Returns whether damage remains, which it does only when the loss is not accepted. */
     public boolean recoverCluster() throws Exception {
         try (var peers = new RecoveryPeers(config)) {
-            boolean lacksQuorum = !waitUntil(QUORUM_TIMEOUT, () -> hasQuorum(peers));
+            boolean lacksQuorum = !waitForQuorum(peers);
             if (lacksQuorum && !restoreQuorum(peers)) {
                 describeConsequences(Stream.of(Loss.values()));
                 return true;
@@ -71,6 +71,13 @@ public final class ClusterRecovery {
                         new RecoveryContext(node, client.getStorage(), client.createSalvage()), lacksQuorum);
             }
         }
+    }
+
+    /** Restarted coordinators wait for an absent one before they elect a leader. */
+    private static boolean waitForQuorum(RecoveryPeers peers) throws Exception {
+        return waitUntil(QUORUM_TIMEOUT, () -> hasQuorum(peers))
+                || (peers.inspectCoordinators(false).containsValue(Optional.empty())
+                        && waitUntil(ServerSettings.PEER_START_TIMEOUT, () -> hasQuorum(peers)));
     }
 
     private static boolean hasQuorum(RecoveryPeers peers) {

@@ -106,8 +106,9 @@ final class ShardDiagnosis {
             case REMAINS ->
                 new Finding(
                         isCheckpointGone()
-                                ? "LOST: its parameters, except what the retained steps or events restore."
-                                : "LOST: the rows in lost fragments, and the updates and deletions of each row from the first lost step on.",
+                                ? "LOST: its parameters and its record of deletions, except what the retained steps or events restore."
+                                : "LOST: the rows and recorded deletions in lost fragments, and the updates and deletions"
+                                        + " of each row from the first lost step on.",
                         Loss.SHARD_UPDATES,
                         Loss.ROW_OPERATIONS);
         };
