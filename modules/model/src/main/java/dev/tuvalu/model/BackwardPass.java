@@ -43,6 +43,22 @@ public final class BackwardPass {
     }
 
     /**
+     * Sets the mean weights for the blocks of a batch, from its own events and those that trained {@code network}.
+     *
+     * @return whether a normalized weight can differ from 1
+     */
+    public boolean normalizeWeights(DenseNetwork network, EventLabels labels) {
+        denseGradient.getLabelWeights().addEvents(labels);
+        LabelWeights weights = network.getLabelWeights().mergeWith(denseGradient.getLabelWeights());
+        boolean isWeighted = labels.hasWeights();
+        for (int objective = 0; objective < losses.length; objective++) {
+            isWeighted |= losses[objective].setMeanWeights(
+                    weights.getMeanWeight(objective, 0), weights.getMeanWeight(objective, 1));
+        }
+        return isWeighted;
+    }
+
+    /**
      * Propagates the errors of a block to its inputs and the global biases. Embeddings that were set after the prediction are used with their new values: two
      * absent rows read as zeros, which would give neither a gradient, so the caller sets their initial values first.
      *
@@ -53,9 +69,11 @@ public final class BackwardPass {
      */
     public InputGradients propagateErrors(
             DenseNetwork network, float[][] probabilities, EventLabels labels, int first, int count) {
-        float weightSum = inputGradients.startBlock(network, labels, first, count);
         for (int objective = 0; objective < losses.length; objective++) {
             losses[objective].computeDerivatives(objective, probabilities[objective], labels, first, count);
+        }
+        float weightSum = inputGradients.startBlock(network, first, count);
+        for (int objective = 0; objective < losses.length; objective++) {
             computeJacobians(network, objective, count);
             inputGradients.addObjective(objective, inputJacobians);
             scaleGradients.addGlobalBiasGradient(network, objective, losses[objective], count);

@@ -13,6 +13,7 @@ package dev.tuvalu.model;
 final class Damping {
     private static final float CURRENT_PER_FEATURE = 1.5f;
     private static final float DELAYED_PER_FEATURE = 14;
+    private static final float GLOBAL_BIAS_LIMIT = 4;
     private static final float SCALE_LIMIT = 40;
     private static final float DENSE_LIMIT = 100;
     private static final float HALF_LIMIT_EVENTS = 8;
@@ -45,13 +46,17 @@ final class Damping {
         return new Damping(DENSE_LIMIT, HALF_LIMIT_EVENTS);
     }
 
+    /** Returns a light damping, so that the global bias removes an error of all events before the rows absorb it. */
+    static Damping createForGlobalBiases() {
+        return new Damping(GLOBAL_BIAS_LIMIT, HALF_LIMIT_EVENTS);
+    }
+
     static Damping createForScales() {
         return new Damping(SCALE_LIMIT, HALF_LIMIT_EVENTS);
     }
 
-    /** An event of a weight above 1 counts as that many events. */
-    float computeFactor(float eventCount, float weightSum) {
-        float count = weightSum > eventCount ? weightSum : eventCount;
-        return 1 + (limit - 1) * (count - 1) / (count + halfLimitEvents);
+    /** Ignores the events' weights, because a factor that grew with an event's weight would cancel that weight. */
+    float computeFactor(float eventCount) {
+        return 1 + (limit - 1) * (eventCount - 1) / (eventCount + halfLimitEvents);
     }
 }

@@ -10,8 +10,8 @@ import java.util.Arrays;
  * {@link ModelShape} has a total curvature, and a <i>limiting</i> curvature, which determines the length of its step: an
  * estimate of the curvature in the direction in which it moves.
  *
- * <p>Format, little-endian: int32 version (2), int64 event count, a bfloat16 gradient per parameter, then float32
- * values: each group's total curvature, each group's limiting curvature, each objective's global bias times its
+ * <p>Format, little-endian: int32 version (3), {@link LabelWeights}, int64 event count, a bfloat16 gradient per
+ * parameter, then float32 values: each group's total curvature, each group's limiting curvature, each objective's global bias times its
  * curvature, and the sum of the events' weights. Zero events are encoded as zero bytes.
  */
 public final class DenseGradient {
@@ -21,6 +21,7 @@ public final class DenseGradient {
     private final int groupCount;
     private final float[] values;
     private final float[] statistics;
+    private LabelWeights labelWeights;
     private long eventCount;
 
     public DenseGradient(Schema schema, ModelSettings settings) {
@@ -32,11 +33,13 @@ public final class DenseGradient {
         groupCount = shape.getGroupCount();
         values = new float[shape.getParameterCount()];
         statistics = new float[2 * groupCount + shape.objectiveCount() + 1];
+        labelWeights = new LabelWeights(shape.objectiveCount());
     }
 
     public void clear() {
         Arrays.fill(values, 0);
         Arrays.fill(statistics, 0);
+        labelWeights = new LabelWeights(shape.objectiveCount());
         eventCount = 0;
     }
 
@@ -47,7 +50,11 @@ public final class DenseGradient {
         var encodedValues = new byte[values.length * Short.BYTES];
         Bfloat16.encodeValues(values, 0, encodedValues, 0, values.length);
         return BinaryFormat.finishMessage(
-                BinaryFormat.startMessage(getBodyBytes()).putLong(eventCount).put(encodedValues), statistics);
+                labelWeights
+                        .encodeTo(BinaryFormat.startMessage(getBodyBytes()))
+                        .putLong(eventCount)
+                        .put(encodedValues),
+                statistics);
     }
 
     void addEncoded(ByteString encoded) {
@@ -56,6 +63,7 @@ public final class DenseGradient {
         }
         BinaryFormat.readVersion(NAME, encoded);
         ByteBuffer body = BinaryFormat.openMessage(NAME, encoded, getBodyBytes());
+        labelWeights.addEncoded(body);
         eventCount += body.getLong();
         var encodedValues = new byte[values.length * Short.BYTES];
         body.get(encodedValues);
@@ -99,6 +107,10 @@ public final class DenseGradient {
         return getTotalCurvature(shape.getGlobalBiasGroup(objective)) * bias - statistics[2 * groupCount + objective];
     }
 
+    LabelWeights getLabelWeights() {
+        return labelWeights;
+    }
+
     long getEventCount() {
         return eventCount;
     }
@@ -108,6 +120,9 @@ public final class DenseGradient {
     }
 
     private int getBodyBytes() {
-        return Long.BYTES + values.length * Short.BYTES + statistics.length * Float.BYTES;
+        return LabelWeights.getEncodedBytes(shape.objectiveCount())
+                + Long.BYTES
+                + values.length * Short.BYTES
+                + statistics.length * Float.BYTES;
     }
 }

@@ -35,8 +35,8 @@ public final class DenseModels {
         var sourceShape = new ModelShape(source, sourceSettings);
         var shape = new ModelShape(target, targetSettings);
         int[] positions = mapPositions(source, target);
-        float[] sourceParameters =
-                DenseNetwork.decode(source, sourceSettings, model.getNetwork()).getParameters();
+        DenseNetwork sourceNetwork = DenseNetwork.decode(source, sourceSettings, model.getNetwork());
+        float[] sourceParameters = sourceNetwork.getParameters();
         float[] parameters = DenseNetwork.createInitial(target, targetSettings)
                 .getParameters()
                 .clone();
@@ -61,7 +61,7 @@ public final class DenseModels {
             evidence[shape.getScalarGroup(scale)] = sourceEvidence[sourceShape.getScalarGroup(sourceScale++)];
         }
         return model.toBuilder()
-                .setNetwork(new DenseNetwork(shape, parameters).encode())
+                .setNetwork(new DenseNetwork(shape, parameters, sourceNetwork.getLabelWeights()).encode())
                 .setOptimizerState(DenseOptimizer.encodeState(evidence))
                 .build();
     }

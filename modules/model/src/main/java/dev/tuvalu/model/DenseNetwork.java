@@ -9,11 +9,13 @@ import java.util.Random;
 
 /**
  * The immutable, finite parameters that all events share: one ReLU layer over all embeddings, and each objective's output
- * weights, global bias and scales.
+ * weights, global bias and scales. It also takes the {@link LabelWeights} of past events to the workers; scores do not
+ * depend on them.
  *
- * <p>Format, little-endian: int32 version (2), int32 feature count, int32 dimension, int32 hidden unit count, int32
- * objective count, then the float32 parameters in the order of {@link ModelShape}. Version 1 has one objective, and
- * lacks that count and the scales; with their initial values it gives the same scores as before.
+ * <p>Format, little-endian: int32 version (3), int32 feature count, int32 dimension, int32 hidden unit count, int32
+ * objective count, the label weights, then the float32 parameters in the order of {@link ModelShape}. Version 2 lacks
+ * the label weights. Version 1 has one objective, and also lacks that count and the scales; with their initial values it
+ * gives the same scores as before.
  */
 public final class DenseNetwork {
     private static final String NAME = "The dense network";
@@ -23,13 +25,15 @@ public final class DenseNetwork {
 
     private final ModelShape shape;
     private final float[] parameters;
+    private final LabelWeights labelWeights;
     private final Matrix hiddenWeights;
     private final Matrix hiddenBiases;
     private final Matrix[] outputWeights;
     private final Matrix[] dimensionScales;
 
-    DenseNetwork(ModelShape shape, float[] parameters) {
+    DenseNetwork(ModelShape shape, float[] parameters, LabelWeights labelWeights) {
         this.shape = shape;
+        this.labelWeights = labelWeights;
         this.parameters = parameters;
         hiddenWeights = new Matrix(parameters, 0, shape.hiddenUnitCount());
         hiddenBiases = new Matrix(parameters, shape.getHiddenBiasOffset(), 0);
@@ -72,21 +76,28 @@ public final class DenseNetwork {
         for (int index = 0; index < priors.length; index++) {
             parameters[shape.getBiasScaleOffset(0) + index] = priors[index].initialValue();
         }
-        return new DenseNetwork(shape, parameters);
+        return new DenseNetwork(shape, parameters, new LabelWeights(shape.objectiveCount()));
     }
 
     /** Throws IllegalArgumentException when {@code encoded} is corrupt or has a newer version or another shape. */
     public static DenseNetwork decode(Schema schema, ModelSettings settings, ByteString encoded) {
         var shape = new ModelShape(schema, settings);
-        boolean hasScales = BinaryFormat.readVersion(NAME, encoded) > 1;
+        int version = BinaryFormat.readVersion(NAME, encoded);
+        boolean hasScales = version > 1;
+        int labelWeightBytes = version > 2 ? LabelWeights.getEncodedBytes(shape.objectiveCount()) : 0;
         float[] parameters =
                 hasScales ? new float[shape.getParameterCount()] : createInitial(schema, settings).parameters;
         int storedCount = hasScales ? parameters.length : shape.getBiasScaleOffset(0);
         int headerBytes = hasScales ? HEADER_BYTES : HEADER_BYTES - Integer.BYTES;
-        ByteBuffer body = BinaryFormat.openMessage(NAME, encoded, headerBytes + storedCount * Float.BYTES);
+        ByteBuffer body =
+                BinaryFormat.openMessage(NAME, encoded, headerBytes + labelWeightBytes + storedCount * Float.BYTES);
         var storedShape = new ModelShape(body.getInt(), body.getInt(), body.getInt(), hasScales ? body.getInt() : 1);
         if (!storedShape.equals(shape)) {
             throw new IllegalArgumentException("%s has %s; expected %s".formatted(NAME, storedShape, shape));
+        }
+        var labelWeights = new LabelWeights(shape.objectiveCount());
+        if (labelWeightBytes > 0) {
+            labelWeights.addEncoded(body);
         }
         body.asFloatBuffer().get(parameters, 0, storedCount);
         for (int index = 0; index < parameters.length; index++) {
@@ -95,16 +106,18 @@ public final class DenseNetwork {
                         .formatted(index, parameters[index]));
             }
         }
-        return new DenseNetwork(shape, parameters);
+        return new DenseNetwork(shape, parameters, labelWeights);
     }
 
     public ByteString encode() {
-        ByteBuffer message = BinaryFormat.startMessage(HEADER_BYTES + parameters.length * Float.BYTES)
+        ByteBuffer message = BinaryFormat.startMessage(HEADER_BYTES
+                        + LabelWeights.getEncodedBytes(shape.objectiveCount())
+                        + parameters.length * Float.BYTES)
                 .putInt(shape.featureCount())
                 .putInt(shape.dimension())
                 .putInt(shape.hiddenUnitCount())
                 .putInt(shape.objectiveCount());
-        return BinaryFormat.finishMessage(message, parameters);
+        return BinaryFormat.finishMessage(labelWeights.encodeTo(message), parameters);
     }
 
     /** Returns a pseudorandom number that changes with nearly every training step. */
@@ -115,6 +128,11 @@ public final class DenseNetwork {
     /** Returns the backing array, which the caller must not modify. */
     float[] getParameters() {
         return parameters;
+    }
+
+    /** The caller must not modify the result. */
+    LabelWeights getLabelWeights() {
+        return labelWeights;
     }
 
     Matrix getHiddenWeights() {

@@ -8,7 +8,7 @@ import java.util.List;
 /**
  * Computes one step of the dense network, as a pure function of committed state and the step's gradients.
  *
- * <p>State format, little-endian: int32 version (2), then the float32 evidence of each group of {@link ModelShape}.
+ * <p>State format, little-endian: int32 version (2 or 3), then the float32 evidence of each group of {@link ModelShape}.
  * Version 1 lacks the groups of the scales. The state of the initial network is empty.
  */
 public final class DenseOptimizer {
@@ -37,12 +37,11 @@ public final class DenseOptimizer {
     private final LearningRate[] groupRates;
     private final Damping layerDamping = Damping.createForDenseLayers();
     private final Damping scaleDamping = Damping.createForScales();
-    private final Damping biasDamping;
+    private final Damping biasDamping = Damping.createForGlobalBiases();
 
     public DenseOptimizer(Schema schema, ModelSettings settings) {
         shape = new ModelShape(schema, settings);
         scalePriors = ScalePriors.listPriors(schema, settings);
-        biasDamping = Damping.createForCurrentGradients(shape.featureCount());
         firstScaleGroup = shape.getScalarGroup(shape.getBiasScaleOffset(0));
         groupOffsets = new int[shape.getGroupCount() + 1];
         for (int objective = 0; objective < shape.objectiveCount(); objective++) {
@@ -69,7 +68,10 @@ public final class DenseOptimizer {
             return new Result(network, state, 0);
         }
         float[] evidence = decodeState(shape, state);
-        var next = new DenseNetwork(shape, network.getParameters().clone());
+        var next = new DenseNetwork(
+                shape,
+                network.getParameters().clone(),
+                network.getLabelWeights().mergeWith(gradient.getLabelWeights()));
         updateInPlace(next, evidence, gradient);
         return new Result(next, encodeState(evidence), eventCount);
     }
@@ -94,9 +96,9 @@ public final class DenseOptimizer {
     /** Applies {@code gradient} to a network that the caller has not shared, and overwrites the gradient. */
     void updateInPlace(DenseNetwork network, float[] evidence, DenseGradient gradient) {
         float weightSum = gradient.getWeightSum();
-        float layerFactor = layerDamping.computeFactor((float) gradient.getEventCount(), weightSum);
-        float scaleFactor = scaleDamping.computeFactor((float) gradient.getEventCount(), weightSum);
-        float biasFactor = biasDamping.computeFactor((float) gradient.getEventCount(), weightSum);
+        float layerFactor = layerDamping.computeFactor((float) gradient.getEventCount());
+        float scaleFactor = scaleDamping.computeFactor((float) gradient.getEventCount());
+        float biasFactor = biasDamping.computeFactor((float) gradient.getEventCount());
         float[] changes = gradient.getValues();
         for (int objective = 0; objective < shape.objectiveCount(); objective++) {
             // Subtracts the error that the steps in flight have removed, as RowOptimizer does for a row's bias.

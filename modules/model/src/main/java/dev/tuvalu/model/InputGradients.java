@@ -2,7 +2,6 @@ package dev.tuvalu.model;
 
 import static dev.tuvalu.model.InputBlock.BLOCK_SIZE;
 
-import dev.tuvalu.core.data.EventLabels;
 import java.util.Arrays;
 
 /** The gradients and curvatures of the inputs of one {@link InputBlock}, which it distributes to the pooled rows. */
@@ -100,8 +99,8 @@ public final class InputGradients {
         return idCount;
     }
 
-    /** Returns the sum of the block's weights. */
-    float startBlock(DenseNetwork network, EventLabels labels, int first, int count) {
+    /** Returns the sum of the block's normalized weights. An event has the largest of its objectives' weights. */
+    float startBlock(DenseNetwork network, int first, int count) {
         firstEvent = first;
         eventCount = count;
         for (int position = 0; position < shape.featureCount(); position++) {
@@ -113,7 +112,10 @@ public final class InputGradients {
         }
         float weightSum = 0;
         for (int event = 0; event < count; event++) {
-            weights[event] = labels.getWeight(first + event);
+            weights[event] = losses[0].weights[event];
+            for (int objective = 1; objective < losses.length; objective++) {
+                weights[event] = Math.max(weights[event], losses[objective].weights[event]);
+            }
             weightSum += weights[event];
         }
         return weightSum;

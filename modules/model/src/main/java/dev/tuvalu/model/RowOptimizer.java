@@ -78,7 +78,7 @@ public final class RowOptimizer {
             int feature, RowGradients gradients, int row, float[] biasDrifts, int state, float[] update) {
         float weightSum = gradients.getWeightSum(row);
         float biasEvidence = decodeEvidence(state >>> Short.SIZE);
-        float biasDamping = currentDamping.computeFactor(gradients.getEventCount(row), weightSum);
+        float biasDamping = currentDamping.computeFactor(gradients.getEventCount(row));
         for (int objective = 0; objective != objectiveCount; objective++) {
             float curvature = gradients.getBiasCurvature(row, objective);
             // Subtracts the error that the steps in flight have removed, supposing that the other groups moved as this
@@ -150,7 +150,7 @@ public final class RowOptimizer {
         }
         // A push does not carry the pulled embedding, but unchanged biases show that no update was in flight.
         Damping damping = drift < MIN_BIAS_DRIFT ? currentDamping : delayedDamping;
-        float factor = damping.computeFactor(gradients.getEventCount(row), gradients.getWeightSum(row));
+        float factor = damping.computeFactor(gradients.getEventCount(row));
         return embeddingRates[feature].computeRate(evidence, gradients.getDirectionalCurvature(row), factor);
     }
 

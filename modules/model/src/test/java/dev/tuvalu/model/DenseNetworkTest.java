@@ -2,11 +2,14 @@ package dev.tuvalu.model;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.within;
 
 import com.google.protobuf.ByteString;
+import dev.tuvalu.core.data.EventLabels;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -23,11 +26,11 @@ class DenseNetworkTest {
     @Test
     void refusesNewerFormatVersion() {
         byte[] bytes = network.encode().toByteArray();
-        bytes[0] = 3;
+        bytes[0] = 4;
 
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> decodeNetwork(MODEL, ByteString.copyFrom(bytes)))
-                .withMessageContaining("format version 3");
+                .withMessageContaining("format version 4");
     }
 
     @Test
@@ -42,6 +45,37 @@ class DenseNetworkTest {
         assertThat(parameters).startsWith(Arrays.copyOf(network.getParameters(), storedCount));
         assertThat(Arrays.copyOfRange(parameters, storedCount, parameters.length))
                 .containsExactly(1, 1, 1, 1, 1, 1, 0.25f, 1, 0.25f, 0.25f);
+    }
+
+    @Test
+    void readsFormatVersion2WithoutLabelWeights() {
+        float[] parameters = network.getParameters();
+        ByteBuffer stored =
+                ByteBuffer.allocate((5 + parameters.length) * Float.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+        stored.putInt(2)
+                .putInt(4)
+                .putInt(16)
+                .putInt(32)
+                .putInt(1)
+                .asFloatBuffer()
+                .put(parameters);
+
+        DenseNetwork decoded = decodeNetwork(MODEL, ByteString.copyFrom(stored.array()));
+
+        assertThat(decoded.getParameters()).isEqualTo(parameters);
+        assertThat(decoded.getLabelWeights().getMeanWeight(0, 0)).isOne();
+    }
+
+    @Test
+    void storesTheMeanLabelWeightsOfAllWorkers() {
+        var result = new DenseOptimizer(MODEL.schema(), MODEL.settings())
+                .applyGradients(
+                        network, ByteString.EMPTY, List.of(encodeEvent(0, 4), encodeEvent(0, 16), encodeEvent(1, 2)));
+
+        LabelWeights weights = decodeNetwork(MODEL, result.network().encode()).getLabelWeights();
+
+        assertThat(weights.getMeanWeight(0, 0)).isCloseTo(10, within(1e-4));
+        assertThat(weights.getMeanWeight(0, 1)).isCloseTo(2, within(1e-4));
     }
 
     @Test
@@ -73,6 +107,15 @@ class DenseNetworkTest {
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> TestModel.parseConfig("model.hidden_units = 48"))
                 .withMessageContaining("model.hidden_units is 48");
+    }
+
+    private static ByteString encodeEvent(int label, float weight) {
+        var labels = new EventLabels();
+        labels.add(label, 0, weight);
+        var gradient = new DenseGradient(MODEL.schema(), MODEL.settings());
+        gradient.addEvents(1, 1);
+        gradient.getLabelWeights().addEvents(labels);
+        return gradient.encode();
     }
 
     private static DenseNetwork decodeNetwork(TestModel model, ByteString encoded) {

@@ -54,7 +54,7 @@ record TestModel(Schema schema, ModelSettings settings) {
         for (int index = shape.getHiddenBiasOffset(); index < endIndex; index++) {
             parameters[index] = random.nextFloat() - 0.5f;
         }
-        return new DenseNetwork(shape, parameters);
+        return new DenseNetwork(shape, parameters, new LabelWeights(shape.objectiveCount()));
     }
 
     RowBatch createRandomRows(int rowCount, Random random) {

@@ -88,7 +88,6 @@ public final class TrainingBatch {
             Arrays.setAll(probabilities, _ -> new float[2 * eventCount]);
         }
         labels.copyFrom(events.getEventLabels());
-        isWeighted = canRepeatRows || labels.hasWeights();
         batchKeys.collectKeys(events);
         rows.reserveRows(keys.getSize());
     }
@@ -115,6 +114,7 @@ public final class TrainingBatch {
     /** Predicts every event as a replica would from the same rows, and sums the gradients per row. */
     public void computeGradients(DenseNetwork network) {
         denseGradient.clear();
+        isWeighted = backward.normalizeWeights(network, labels) || canRepeatRows;
         rowGradients.clear();
         rowGradients.growTo(keys.getSize());
         countEvents();

@@ -118,13 +118,13 @@ class TrainingBatchTest {
     }
 
     @Test
-    void weightGivesSameUpdateAsRepeatedEvents() {
-        accumulator.addGradients(encodeUserGradients(5));
-        float[] fromRepeats = computeUserUpdate();
+    void theOnlyEventGivesTheSameUpdateAtAnyWeight() {
+        accumulator.addGradients(encodeUserGradients(1));
+        float[] expected = computeUserUpdate();
         accumulator.clear();
         accumulator.addGradients(encodeUserGradients(1, 5));
 
-        assertThat(computeUserUpdate()).containsExactly(fromRepeats, within(0.003f));
+        assertThat(computeUserUpdate()).containsExactly(expected, within(0.003f));
         assertThat(accumulator.getEventCount(0)).isOne();
     }
 
