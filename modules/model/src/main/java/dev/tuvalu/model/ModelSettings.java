@@ -2,7 +2,9 @@ package dev.tuvalu.model;
 
 import com.google.common.collect.ImmutableList;
 import com.typesafe.config.Config;
+import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.data.SchemaParser;
+import java.util.stream.IntStream;
 
 /**
  * The model's size, initial values and learning rates; reference.conf describes each key.
@@ -54,6 +56,15 @@ public record ModelSettings(
                 config.getStringList("model.features").stream()
                         .map(name -> FeatureSettings.fromConfig(config, name))
                         .collect(ImmutableList.toImmutableList()));
+    }
+
+    /** Returns the first responsive feature of {@code side}, or -1. */
+    int findResponsiveFeature(Schema schema, Schema.Side side) {
+        return IntStream.range(0, features.size())
+                .filter(feature -> schema.getFeature(feature).side() == side
+                        && features.get(feature).responsive())
+                .findFirst()
+                .orElse(-1);
     }
 
     float getEmbeddingDecay(int feature) {

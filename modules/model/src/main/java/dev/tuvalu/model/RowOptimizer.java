@@ -9,7 +9,7 @@ import dev.tuvalu.core.data.Schema;
  *
  * <p>A row's 32 bits of state hold the evidence (see {@link LearningRate}) of its biases in the upper half and of its
  * embedding in the lower half. Each is an unsigned float with 5 exponent bits and 11 mantissa bits that encodes the
- * evidence plus 2^-7, so that a state of 0 means no evidence.
+ * evidence plus 2^-7, so that a state of 0 means no evidence. {@link SkipRuns} takes 12 of the bits in a user's row.
  *
  * <p>An instance is not thread-safe.
  */
@@ -142,14 +142,18 @@ public final class RowOptimizer {
         }
     }
 
-    private float computeEmbeddingRate(
-            int feature, RowGradients gradients, int row, float[] biasDrifts, float evidence) {
+    /** A push does not carry the pulled embedding, but unchanged biases show that no update was in flight. */
+    static boolean isDelayed(float[] biasDrifts) {
         float drift = 0;
-        for (int objective = 0; objective != objectiveCount; objective++) {
+        for (int objective = 0; objective != biasDrifts.length; objective++) {
             drift += Math.abs(biasDrifts[objective]);
         }
-        // A push does not carry the pulled embedding, but unchanged biases show that no update was in flight.
-        Damping damping = drift < MIN_BIAS_DRIFT ? currentDamping : delayedDamping;
+        return !(drift < MIN_BIAS_DRIFT);
+    }
+
+    private float computeEmbeddingRate(
+            int feature, RowGradients gradients, int row, float[] biasDrifts, float evidence) {
+        Damping damping = isDelayed(biasDrifts) ? delayedDamping : currentDamping;
         float factor = damping.computeFactor(gradients.getEventCount(row));
         return embeddingRates[feature].computeRate(evidence, gradients.getDirectionalCurvature(row), factor);
     }

@@ -8,6 +8,7 @@ import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.model.ModelSettings;
 import dev.tuvalu.model.RowGradients;
 import dev.tuvalu.model.RowOptimizer;
+import dev.tuvalu.model.SkipRuns;
 
 /** The shard owner's side of training: sums the pushes of one step per row, and runs the optimizer once per row. */
 public final class GradientAccumulator implements RowUpdates {
@@ -16,6 +17,7 @@ public final class GradientAccumulator implements RowUpdates {
     private final int dimension;
     private final RowGradients sums;
     private final RowOptimizer optimizer;
+    private final SkipRuns skipRuns;
     private final float[] embedding;
     private final float[] biasDrifts;
 
@@ -23,6 +25,7 @@ public final class GradientAccumulator implements RowUpdates {
         dimension = schema.dimension();
         sums = new RowGradients(schema);
         optimizer = new RowOptimizer(schema, settings);
+        skipRuns = new SkipRuns(schema, settings);
         embedding = new float[dimension];
         biasDrifts = new float[schema.getObjectiveCount()];
     }
@@ -33,7 +36,7 @@ public final class GradientAccumulator implements RowUpdates {
      * @throws IllegalArgumentException when its encoding or size is wrong; nothing has changed then
      */
     public void addGradients(ByteString encoded) {
-        codec.addRows(encoded, keyIndex, sums);
+        codec.addRows(encoded, keyIndex, sums, skipRuns);
     }
 
     public int getRowCount() {
@@ -43,6 +46,7 @@ public final class GradientAccumulator implements RowUpdates {
     public void clear() {
         keyIndex.clear();
         sums.clear();
+        skipRuns.clear();
     }
 
     @Override
@@ -67,14 +71,22 @@ public final class GradientAccumulator implements RowUpdates {
             biasDrifts[objective] = sums.getBiasDrift(index, objective, weights[offset + dimension + objective]);
         }
         int feature = getKeys().getFeature(index);
-        int nextState = optimizer.computeUpdate(feature, sums, index, biasDrifts, optimizerState, update);
+        boolean isUser = skipRuns.isUserTable(feature);
+        int evidence = isUser ? SkipRuns.getEvidence(optimizerState) : optimizerState;
+        int nextEvidence = optimizer.computeUpdate(feature, sums, index, biasDrifts, evidence, update);
         if (optimizer.hasEmbeddingDecay(feature)) {
             for (int column = 0; column < dimension; column++) {
                 embedding[column] = weights[offset + column] * RowBatch.WEIGHT_UNIT;
             }
             long id = getKeys().getId(index);
-            optimizer.addEmbeddingDecay(feature, id, sums, index, biasDrifts, optimizerState, embedding, 0, update);
+            optimizer.addEmbeddingDecay(feature, id, sums, index, biasDrifts, evidence, embedding, 0, update);
         }
+        if (!isUser) {
+            return nextEvidence;
+        }
+        int nextState =
+                skipRuns.detectRuns(index, getKeys().getHash(index), previousEventCount, optimizerState, nextEvidence);
+        skipRuns.applyRuns(getEventCount(index), biasDrifts, weights, offset, update);
         return nextState;
     }
 }

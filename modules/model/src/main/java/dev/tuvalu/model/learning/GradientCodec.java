@@ -5,22 +5,27 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowBatch;
 import dev.tuvalu.model.RowGradients;
+import dev.tuvalu.model.SkipRecords;
+import dev.tuvalu.model.SkipRuns;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
 /**
  * The row gradients that a worker pushes to one shard. No rows are encoded as zero bytes.
  *
- * <p>Format, little-endian: a uint8 encoding (1, or 2 for the weighted one), then for each row its uint8 feature, uint24 event count, int64 ID and
- * the values that {@link RowGradients} encodes.
+ * <p>Format, little-endian: a uint8 encoding (1, or 2 for the weighted one) and the int32 number of {@link SkipRecords};
+ * for each row its uint8 feature, uint24 event count, int64 ID and the values that {@link RowGradients} encodes; then the
+ * records.
  */
 final class GradientCodec {
     static final int MAX_EVENT_COUNT = (1 << 24) - 1;
 
     private static final byte PLAIN_ENCODING = 1;
     private static final byte WEIGHTED_ENCODING = 2;
-    private static final int HEADER_BYTES = 1;
+    private static final int RECORD_COUNT_OFFSET = 1;
+    private static final int HEADER_BYTES = 5;
     private static final int ID_OFFSET = 4;
     private static final int VALUES_OFFSET = 12;
     private static final VarHandle INT32_LE =
@@ -33,12 +38,21 @@ final class GradientCodec {
     private int[] rows = new int[0];
 
     static ByteString encodeRows(
-            KeyBatch keys, RowBatch pulledRows, RowGradients gradients, boolean weighted, int fromRow, int toRow) {
+            KeyBatch keys,
+            RowBatch pulledRows,
+            RowGradients gradients,
+            SkipRecords records,
+            boolean weighted,
+            int fromRow,
+            int toRow) {
         if (fromRow == toRow) {
             return ByteString.EMPTY;
         }
         int rowBytes = VALUES_OFFSET + gradients.getEncodedBytes(weighted);
-        var bytes = new byte[HEADER_BYTES + (toRow - fromRow) * rowBytes];
+        int recordOffset = HEADER_BYTES + (toRow - fromRow) * rowBytes;
+        var bytes = new byte[recordOffset + records.getSize() * SkipRecords.RECORD_BYTES];
+        INT32_LE.set(bytes, RECORD_COUNT_OFFSET, records.getSize());
+        records.encodeTo(ByteBuffer.wrap(bytes).position(recordOffset));
         bytes[0] = weighted ? WEIGHTED_ENCODING : PLAIN_ENCODING;
         for (int row = fromRow, offset = HEADER_BYTES; row < toRow; row++, offset += rowBytes) {
             INT32_LE.set(bytes, offset, gradients.getEventCount(row) << Byte.SIZE | keys.getFeature(row));
@@ -49,7 +63,7 @@ final class GradientCodec {
     }
 
     /** Adds encoded rows to their keys' sums. A wrong encoding or size throws before anything changes. */
-    void addRows(ByteString encoded, KeyIndex index, RowGradients sums) {
+    void addRows(ByteString encoded, KeyIndex index, RowGradients sums, SkipRuns runs) {
         int size = encoded.size();
         if (size == 0) {
             return;
@@ -60,16 +74,17 @@ final class GradientCodec {
                     .formatted(encoded.byteAt(0), PLAIN_ENCODING, WEIGHTED_ENCODING));
         }
         int rowBytes = VALUES_OFFSET + sums.getEncodedBytes(weighted);
-        if ((size - HEADER_BYTES) % rowBytes != 0) {
-            throw new IllegalArgumentException(
-                    "The row gradients have %d bytes after the header; expected a multiple of %d"
-                            .formatted(size - HEADER_BYTES, rowBytes));
-        }
         if (size > buffer.length) {
             buffer = new byte[Math.max(size, buffer.length * 2)];
         }
         encoded.copyTo(buffer, 0);
-        int rowCount = size / rowBytes;
+        int recordCount = size < HEADER_BYTES ? 0 : (int) INT32_LE.get(buffer, RECORD_COUNT_OFFSET);
+        long totalRowBytes = size - HEADER_BYTES - Integer.toUnsignedLong(recordCount) * SkipRecords.RECORD_BYTES;
+        if (totalRowBytes < 0 || totalRowBytes % rowBytes != 0) {
+            throw new IllegalArgumentException("The row gradients have %d bytes of rows; expected a multiple of %d"
+                    .formatted(totalRowBytes, rowBytes));
+        }
+        int rowCount = (int) (totalRowBytes / rowBytes);
         findRows(rowCount, rowBytes, index);
         sums.growTo(index.getKeys().getSize());
         for (int entry = 0; entry < rowCount; entry++) {
@@ -77,6 +92,8 @@ final class GradientCodec {
             int eventCount = (int) INT32_LE.get(buffer, offset) >>> Byte.SIZE;
             sums.addEncodedValues(rows[entry], weighted, eventCount, buffer, offset + VALUES_OFFSET);
         }
+        runs.growTo(index.getKeys().getSize());
+        runs.addEncoded(ByteBuffer.wrap(buffer, 0, size).position(HEADER_BYTES + rowCount * rowBytes), rows);
     }
 
     private void findRows(int rowCount, int rowBytes, KeyIndex index) {

@@ -16,6 +16,7 @@ import dev.tuvalu.model.ModelSettings;
 import dev.tuvalu.model.RowGradients;
 import dev.tuvalu.model.RowIndexes;
 import dev.tuvalu.model.RowOptimizer;
+import dev.tuvalu.model.SkipRecorder;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
@@ -51,6 +52,7 @@ public final class TrainingBatch {
     private final BatchKeys batchKeys;
     private final KeyBatch keys;
     private final RowIndexes rowIndexes;
+    private final SkipRecorder skipRecorder;
     private final EventLabels labels = new EventLabels();
 
     /** By objective and event. */
@@ -74,6 +76,7 @@ public final class TrainingBatch {
         batchKeys = new BatchKeys(schema);
         keys = batchKeys.getKeys();
         rowIndexes = batchKeys.getRowIndexes();
+        skipRecorder = new SkipRecorder(schema, settings, keys, rowIndexes, rows);
         probabilities = new float[schema.getObjectiveCount()][0];
     }
 
@@ -138,12 +141,19 @@ public final class TrainingBatch {
                 inputGradients.addRowGradients(feature, rowIndexes, rowGradients);
             }
         }
+        skipRecorder.recordEvents(network, labels, batchKeys::getShardStart);
     }
 
     /** Returns the input of {@link GradientAccumulator#addGradients}; it is empty when the shard has no keys. */
     public ByteString encodeGradients(int shard) {
         return GradientCodec.encodeRows(
-                keys, rows, rowGradients, isWeighted, getShardStart(shard), getShardStart(shard + 1));
+                keys,
+                rows,
+                rowGradients,
+                skipRecorder.getRecords(shard),
+                isWeighted,
+                getShardStart(shard),
+                getShardStart(shard + 1));
     }
 
     /** Returns an input of {@link dev.tuvalu.model.DenseOptimizer}; it is empty when the batch has no events. */

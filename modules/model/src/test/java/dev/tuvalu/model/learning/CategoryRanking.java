@@ -1,17 +1,22 @@
 package dev.tuvalu.model.learning;
 
 import java.util.Arrays;
+import java.util.function.LongToDoubleFunction;
 import java.util.stream.IntStream;
 
 /** A snapshot of one user's logits for an absent clip and author in each category. Rank 0 is the highest logit. */
 final class CategoryRanking {
-    private static final long ABSENT_ID = -1;
+    static final long ABSENT_ID = -1;
 
     private final double[] logits;
 
     CategoryRanking(TestTrainer trainer, long user, long[] categories) {
+        this(categories, category -> trainer.scoreEvent(user, ABSENT_ID, ABSENT_ID, category));
+    }
+
+    CategoryRanking(long[] categories, LongToDoubleFunction scorer) {
         logits = Arrays.stream(categories)
-                .mapToDouble(category -> trainer.scoreEvent(user, ABSENT_ID, ABSENT_ID, category))
+                .mapToDouble(scorer)
                 .map(score -> Math.log(score / (1 - score)))
                 .toArray();
     }

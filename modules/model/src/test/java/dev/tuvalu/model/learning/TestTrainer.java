@@ -10,6 +10,7 @@ import dev.tuvalu.model.ModelSettings;
 import dev.tuvalu.model.RowIndexes;
 import dev.tuvalu.model.Scorer;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.function.Consumer;
 
 /** Trains a model step by step with a fixed delay, and scores its committed state. */
@@ -69,14 +70,22 @@ final class TestTrainer implements AutoCloseable {
 
     /** Returns the first objective's score for one ID per feature. */
     float scoreEvent(long... ids) {
+        return scoreEvent(Arrays.stream(ids).mapToObj(id -> new long[] {id}).toArray(long[][]::new));
+    }
+
+    /** Returns the first objective's score for the IDs of each feature. */
+    float scoreEvent(long[][] ids) {
         var keys = new KeyBatch();
         var rowIndexes = new RowIndexes(ids.length, ids.length);
         for (int feature = 0; feature < ids.length; feature++) {
-            keys.add(schema.getFeature(feature).table(), ids[feature]);
-            rowIndexes.getIndexes()[rowIndexes.addFeature(feature, 1, null)] = feature;
+            int offset = rowIndexes.addFeature(feature, ids[feature].length, new int[] {0, ids[feature].length});
+            for (long id : ids[feature]) {
+                rowIndexes.getIndexes()[offset++] = keys.getSize();
+                keys.add(schema.getFeature(feature).table(), id);
+            }
         }
         var rows = new RowBatch(schema);
-        rows.reserveRows(ids.length);
+        rows.reserveRows(keys.getSize());
         trainer.getModel().readRows(keys, rows);
         return scorer.scoreCandidates(trainer.getModel().getNetwork(), rows, rowIndexes, 1)[0][0];
     }

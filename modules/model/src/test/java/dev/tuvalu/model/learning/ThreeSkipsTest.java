@@ -7,27 +7,31 @@ import static dev.tuvalu.workload.Population.CLIP;
 import static dev.tuvalu.workload.Population.USER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.TreeMultiset;
 import dev.tuvalu.core.data.EventBatch;
+import dev.tuvalu.model.learning.SkipTrials.Trial;
 import dev.tuvalu.workload.Population;
 import dev.tuvalu.workload.PreferenceModel;
 import dev.tuvalu.workload.TrafficGenerator;
 import dev.tuvalu.workload.TrafficMix;
+import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The scored clips and authors are absent, so only the category's interaction with the user can change a rank. */
 class ThreeSkipsTest {
     private static final long SKIPPING_USER = 0x7A31_C9E4_58B2_0D6FL;
     private static final long CONTROL_USER = 0x19F0_4B7C_A3D5_E826L;
     private static final int INITIAL_RANK = 15;
-    private static final int[] INITIAL_RANKS = {0, 5, 15, 40};
-    private static final int USERS_PER_RANK = 50;
+    private static final long FIRST_SEED = 101;
 
     private final Population population = new Population(20_000, 1);
     private final TrafficGenerator generator = new TrafficGenerator(population, TrafficMix.PEAK, 2);
@@ -73,34 +77,64 @@ class ThreeSkipsTest {
         assertThat(drop - controlDrop).isGreaterThan(0.15);
     }
 
-    @ParameterizedTest(name = "a history of {0} events")
-    @CsvSource({"0, 0", "3000, 12"})
-    void threeSkipsLowerRankForNearlyAllUsers(int historyEvents, int maxFailureCount) {
-        long[] users =
-                random.longs((long) USERS_PER_RANK * INITIAL_RANKS.length).toArray();
-        trainer.trainSteps(2000, events -> generator.addEvents(events, 400));
-        trainer.trainSteps(historyEvents, events -> addTrafficWithUsers(events, users));
-        trainer.commitAllSteps();
+    /** The system property {@code tuvalu.skips.seeds} sets the number of seed sets. */
+    @ParameterizedTest(name = "lists and three objectives: {0}, a history of {1} events")
+    @CsvSource({"false, 0", "false, 3000", "true, 0", "true, 3000"})
+    void threeSkipsLowerRankForNearlyAllUsers(boolean hasLists, int historyEvents) {
+        List<Trial> trials = LongStream.range(0, Long.getLong("tuvalu.skips.seeds", 1))
+                .parallel()
+                .mapToObj(index -> SkipTrials.runTrials(FIRST_SEED + index, hasLists, historyEvents))
+                .flatMap(List::stream)
+                .toList();
+
+        List<Long> failedRanks = trials.stream()
+                .filter(trial -> !trial.hasRankFallen())
+                .map(Trial::getInitialRank)
+                .toList();
+        List<Trial> favorites =
+                trials.stream().filter(trial -> trial.getInitialRank() == 0).toList();
+        double firstDrop = computeMeanDrop(favorites, 0);
+        double secondDrop = computeMeanDrop(favorites, 1);
+        System.out.printf(
+                "lists=%b history=%d: %d of %d trials failed, at ranks %s; a favorite fell by %.2f, the next by %.2f%n",
+                hasLists,
+                historyEvents,
+                failedRanks.size(),
+                trials.size(),
+                TreeMultiset.create(failedRanks),
+                firstDrop,
+                secondDrop);
+        // 1% of the trials, plus two standard deviations of that count.
+        double expectedFailures = 0.01 * trials.size();
+        assertThat(failedRanks).hasSizeLessThanOrEqualTo((int) (expectedFailures + 2 * Math.sqrt(expectedFailures)));
+        assertThat(firstDrop - secondDrop).isGreaterThan(0.7);
+        assertThat(trials)
+                .filteredOn(trial -> trial.getInitialRank() <= 40)
+                .allMatch(trial -> trial.computeDrop(trial.category()) > 0);
+    }
+
+    /** The demo's traffic and feed, for every category and many users. */
+    @ParameterizedTest
+    @ValueSource(longs = {FIRST_SEED, FIRST_SEED + 1})
+    void theFavoriteOfSixCategoriesLosesTheFirstRank(long seed) {
+        var users = new Population(20_000, seed);
+        var traffic = new TrafficGenerator(users, TrafficMix.PEAK, seed);
+        long[] feed = LongStream.range(0, 6)
+                .map(index -> users.getId(CATEGORY, index))
+                .toArray();
+        trainer.trainSteps(400, events -> traffic.addEvents(events, 500));
 
         int failureCount = 0;
-        for (int trial = 0; trial < users.length; trial++) {
-            long user = users[trial];
-            var before = new CategoryRanking(trainer, user, categories);
-            int initialRank = INITIAL_RANKS[trial % INITIAL_RANKS.length];
-            int category = before.findCategory(initialRank);
-
-            // Steps that hold only skips would lower every prediction, and with it the gradient of later skips.
-            trainer.trainSteps(3, events -> {
-                generator.addEvents(events, 400);
-                addEvent(events, user, categories[category], false);
-            });
+        for (int index = 0; index < 200; index++) {
+            trainer.trainSteps(1, events -> traffic.addEvents(events, 500));
             trainer.commitAllSteps();
-
-            var after = new CategoryRanking(trainer, user, categories);
-            assertThat(after.computeAdvantage(category)).isLessThan(before.computeAdvantage(category));
-            failureCount += after.computeRank(category) > before.computeRank(category) ? 0 : 1;
+            long user = users.getId(USER, index);
+            int favorite = new CategoryRanking(trainer, user, feed).findCategory(0);
+            trainer.trainSteps(3, events -> addSkips(events, user, feed[favorite], 1));
+            trainer.commitAllSteps();
+            failureCount += new CategoryRanking(trainer, user, feed).computeRank(favorite) == 0 ? 1 : 0;
         }
-        assertThat(failureCount).isLessThanOrEqualTo(maxFailureCount);
+        assertThat(failureCount).isLessThanOrEqualTo(2);
     }
 
     @ParameterizedTest(name = "{0} categories, {1} events a step, skips in {2} steps")
@@ -130,12 +164,11 @@ class ThreeSkipsTest {
         assertThat(ranking.computeAdvantage(category)).isLessThan(controlRanking.computeAdvantage(category) - 0.1);
     }
 
-    /** Adds one event of each of {@code users}, and half as many of the population. */
-    private void addTrafficWithUsers(EventBatch events, long[] users) {
-        generator.addEvents(events, users.length * 3 / 2);
-        for (int event = 0; event < users.length; event++) {
-            assignUser(events, event, users[event]);
-        }
+    private static double computeMeanDrop(List<Trial> trials, int initialRank) {
+        return trials.stream()
+                .mapToDouble(trial -> trial.computeDrop(trial.before().findCategory(initialRank)))
+                .average()
+                .orElseThrow();
     }
 
     private void assignUser(EventBatch events, int event, long user) {

@@ -1,0 +1,155 @@
+package dev.tuvalu.model;
+
+import static dev.tuvalu.model.SkipRecords.HASH_COUNT;
+import static dev.tuvalu.model.SkipRecords.JACOBIAN_LENGTH;
+
+import java.util.Arrays;
+
+/**
+ * Changes a user's embedding so that one category ranks lower, with little change of similar categories.
+ *
+ * <p>Other shards own the categories' rows, so this class caches the latest record of each category hash. The cache is
+ * not stored; after a restart, events fill it again.
+ */
+final class CategoryDemoter {
+    /** Covers the error of the logits, which are rounded and lack the dense network and the other features. */
+    private static final float LOGIT_MARGIN = 0.4f;
+
+    /** A larger decrease of a logit adds more noise to the other categories. */
+    private static final float MAX_REMOVED_ADVANTAGE = 1.5f;
+
+    /** Bounds the change of the embedding when Jacobians are short or nearly equal. */
+    private static final float MIN_SLOPE = 0.5f;
+
+    /** Below 1, so that a category with a parallel Jacobian leaves a direction. */
+    private static final float PROJECTED_FRACTION = 0.5f;
+
+    private static final int PROJECTION_COUNT = 6;
+    private static final int PAIRWISE_PASS_COUNT = 3;
+
+    private final SkipRecords categories = new SkipRecords();
+
+    /** By category hash, an index into {@code categories} or -1. */
+    private final int[] categoryIndexes = new int[HASH_COUNT];
+
+    private final float[] direction = new float[JACOBIAN_LENGTH];
+
+    /** Each category's logit before the change. */
+    private final float[] logits = new float[HASH_COUNT];
+
+    /** The decrease of each category's logit per unit of {@code direction} that is subtracted from the embedding. */
+    private final float[] slopes = new float[HASH_COUNT];
+
+    private float[] jacobians = new float[0];
+
+    CategoryDemoter() {
+        Arrays.fill(categoryIndexes, -1);
+    }
+
+    void cacheCategory(SkipRecords records, int record) {
+        int hash = records.getCategoryHash(record);
+        if (categoryIndexes[hash] < 0) {
+            categoryIndexes[hash] = categories.getSize();
+        }
+        categories.setRecord(categoryIndexes[hash], records, record);
+    }
+
+    /**
+     * Moves a record's category toward the mean of all categories, and below the next lower one.
+     *
+     * @param embedding the user's leading {@code JACOBIAN_LENGTH} values, which are changed in place
+     */
+    void demoteCategory(SkipRecords records, int record, float[] embedding) {
+        cacheCategory(records, record);
+        int skipped = categoryIndexes[records.getCategoryHash(record)];
+        int count = categories.getSize();
+        if (count * JACOBIAN_LENGTH > jacobians.length) {
+            jacobians = new float[count * JACOBIAN_LENGTH];
+        }
+        for (int category = 0; category < count; category++) {
+            categories.readJacobian(category, jacobians, category * JACOBIAN_LENGTH);
+            logits[category] = computeLogit(category, embedding);
+        }
+        removeAdvantage(skipped, embedding);
+        moveBelowNeighbors(skipped, embedding);
+    }
+
+    /** Lowers the skipped category toward the mean logit of all categories, less the margin. */
+    private void removeAdvantage(int skipped, float[] embedding) {
+        float drop = LOGIT_MARGIN;
+        for (int category = 0; category < categories.getSize(); category++) {
+            drop += (logits[skipped] - logits[category]) / categories.getSize();
+        }
+        if (drop > 0 && categories.getSize() > 1) {
+            findDirection(skipped);
+            subtractDirection(Math.min(drop, MAX_REMOVED_ADVANTAGE), slopes[skipped], embedding);
+        }
+    }
+
+    /** Puts the skipped category below the first one that was clearly lower, and below all above that one. */
+    private void moveBelowNeighbors(int skipped, float[] embedding) {
+        float nextLogit = Float.NEGATIVE_INFINITY;
+        for (int category = 0; category < categories.getSize(); category++) {
+            if (logits[category] < logits[skipped] - LOGIT_MARGIN / 2) {
+                nextLogit = Math.max(nextLogit, logits[category]);
+            }
+        }
+        // A later pair's change can undo an earlier pair's.
+        for (int pass = 0; pass < PAIRWISE_PASS_COUNT; pass++) {
+            for (int category = 0; category < categories.getSize(); category++) {
+                if (category != skipped && logits[category] >= nextLogit) {
+                    moveBelowCategory(skipped, category, embedding);
+                }
+            }
+        }
+    }
+
+    /** A passive-aggressive update: the shortest change that puts {@code skipped} the margin below {@code other}. */
+    private void moveBelowCategory(int skipped, int other, float[] embedding) {
+        float excess = computeLogit(skipped, embedding) - computeLogit(other, embedding) + LOGIT_MARGIN;
+        if (excess > 0) {
+            System.arraycopy(jacobians, skipped * JACOBIAN_LENGTH, direction, 0, JACOBIAN_LENGTH);
+            VectorMath.addScaled(-1, jacobians, other * JACOBIAN_LENGTH, direction, 0, JACOBIAN_LENGTH);
+            float slope = VectorMath.computeDotProduct(direction, 0, direction, 0, JACOBIAN_LENGTH);
+            subtractDirection(excess, slope, embedding);
+        }
+    }
+
+    private void subtractDirection(float drop, float slope, float[] embedding) {
+        VectorMath.addScaled(-drop / Math.max(slope, MIN_SLOPE), direction, 0, embedding, 0, JACOBIAN_LENGTH);
+    }
+
+    private float computeLogit(int category, float[] embedding) {
+        return categories.getBias(category) + multiplyJacobian(category, embedding, 0);
+    }
+
+    /** Starts from the gradient, and repeatedly removes a part of what it shares with the category that falls most. */
+    private void findDirection(int skipped) {
+        System.arraycopy(jacobians, skipped * JACOBIAN_LENGTH, direction, 0, JACOBIAN_LENGTH);
+        int similar = computeSlopes(skipped);
+        for (int projection = 0; projection < PROJECTION_COUNT && similar >= 0; projection++) {
+            int offset = similar * JACOBIAN_LENGTH;
+            float factor = PROJECTED_FRACTION * slopes[similar] / multiplyJacobian(similar, jacobians, offset);
+            VectorMath.addScaled(-factor, jacobians, offset, direction, 0, JACOBIAN_LENGTH);
+            similar = computeSlopes(skipped);
+        }
+    }
+
+    /** Returns the other category with the largest positive slope, or -1. */
+    private int computeSlopes(int skipped) {
+        int steepest = -1;
+        float maxSlope = 0;
+        for (int category = 0; category < categories.getSize(); category++) {
+            slopes[category] = multiplyJacobian(category, direction, 0);
+            if (category != skipped && slopes[category] > maxSlope) {
+                steepest = category;
+                maxSlope = slopes[category];
+            }
+        }
+        return steepest;
+    }
+
+    private float multiplyJacobian(int category, float[] vector, int offset) {
+        return VectorMath.computeDotProduct(jacobians, category * JACOBIAN_LENGTH, vector, offset, JACOBIAN_LENGTH);
+    }
+}
