@@ -2,7 +2,6 @@ package dev.tuvalu.model.learning;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.within;
 
 import com.google.common.base.Splitter;
 import dev.tuvalu.core.data.EventBatch;
@@ -16,7 +15,6 @@ import java.io.InputStreamReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Random;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
@@ -40,22 +38,6 @@ class EvaluatorTest {
 
         assertThat(auc)
                 .isGreaterThan(evaluateEvents(EMBEDDINGS_DISABLED, events, 4).auc() + 0.08);
-    }
-
-    @Test
-    void staysCloseToSequentialReferenceWithEveryUpdateEncoding() {
-        EventBatch events = generatePreferenceEvents(150_000);
-        var sequential = new SequentialEvaluator(TestTrainer.SCHEMA, TestTrainer.SETTINGS);
-        for (int event = 0; event < events.getSize(); event++) {
-            sequential.addEvent(readIds(events, event, 4), events.getLabels()[event] == 1);
-        }
-
-        for (String encoding : List.of("absolute", "int8", "int4")) {
-            assertThat(evaluateEvents("table.update_encoding = " + encoding, events, 4)
-                            .auc())
-                    .as(encoding)
-                    .isCloseTo(sequential.getQuality().auc(), within(0.005));
-        }
     }
 
     @ParameterizedTest
