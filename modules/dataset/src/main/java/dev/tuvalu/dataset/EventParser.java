@@ -8,6 +8,7 @@ import com.google.common.collect.Lists;
 import com.google.common.primitives.ImmutableLongArray;
 import dev.tuvalu.api.Limits;
 import dev.tuvalu.api.v1.Topology;
+import dev.tuvalu.core.data.ActionMasks;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -199,11 +200,10 @@ final class EventParser implements RecordType {
         }
         currentColumn = actionColumn;
         int actionIndex = parseAction(record);
-        return new Event.Outcome(
-                actionIndex,
-                schema.actionLabels().values().asList().get(actionIndex) ? 1 : 0,
-                allObjectives - 1,
-                weight);
+        String action = schema.getActionNames().get(actionIndex);
+        var masks = ActionMasks.fromAction(
+                action, schema.actionLabels().values().asList().get(actionIndex), schema.objectives());
+        return new Event.Outcome(actionIndex, masks.positiveMask(), masks.omittedMask(), weight);
     }
 
     private float parseWeight(RecordReader record) {

@@ -12,6 +12,7 @@ import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.Column;
 import dev.tuvalu.api.v1.LabelColumn;
 import dev.tuvalu.api.v1.SendEventsRequest;
+import dev.tuvalu.core.data.ActionMasks;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.proto.StoredBatch;
 import java.nio.ByteBuffer;
@@ -98,12 +99,11 @@ final class BatchEncoder {
         return UnsafeByteOperations.unsafeWrap(bytes);
     }
 
-    /** An action is the label of the first objective. */
     private static void setLabels(Schema schema, SendEventsRequest request, StoredBatch.Builder batch) {
         var positiveMasks = new byte[EventOutcomes.countEvents(request)];
         var omittedMasks = new byte[positiveMasks.length];
         Arrays.fill(omittedMasks, (byte) ((1 << schema.getObjectiveCount()) - 1));
-        addLabels(0, convertActions(schema, request), positiveMasks, omittedMasks);
+        addActions(schema, request, positiveMasks, omittedMasks);
         for (LabelColumn labels : request.getLabelsList()) {
             addLabels(
                     schema.objectives().indexOf(labels.getObjective()),
@@ -126,10 +126,10 @@ final class BatchEncoder {
         }
     }
 
-    /** Returns the actions as the values of a {@link LabelColumn}. */
-    private static byte[] convertActions(Schema schema, SendEventsRequest request) {
-        var labelsByAction = new byte[request.getActionNamesCount()];
-        for (int action = 0; action < labelsByAction.length; action++) {
+    private static void addActions(
+            Schema schema, SendEventsRequest request, byte[] positiveMasks, byte[] omittedMasks) {
+        var masksByAction = new ActionMasks[request.getActionNamesCount()];
+        for (int action = 0; action < masksByAction.length; action++) {
             String name = request.getActionNames(action);
             Boolean positive = schema.actionLabels().get(name);
             if (positive == null && !name.equals(EventOutcomes.NO_ACTION)) {
@@ -137,12 +137,15 @@ final class BatchEncoder {
                         ErrorCode.INVALID_ARGUMENT,
                         "action_names[%d]: the action has just been removed".formatted(action));
             }
-            labelsByAction[action] = positive == null ? EventOutcomes.OMITTED_LABEL : (byte) (positive ? 1 : 0);
+            masksByAction[action] = positive == null
+                    ? new ActionMasks(0, (1 << schema.getObjectiveCount()) - 1)
+                    : ActionMasks.fromAction(name, positive, schema.objectives());
         }
-        byte[] labels = request.getActions().toByteArray();
-        for (int event = 0; event < labels.length; event++) {
-            labels[event] = labelsByAction[Byte.toUnsignedInt(labels[event])];
+        byte[] actions = request.getActions().toByteArray();
+        for (int event = 0; event < actions.length; event++) {
+            ActionMasks masks = masksByAction[Byte.toUnsignedInt(actions[event])];
+            positiveMasks[event] = (byte) masks.positiveMask();
+            omittedMasks[event] = (byte) masks.omittedMask();
         }
-        return labels;
     }
 }
