@@ -14,7 +14,7 @@ public final class Event {
     private static final int OVERHEAD_BYTES = 96;
 
     /**
-     * The labels of an event. In a mask, bit {@code i} stands for objective {@code i}; an action labels the first.
+     * The labels of an event. In a mask, bit {@code i} stands for objective {@code i}.
      *
      * @param actionIndex an index into {@link EventSchema#getActionNames}, or -1 if the row has labels instead
      */

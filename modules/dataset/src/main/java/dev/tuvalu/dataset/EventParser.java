@@ -200,9 +200,7 @@ final class EventParser implements RecordType {
         }
         currentColumn = actionColumn;
         int actionIndex = parseAction(record);
-        String action = schema.getActionNames().get(actionIndex);
-        var masks = ActionMasks.fromAction(
-                action, schema.actionLabels().values().asList().get(actionIndex), schema.objectives());
+        ActionMasks masks = convertAction(actionIndex);
         return new Event.Outcome(actionIndex, masks.positiveMask(), masks.omittedMask(), weight);
     }
 
@@ -243,15 +241,28 @@ final class EventParser implements RecordType {
         return findAction(text);
     }
 
-    /** A binary label that is not the name of an action stands for the first action with that label. */
+    /** A binary label that is not the name of an action stands for the first action that gives it to the first objective. */
     private int findAction(String text) {
         String name = Columns.normalizeName(text);
-        int index = actionIndexes.getOrDefault(
-                name, schema.actionLabels().values().asList().indexOf(BINARY_LABELS.get(name)));
-        if (index < 0) {
-            throw new IllegalArgumentException("is not one of " + schema.getActionNames());
+        Integer namedIndex = actionIndexes.get(name);
+        if (namedIndex != null) {
+            return namedIndex;
         }
-        return index;
+        List<Boolean> labels = schema.actionLabels().values().asList();
+        for (int index = 0; index < labels.size(); index++) {
+            if (labels.get(index).equals(BINARY_LABELS.get(name))
+                    && (convertAction(index).omittedMask() & 1) == 0) {
+                return index;
+            }
+        }
+        throw new IllegalArgumentException("is not one of " + schema.getActionNames());
+    }
+
+    private ActionMasks convertAction(int index) {
+        return ActionMasks.fromAction(
+                schema.getActionNames().get(index),
+                schema.actionLabels().values().asList().get(index),
+                schema.objectives());
     }
 
     private int findTimestampColumn(RecordReader record) {

@@ -108,19 +108,39 @@ class FeatureColumnsTest {
                 .withMessageContaining("lacks the columns [finish, like, action]");
     }
 
-    private SendEventsRequest replayFile(String content, Map<String, String> columnNames) throws IOException {
-        Path file = Files.writeString(directory.resolve("events"), content);
-        var batches = new ArrayList<SendEventsRequest>();
-        try (var history = SortedEvents.loadFiles(
+    @ParameterizedTest
+    @CsvSource({"like, 1, 2", "finish, 2, 1", "skip, 0, 0", "1, 1, 2"})
+    void anActionLabelsTheObjectiveOfItsName(String action, int positiveMask, int omittedMask) throws IOException {
+        Path file =
+                Files.writeString(directory.resolve("events"), "user,clip,author,category,action\n1,2,3,4," + action);
+        var outcomes = new ArrayList<Event.Outcome>();
+
+        try (var history = loadFile(file, TestSchemas.parseSchema("model.objectives = [like, finish]"), Map.of())) {
+            history.forEachEvent("Reading", event -> outcomes.add(event.getOutcome()));
+        }
+
+        assertThat(outcomes.getFirst().positiveMask()).isEqualTo(positiveMask);
+        assertThat(outcomes.getFirst().omittedMask()).isEqualTo(omittedMask);
+    }
+
+    private static SortedEvents loadFile(Path file, EventSchema schema, Map<String, String> columnNames)
+            throws IOException {
+        return SortedEvents.loadFiles(
                 List.of(file),
-                SCHEMA,
+                schema,
                 new InputOptions(
                         columnNames,
                         List.of(),
                         true,
                         false,
                         InputOptions.Values.DEFAULTS,
-                        InputOptions.Events.DEFAULTS))) {
+                        InputOptions.Events.DEFAULTS));
+    }
+
+    private SendEventsRequest replayFile(String content, Map<String, String> columnNames) throws IOException {
+        Path file = Files.writeString(directory.resolve("events"), content);
+        var batches = new ArrayList<SendEventsRequest>();
+        try (var history = loadFile(file, SCHEMA, columnNames)) {
             notices = history.getSummary().notices();
             new FileReplayer(history, batch -> completedFuture(batches.add(batch)))
                     .replayEvents("", Double.POSITIVE_INFINITY);
