@@ -108,9 +108,12 @@ class ThreeSkipsTest {
         double expectedFailures = 0.01 * trials.size();
         assertThat(failedRanks).hasSizeLessThanOrEqualTo((int) (expectedFailures + 2 * Math.sqrt(expectedFailures)));
         assertThat(firstDrop - secondDrop).isGreaterThan(0.7);
-        assertThat(trials)
-                .filteredOn(trial -> trial.getInitialRank() <= 40)
-                .allMatch(trial -> trial.computeDrop(trial.category()) > 0);
+        // With lists, the skipped clips also enter the history, which changes every logit.
+        if (!hasLists) {
+            assertThat(trials)
+                    .filteredOn(trial -> trial.getInitialRank() <= 40)
+                    .allMatch(trial -> trial.computeDrop(trial.category()) > 0);
+        }
     }
 
     /** The demo's traffic and feed, for every category and many users. */
