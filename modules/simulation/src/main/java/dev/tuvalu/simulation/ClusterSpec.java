@@ -44,6 +44,14 @@ public record ClusterSpec(int ingestCount, int trainerCount, int replicaCount, L
                 drawOverride(random, "controller.replica_grace", "3s", "20s"),
                 drawOverride(random, "serving.scorers", "\"\"", "\"replica-[1358]\""),
                 drawOverride(random, "serving.active_rows", "0", "10", "40", "100", "auto"));
+        if (random.nextInt(3) == 0) {
+            spec = spec.withOverrides(
+                    "model.features=[history,user,clip,tags]",
+                    "model.objectives=[finish,like,share]",
+                    "features.history={side=request,table=clip,max_ids=6}",
+                    "features.user.optional=true",
+                    "features.tags={id_type=string,max_ids=3}");
+        }
         // One or two pages of rows per shard, at which two of three trainers cannot hold every standby.
         return random.nextInt(8) == 0
                 ? spec.withOverrides(

@@ -11,6 +11,7 @@ import dev.tuvalu.core.cluster.ClusterView;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.core.proto.ShardAssignment;
+import dev.tuvalu.simulation.history.EventHistory;
 import dev.tuvalu.testkit.Simulator;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -78,9 +79,13 @@ public final class Convergence {
                 "every batch is acknowledged",
                 () -> traffic.getAcknowledgedEventCount() == traffic.getSentEventCount() && !traffic.hasPendingCalls(),
                 TIMEOUT);
-        Token acknowledged = cluster.getHistory().getEvents().getAcknowledgedBefore(Long.MAX_VALUE);
-        cluster.runUntil("every batch is trained", () -> cluster.getHistory().isTrained(acknowledged), TIMEOUT);
-        long trainedEventCount = cluster.getHistory().getTrainedEventCount();
+        EventHistory events = cluster.getHistory().getEvents();
+        Token acknowledged = events.getAcknowledgedBefore(Long.MAX_VALUE);
+        cluster.runUntil(
+                "every batch is trained",
+                () -> cluster.getHistory().isTrained(acknowledged.merge(events.getSourceToken())),
+                TIMEOUT);
+        long trainedEventCount = cluster.getHistory().getTrainedEventCount() - events.getSourceEventCount();
         verify(
                 trainedEventCount == traffic.getSentEventCount(),
                 "trainedEventCount=%s; expected %s",

@@ -5,6 +5,8 @@ import dev.tuvalu.api.v1.RowOperation;
 import dev.tuvalu.api.v1.RowsRequest;
 import dev.tuvalu.api.v1.SnapshotPart;
 import dev.tuvalu.api.v1.SnapshotPartRequest;
+import dev.tuvalu.core.data.RowValuesBuilder;
+import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.proto.Role;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -13,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
-/** The calls of a model's owner: deletions, snapshots, and restores that are sometimes superseded. */
+/** The calls of a model's owner: deletions, imports, snapshots, and restores that are sometimes superseded. */
 public final class LifecycleTraffic {
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(30);
     private static final int OPERATIONS_PER_ROUND = 8;
@@ -31,11 +33,14 @@ public final class LifecycleTraffic {
         this.random = cluster.getSimulator().getRandom();
     }
 
-    /** Starts about three deletions per second, and one snapshot and restore after another, until the traffic stops. */
+    /** Starts about three deletions and two imports per second, and one snapshot and restore after another, until the traffic stops. */
     public void start() {
         traffic.repeatAction(Duration.ofMillis(300), () -> {
             RowsRequest.Builder rows = traffic.getRequests().drawRowsRequest();
             var _ = traffic.deleteRows(rows.getFeature(), rows.getIdsList());
+        });
+        traffic.repeatAction(Duration.ofMillis(500), () -> {
+            var _ = traffic.sendOperation(drawImport());
         });
         traffic.repeatAction(Duration.ofSeconds(3), () -> {
             if (latestSnapshot.isDone()) {
@@ -79,6 +84,23 @@ public final class LifecycleTraffic {
             token = token.thenCombine(traffic.sendOperation(operation), Token::merge);
         }
         return token;
+    }
+
+    /** An ID may repeat. */
+    private RowOperation drawImport() {
+        Schema schema = cluster.getHistory().getSchema();
+        RowsRequest.Builder keys = traffic.getRequests().drawRowsRequest();
+        int table = schema.getFeature(schema.findFeature(keys.getFeature())).table();
+        var weights = new short[schema.getTableDimension() + 1];
+        var rows = new RowValuesBuilder(weights.length);
+        for (long id : keys.getIdsList()) {
+            weights[random.nextInt(weights.length)] = (short) random.nextInt();
+            rows.addRow(table, id, weights, 0, 0, 0);
+        }
+        return RowOperation.newBuilder()
+                .setWrittenRows(rows.takeRows())
+                .setAllowEviction(random.nextBoolean())
+                .build();
     }
 
     /** Some operations of the previous restore follow the beginning, and must have no effect. */

@@ -17,6 +17,7 @@ import dev.tuvalu.core.storage.LedgerStore.LedgerLabel;
 import dev.tuvalu.simulation.history.CommittedBatch;
 import dev.tuvalu.simulation.history.CommittedStep;
 import dev.tuvalu.simulation.history.History;
+import dev.tuvalu.simulation.history.PairCoverage.Mechanism;
 import dev.tuvalu.simulation.invariant.Invariant;
 import dev.tuvalu.simulation.invariant.ObservedRead;
 import java.time.Duration;
@@ -67,6 +68,14 @@ final class Observer {
         history.getEvents().recordAcknowledgement(fingerprint, history.getNanos());
     }
 
+    void observeSourceOffset(long requestNanos, String name, long offset) {
+        checkInvariants(invariant -> invariant.checkSourceOffset(requestNanos, name, offset));
+    }
+
+    void observeSourceAcknowledgement(Token token) {
+        history.getEvents().recordAcknowledgement(token, history.getNanos());
+    }
+
     void observeSnapshotPart(SnapshotPartRequest request, SnapshotPart part) {
         checkInvariants(invariant -> invariant.checkSnapshotPart(request, part));
     }
@@ -109,6 +118,7 @@ final class Observer {
                 Optional.of(Duration.ofMillis(response.getAgeMs())));
         checkInvariants(invariant -> invariant.checkRead(read));
         checkInvariants(invariant -> invariant.checkScores(read, request, response));
+        history.getCoverage().recordIf(node.getView().isScorer(node.getName()), Mechanism.SCORER);
     }
 
     private void checkInvariants(Consumer<Invariant> check) {

@@ -1,8 +1,10 @@
 package dev.tuvalu.simulation;
 
 import com.google.protobuf.ByteString;
+import dev.tuvalu.simulation.history.PairCoverage.Mechanism;
 import dev.tuvalu.testkit.Simulator;
 import java.time.Duration;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
@@ -12,7 +14,11 @@ public final class SeededRun {
 
     /** The totals of a run that has passed. Equal seeds give equal results. */
     public record Result(
-            long simulatorEventCount, long trainedEventCount, long completedReadCount, ByteString network) {}
+            long simulatorEventCount,
+            long trainedEventCount,
+            long completedReadCount,
+            ByteString network,
+            Set<Set<Mechanism>> coveredPairs) {}
 
     private SeededRun() {}
 
@@ -21,14 +27,14 @@ public final class SeededRun {
         RandomGenerator random = new SplittableRandom(seed).split();
         ClusterSpec spec = ClusterSpec.drawSpec(random).withOverrides(overrides);
         try {
-            return runCluster(new SimulatedCluster(seed, spec), seed % 2 != 0);
+            return runCluster(new SimulatedCluster(seed, spec), seed % 2 != 0, seed % 3 == 0);
         } catch (RuntimeException | AssertionError error) {
             throw new AssertionError(
                     "Rerun with -Dsimulation.seed=%d: %s\n%s".formatted(seed, error.getMessage(), spec), error);
         }
     }
 
-    private static Result runCluster(SimulatedCluster cluster, boolean hasRowOperations) {
+    private static Result runCluster(SimulatedCluster cluster, boolean hasRowOperations, boolean hasSources) {
         Simulator simulator = cluster.getSimulator();
         RandomGenerator random = simulator.getRandom();
         simulator
@@ -38,6 +44,9 @@ public final class SeededRun {
         traffic.start();
         if (hasRowOperations) {
             new LifecycleTraffic(cluster, traffic).start();
+        }
+        if (hasSources) {
+            new SourceTraffic(cluster, traffic).start();
         }
         traffic.startRoutingClient();
         if (cluster.getHistory().getMaxTableBytes() > 0) {
@@ -55,6 +64,7 @@ public final class SeededRun {
                 simulator.getEventCount(),
                 traffic.getSentEventCount(),
                 traffic.getCompletedReadCount(),
-                cluster.getHistory().getEncodedNetwork(Long.MAX_VALUE));
+                cluster.getHistory().getEncodedNetwork(Long.MAX_VALUE),
+                cluster.getHistory().getCoverage().getPairs());
     }
 }

@@ -15,11 +15,15 @@ import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.SendOperationRequest;
 import dev.tuvalu.api.v1.SnapshotPart;
 import dev.tuvalu.api.v1.SnapshotPartRequest;
+import dev.tuvalu.api.v1.Source;
 import dev.tuvalu.api.v1.TokenResponse;
+import dev.tuvalu.api.v1.UpdateSourcesRequest;
+import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.service.IngestService;
 import dev.tuvalu.frontend.NodeServices;
 import dev.tuvalu.testkit.Simulator;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -45,6 +49,47 @@ public final class SimulatedClient {
                 services ->
                         requireNonNull(services.ingest()).sendEvents(request).thenApply(SimulatedClient::parseToken),
                 (_, token) -> observer.observeAcknowledgement(request, token));
+    }
+
+    /** Returns the source's offset, or nothing if the batch starts above it. */
+    public CompletableFuture<Optional<Long>> sendSourceBatch(SimulatedNode node, SendEventsRequest request) {
+        return this.<Optional<TokenResponse>>callNode(
+                        node,
+                        services -> requireNonNull(services.ingest())
+                                .sendEvents(request)
+                                .thenApply(Optional::of)
+                                .exceptionallyCompose(
+                                        error -> EventLoop.unwrapFailure(error) instanceof TuvaluException failure
+                                                        && failure.getCode() == ErrorCode.INVALID_ARGUMENT
+                                                ? CompletableFuture.completedFuture(Optional.empty())
+                                                : CompletableFuture.failedFuture(error)),
+                        (requestNanos, result) -> result.ifPresent(response -> {
+                            observer.observeSourceOffset(
+                                    requestNanos, request.getSource().getName(), response.getSourceOffset());
+                            observer.observeSourceAcknowledgement(parseToken(response));
+                        }))
+                .thenApply(result -> result.map(TokenResponse::getSourceOffset));
+    }
+
+    /** Returns 0 for an unknown source. */
+    public CompletableFuture<Long> readSourceOffset(SimulatedNode node, String name) {
+        return callNode(
+                node,
+                services -> requireNonNull(services.ingest())
+                        .listSources()
+                        .thenApply(list -> list.getSourcesList().stream()
+                                .filter(source -> source.getName().equals(name))
+                                .mapToLong(Source::getOffset)
+                                .sum()),
+                (requestNanos, offset) -> observer.observeSourceOffset(requestNanos, name, offset));
+    }
+
+    public CompletableFuture<Token> updateSources(SimulatedNode node, UpdateSourcesRequest request) {
+        return callNode(
+                node,
+                services ->
+                        requireNonNull(services.ingest()).updateSources(request).thenApply(SimulatedClient::parseToken),
+                (_, token) -> observer.observeSourceAcknowledgement(token));
     }
 
     public CompletableFuture<Token> deleteRows(SimulatedNode node, DeleteRowsRequest request) {

@@ -6,6 +6,7 @@ import dev.tuvalu.api.v1.DeleteRowsRequest;
 import dev.tuvalu.api.v1.RowOperation;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.SendOperationRequest;
+import dev.tuvalu.api.v1.UpdateSourcesRequest;
 import dev.tuvalu.client.TuvaluClient;
 import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.testkit.Simulator;
@@ -131,6 +132,11 @@ public final class Traffic {
                 .setOperation(operation)
                 .build();
         return repeatCall(node -> client.sendOperation(node, request), () -> {});
+    }
+
+    /** The same for an update of sources. */
+    public CompletableFuture<Token> updateSources(UpdateSourcesRequest request) {
+        return repeatCall(node -> client.updateSources(node, request), () -> {});
     }
 
     /** Makes {@link #sendBatch} use the production client, which routes to partition leaders, instead of round-robin. */

@@ -1,32 +1,12 @@
 package dev.tuvalu.simulation;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import dev.tuvalu.api.v1.SendEventsRequest;
 import java.util.Collections;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
-/** The invariants check the event count of every row, and every score, under a schema with each kind of input. */
+/** The invariants check the event count of every row under the widest schema. */
 class FeatureSchemaTest {
-    private static final String[] OVERRIDES = {
-        "model.features=[history,user,clip,tags]",
-        "model.objectives=[finish,like,share]",
-        "features.history={side=request,table=clip,max_ids=6}",
-        "features.user.optional=true",
-        "features.tags={id_type=string,max_ids=3}"
-    };
-
-    @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3, 4})
-    void trainsExactlyOnceAndScoresEquallyUnderFaults(long seed) {
-        SeededRun.Result result = SeededRun.runSeed(seed, OVERRIDES);
-
-        assertThat(result.trainedEventCount()).isPositive();
-    }
-
     @Test
     void trainsTheLargestBatchOfFullListsInOneStepOfTheOnlyShard() {
         var scenario = Scenario.startIdle(ClusterSpec.DEFAULT

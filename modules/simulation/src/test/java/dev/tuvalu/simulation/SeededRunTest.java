@@ -2,6 +2,12 @@ package dev.tuvalu.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
+import dev.tuvalu.simulation.history.PairCoverage.Mechanism;
+import java.util.EnumSet;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -9,16 +15,31 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class SeededRunTest {
     private static final int SEEDS_PER_CORE = 64;
+    private static final int COVERING_SEED_COUNT = 128;
 
     @Test
     void invariantsHoldAndClusterConvergesUnderRandomFaults() {
         Long onlySeed = Long.getLong("simulation.seed");
         long firstSeed = Long.getLong("simulation.first_seed", 0);
         long seedCount = Long.getLong(
-                "simulation.seeds", (long) SEEDS_PER_CORE * Runtime.getRuntime().availableProcessors());
+                "simulation.seeds",
+                Math.max(
+                        COVERING_SEED_COUNT,
+                        (long) SEEDS_PER_CORE * Runtime.getRuntime().availableProcessors()));
         LongStream seeds =
                 onlySeed != null ? LongStream.of(onlySeed) : LongStream.range(firstSeed, firstSeed + seedCount);
-        seeds.parallel().forEach(SeededRun::runSeed);
+        Multiset<Set<Mechanism>> seedCountsByPair = ConcurrentHashMultiset.create();
+
+        seeds.parallel().forEach(seed -> {
+            SeededRun.Result result = SeededRun.runSeed(seed);
+            if (seed < COVERING_SEED_COUNT) {
+                seedCountsByPair.addAll(result.coveredPairs());
+            }
+        });
+
+        if (onlySeed == null && firstSeed == 0 && seedCount >= COVERING_SEED_COUNT) {
+            assertThat(seedCountsByPair.elementSet()).containsAll(Sets.combinations(EnumSet.allOf(Mechanism.class), 2));
+        }
     }
 
     @ParameterizedTest

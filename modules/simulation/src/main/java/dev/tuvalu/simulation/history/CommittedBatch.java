@@ -4,13 +4,23 @@ import dev.tuvalu.api.Fingerprint;
 import dev.tuvalu.api.v1.RowOperation;
 import dev.tuvalu.core.data.EventBatch;
 import dev.tuvalu.core.data.Schema;
+import dev.tuvalu.core.proto.StoredBatch;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 
 /** A batch in a partition's event log; {@code endOffset} is one past the offset of its entry. Its events or its operation, or both, are empty. */
 public record CommittedBatch(
-        Fingerprint fingerprint, int partition, long endOffset, EventBatch events, RowOperation operation) {
+        Fingerprint fingerprint,
+        int partition,
+        long endOffset,
+        StoredBatch stored,
+        EventBatch events,
+        RowOperation operation) {
+    public boolean hasSource() {
+        return !stored.getSourceName().isEmpty();
+    }
+
     /** Returns the distinct rows of each event, one event after the other. */
     public List<RowKey> listEventKeys(Schema schema) {
         var keys = new ArrayList<RowKey>();
@@ -29,10 +39,10 @@ public record CommittedBatch(
     }
 
     CommittedBatch withOperation(RowOperation effectiveOperation) {
-        return new CommittedBatch(fingerprint, partition, endOffset, events, effectiveOperation);
+        return new CommittedBatch(fingerprint, partition, endOffset, stored, events, effectiveOperation);
     }
 
     CommittedBatch withEvents(EventBatch selectedEvents) {
-        return new CommittedBatch(fingerprint, partition, endOffset, selectedEvents, operation);
+        return new CommittedBatch(fingerprint, partition, endOffset, stored, selectedEvents, operation);
     }
 }

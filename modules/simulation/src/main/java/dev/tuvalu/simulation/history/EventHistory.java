@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 
 /** Every entry that the event logs have committed, truncated ones included, and when clients saw acknowledgements. */
@@ -24,7 +23,8 @@ public final class EventHistory {
     private final List<List<List<CommittedBatch>>> entriesByPartition = new ArrayList<>();
     private final List<Timeline> acknowledgedOffsets = new ArrayList<>();
     private final Map<Fingerprint, CommittedBatch> batches = new HashMap<>();
-    private final Map<Fingerprint, StoredBatch> storedBatches = new HashMap<>();
+    private Token sourceToken = Token.EMPTY;
+    private long sourceEventCount;
 
     EventHistory(Schema schema) {
         this.schema = schema;
@@ -44,6 +44,21 @@ public final class EventHistory {
         acknowledgedOffsets.get(batch.partition()).recordValue(nanos, batch.endOffset());
     }
 
+    public void recordAcknowledgement(Token token, long nanos) {
+        for (int partition = 0; partition < schema.partitionCount(); partition++) {
+            acknowledgedOffsets.get(partition).recordValue(nanos, token.getOffset(partition));
+        }
+    }
+
+    /** Returns the lowest token that covers every committed batch of a source. */
+    public Token getSourceToken() {
+        return sourceToken;
+    }
+
+    public long getSourceEventCount() {
+        return sourceEventCount;
+    }
+
     /** Returns the lowest token that covers every batch acknowledged before {@code nanos}. */
     public Token getAcknowledgedBefore(long nanos) {
         return Token.ofOffsets(acknowledgedOffsets.stream()
@@ -57,14 +72,24 @@ public final class EventHistory {
         for (StoredBatch stored : EventEntryCodec.decodeEntry(bytes)) {
             var events = new EventBatch(schema);
             events.addAll(stored);
-            var fingerprint = new Fingerprint(stored.getFingerprintHigh(), stored.getFingerprintLow());
+            // One fingerprint is stored for all batches of a source, each in another entry, and for an update in all
+            // partitions.
+            long copyIndex = stored.hasSourceUpdate()
+                    ? partition
+                    : stored.getSourceName().isEmpty() ? 0 : entries.size();
+            var fingerprint = new Fingerprint(stored.getFingerprintHigh(), stored.getFingerprintLow() + copyIndex);
             entry.add(new CommittedBatch(
                     fingerprint,
                     partition,
                     entries.size() + 1L,
+                    stored,
                     events,
                     EventEntryCodec.decodeOperation(stored.getOperation())));
-            storedBatches.put(fingerprint, stored);
+            if (entry.getLast().hasSource()) {
+                sourceToken =
+                        sourceToken.merge(Token.of(partition, entry.getLast().endOffset()));
+                sourceEventCount += events.getSize();
+            }
             batches.putIfAbsent(fingerprint, entry.getLast());
         }
         entries.add(entry);
@@ -106,10 +131,7 @@ public final class EventHistory {
             return entry;
         }
         var events = new EventBatch(schema);
-        events.addRange(
-                Lists.transform(entry, batch -> Objects.requireNonNull(storedBatches.get(batch.fingerprint()))),
-                fromIndex,
-                toIndex);
+        events.addRange(Lists.transform(entry, CommittedBatch::stored), fromIndex, toIndex);
         return List.of(entry.getFirst().withEvents(events));
     }
 }

@@ -22,6 +22,7 @@ public final class History {
     private final Schema schema;
     private final LongSupplier clockNanos;
     private final EventHistory events;
+    private final PairCoverage coverage;
     private final List<ShardHistory> shards = new ArrayList<>();
 
     /** What restores have added to the dense event count. */
@@ -32,6 +33,7 @@ public final class History {
         this.schema = Schema.fromConfig(config);
         this.clockNanos = clockNanos;
         this.events = new EventHistory(schema);
+        this.coverage = new PairCoverage(clockNanos);
         TableLayout layout = TableSettings.fromConfig(config).createLayout(schema, true);
         var memory = new TableMemory();
         for (int shard = 0; shard <= schema.getDenseShard(); shard++) {
@@ -61,6 +63,10 @@ public final class History {
 
     public EventHistory getEvents() {
         return events;
+    }
+
+    public PairCoverage getCoverage() {
+        return coverage;
     }
 
     public ShardHistory getShard(int shard) {
@@ -105,6 +111,7 @@ public final class History {
         if (hasDenseModel) {
             step.findDenseModel().ifPresent(model -> restoredEventCount += model.getEventCount() - previousEventCount);
         }
+        coverage.recordStep(schema, step);
         return step;
     }
 }

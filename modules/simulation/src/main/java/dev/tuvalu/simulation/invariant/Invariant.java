@@ -24,6 +24,7 @@ public interface Invariant {
         return List.of(
                 new DurableAcknowledgement(history),
                 new ExactlyOnce(history),
+                new ContiguousSources(history),
                 new OperationOrder(history),
                 new SnapshotReflectsToken(history),
                 new DurableDeletionRecord(history),
@@ -46,6 +47,8 @@ public interface Invariant {
     default void checkOperationAcknowledgement(Fingerprint fingerprint, Token token, boolean isDeletion) {}
 
     default void checkSnapshotPart(SnapshotPartRequest request, SnapshotPart part) {}
+
+    default void checkSourceOffset(long requestNanos, String name, long offset) {}
 
     default void checkBarrier(long requestNanos, Token barrier) {}
 

@@ -13,6 +13,7 @@ import dev.tuvalu.simulation.history.CommittedBatch;
 import dev.tuvalu.simulation.history.CommittedStep;
 import dev.tuvalu.simulation.history.CommittedStep.RowChange;
 import dev.tuvalu.simulation.history.History;
+import dev.tuvalu.simulation.history.PairCoverage.Mechanism;
 import dev.tuvalu.simulation.history.RowKey;
 import dev.tuvalu.simulation.history.RowValue;
 import dev.tuvalu.table.TableSettings;
@@ -88,11 +89,14 @@ final class NoEarlyExpiry implements Invariant {
             if (change.coveredEventCount() > 0) {
                 writtenIdleSinceNanos.remove(key);
             }
-            if (!change.after().isPresent() && !mayEvict && !isOmitted(change) && !isDeleted(step.shard(), change)) {
+            if (!change.after().isPresent() && !isOmitted(change) && !isDeleted(step.shard(), change)) {
                 Duration idleTime = Duration.ofNanos(history.getNanos() - getIdleSinceNanos(key));
                 Duration ttl = history.getSchema().features().get(key.feature()).ttl();
+                boolean isExpired = idleTime.compareTo(ttl) > 0;
+                history.getCoverage().recordIf(!mayEvict, Mechanism.EXPIRY);
+                history.getCoverage().recordIf(!isExpired && change.before().isPresent(), Mechanism.EVICTION);
                 verify(
-                        idleTime.compareTo(ttl) > 0,
+                        mayEvict || isExpired,
                         "%s was removed after idleTime=%s; ttl=%s, rowCount=%s",
                         key,
                         idleTime,
