@@ -17,5 +17,11 @@
       <artifactId>tuvalu-core</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>dev.tuvalu</groupId>
+      <artifactId>tuvalu-testkit</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

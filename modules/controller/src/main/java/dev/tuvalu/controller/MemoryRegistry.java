@@ -68,6 +68,7 @@ final class MemoryRegistry {
                 .setRole(node.getMember().getRole())
                 .setMachine(node.getMember().getMachine())
                 .setMaxTableBytes(node.getReport().getMaxTableBytes())
+                .setMaxDiskBytes(node.getReport().getMaxDiskBytes())
                 .setDraining(node.getMember().getDraining() && !node.getMember().getStopping())
                 .build();
     }

@@ -1,35 +1,28 @@
 package dev.tuvalu.controller;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Lists;
-import com.google.common.collect.Multiset;
+import dev.tuvalu.controller.CapacityCalculator.Capacity;
 import dev.tuvalu.controller.proto.NodeMemory;
 import dev.tuvalu.core.cluster.ClusterView;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.proto.Placement;
 import dev.tuvalu.core.proto.Role;
-import dev.tuvalu.core.proto.ShardAssignment;
 import dev.tuvalu.table.TableLayout;
 import dev.tuvalu.table.TableSettings;
-import java.util.Collection;
-import java.util.Comparator;
+import dev.tuvalu.table.dormant.FileLayout;
+import dev.tuvalu.table.dormant.RowShape;
 import java.util.List;
 import java.util.Optional;
-import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.function.IntSupplier;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import java.util.function.ToLongBiFunction;
+import java.util.function.ToLongFunction;
 
 /**
- * Computes the row count of a shard at which its owner starts to evict: the highest at which the nodes of the {@link
+ * Computes the row count of a shard at which its owner starts to demote, and that at which it starts to evict: the highest at which the nodes of the {@link
  * MemoryRegistry} hold their copies and can absorb the loss of one machine. See journal/memory-limit.md.
  */
 final class RowCapacityPlanner {
-    /** The part of {@code table.max_memory} that tables take at the capacity; below every threshold for dropping a copy. */
-    private static final int CAPACITY_PERCENT = 90;
-
-    private record Capacity(long shardRowCount, String reason) {}
+    /** The summaries of files take at most this fraction of a node's memory, which can leave a part of its disk unused. */
+    private static final int MEMORY_PER_SUMMARIES = 3;
 
     private final MemoryRegistry registry = new MemoryRegistry();
     private final int shardCount;
@@ -48,82 +41,77 @@ final class RowCapacityPlanner {
     Plan addRowCapacity(Plan previous, Plan next, List<LiveNode> liveNodes, long nowNanos) {
         List<NodeMemory> nodes = registry.updateNodes(markRemovedNodes(previous), liveNodes, nowNanos);
         Placement.Builder placement = next.placement().toBuilder();
-        List<NodeMemory> trainers = filterByRole(nodes, Role.TRAINER);
-        Stream.of(
-                        computeTrainerCapacity(trainers),
-                        computeOwnerCapacity(trainers, next.placement()),
-                        computeReplicaCapacity(filterByRole(nodes, Role.REPLICA)))
-                .flatMap(Optional::stream)
-                .min(Comparator.comparingLong(Capacity::shardRowCount))
+        CapacityCalculator memory = createCalculator("table.max_memory", TableLayout::computeRowCapacity);
+        memory.computeCapacity(nodes, next.placement())
                 .ifPresent(capacity -> placement
                         .setShardRowCapacity(capacity.shardRowCount())
                         .setRowCapacityReason(capacity.reason()));
+        // A node without a disk cannot hold rows that are dormant already, so it must not cause their eviction.
+        if (nodes.stream().allMatch(node -> node.getMaxDiskBytes() > 0)
+                || liveNodes.stream().anyMatch(node -> node.getReport().getHasDormantRows())) {
+            Optional<Capacity> resident = memory.computeCapacity(
+                    replaceLimits(nodes, node -> node.getMaxTableBytes() - computeSummaryBytes(node)),
+                    next.placement());
+            Optional<Capacity> dormant = createCalculator(
+                            "usable table.max_disk",
+                            (layout, bytes) ->
+                                    FileLayout.computeRowCapacity(layout.getRowShape(), layout.segmentCount(), bytes))
+                    .computeCapacity(
+                            replaceLimits(
+                                    nodes.stream()
+                                            .filter(node -> node.getMaxDiskBytes() > 0)
+                                            .toList(),
+                                    this::computeUsableDiskBytes),
+                            next.placement());
+            if (resident.isPresent() && dormant.isPresent()) {
+                addDisks(placement, resident.get(), dormant.get());
+            }
+        }
         return new Plan(placement.build(), next.assignments(), nodes);
     }
 
-    /**
-     * A trainer holds an equal part of the owners and standbys, or of the owners alone once the largest machine is lost,
-     * and one more copy for a move. The standbys of a lost machine are replaced only as far as they fit.
-     */
-    private Optional<Capacity> computeTrainerCapacity(List<NodeMemory> trainers) {
-        int largestMachineSize =
-                groupByMachine(trainers).stream().mapToInt(List::size).max().orElse(0);
-        int survivorCount = trainers.size() - largestMachineSize;
-        return findSmallestCapacity(trainers, trainer -> {
-            int copyCount = Math.max(
-                    Math.ceilDiv(2 * shardCount, trainers.size()),
-                    survivorCount == 0 ? 0 : Math.ceilDiv(shardCount, survivorCount));
-            return computeNodeCapacity(trainer, Math.min(shardCount, copyCount + 1), trainerLayout);
-        });
-    }
-
-    /** After the loss of several machines, an owner stops growing before it exceeds its node's memory. */
-    private Optional<Capacity> computeOwnerCapacity(List<NodeMemory> trainers, Placement placement) {
-        Multiset<String> ownedCounts = HashMultiset.create(
-                Lists.transform(placement.getShardsList().subList(0, shardCount), ShardAssignment::getOwner));
-        return findSmallestCapacity(
-                trainers.stream()
-                        .filter(trainer -> ownedCounts.contains(trainer.getName()))
-                        .toList(),
-                trainer -> computeNodeCapacity(trainer, ownedCounts.count(trainer.getName()), trainerLayout));
-    }
-
-    private Optional<Capacity> computeReplicaCapacity(List<NodeMemory> replicas) {
-        int servingCopies = servingCopiesSupplier.getAsInt();
-        if (servingCopies == 0) {
-            return findSmallestCapacity(replicas, replica -> computeNodeCapacity(replica, shardCount, replicaLayout));
+    private static void addDisks(Placement.Builder placement, Capacity resident, Capacity dormant) {
+        // A shard that demotes rows leaves up to a quarter of its memory free.
+        long rowCount = resident.shardRowCount() / 4 * 3 + dormant.shardRowCount();
+        if (rowCount > placement.getShardRowCapacity()) {
+            placement
+                    .setShardMemoryCapacity(resident.shardRowCount())
+                    .setShardRowCapacity(rowCount)
+                    .setRowCapacityReason(resident.reason() + "; " + dormant.reason());
         }
-        if (replicas.isEmpty() || replicas.stream().anyMatch(replica -> replica.getMaxTableBytes() == 0)) {
-            return Optional.empty();
-        }
-        List<List<Long>> machines = groupByMachine(replicas).stream()
-                .map(machine -> Lists.transform(machine, NodeMemory::getMaxTableBytes))
-                .toList();
-        return Optional.of(new Capacity(
-                replicaLayout.computeRowCapacity(
-                        ReplicaMemory.computeMaxShardBytes(machines, shardCount, servingCopies)),
-                "table.max_memory = %d bytes in total on %d replicas, with serving.copies = %d"
-                        .formatted(
-                                replicas.stream()
-                                        .mapToLong(NodeMemory::getMaxTableBytes)
-                                        .sum(),
-                                replicas.size(),
-                                servingCopies)));
     }
 
-    private static Optional<Capacity> findSmallestCapacity(
-            List<NodeMemory> nodes, Function<NodeMemory, Capacity> computeCapacity) {
+    private long computeUsableDiskBytes(NodeMemory node) {
+        return node.getMaxTableBytes() == 0
+                ? node.getMaxDiskBytes()
+                : (long) Math.min(
+                        (double) node.getMaxDiskBytes(),
+                        (computeSummaryBytes(node) + 1) * getFileBytesPerSummaryByte(node));
+    }
+
+    /** Returns the part of a node's memory that is kept for the summaries of its files. */
+    private long computeSummaryBytes(NodeMemory node) {
+        return (long) Math.min(
+                (double) node.getMaxTableBytes() / MEMORY_PER_SUMMARIES,
+                node.getMaxDiskBytes() / getFileBytesPerSummaryByte(node));
+    }
+
+    private double getFileBytesPerSummaryByte(NodeMemory node) {
+        RowShape shape = (node.getRole() == Role.TRAINER ? trainerLayout : replicaLayout).getRowShape();
+        return FileLayout.getFileBytesPerRow(shape) / FileLayout.getSummaryBytesPerRow(shape);
+    }
+
+    private CapacityCalculator createCalculator(String settingKey, ToLongBiFunction<TableLayout, Long> countRows) {
+        return new CapacityCalculator(
+                shardCount, servingCopiesSupplier.getAsInt(), trainerLayout, replicaLayout, settingKey, countRows);
+    }
+
+    private static List<NodeMemory> replaceLimits(List<NodeMemory> nodes, ToLongFunction<NodeMemory> getLimitBytes) {
         return nodes.stream()
-                .filter(node -> node.getMaxTableBytes() > 0)
-                .map(computeCapacity)
-                .min(Comparator.comparingLong(Capacity::shardRowCount));
-    }
-
-    private static Capacity computeNodeCapacity(NodeMemory node, int copyCount, TableLayout layout) {
-        return new Capacity(
-                layout.computeRowCapacity(node.getMaxTableBytes() / 100 * CAPACITY_PERCENT / copyCount),
-                "table.max_memory = %d bytes on %s, for %d shards"
-                        .formatted(node.getMaxTableBytes(), node.getName(), copyCount));
+                .map(node -> node.toBuilder()
+                        .setMaxTableBytes(getLimitBytes.applyAsLong(node))
+                        .build())
+                .toList();
     }
 
     /** A node that the cluster no longer expects counts as drained. */
@@ -136,15 +124,5 @@ final class RowCapacityPlanner {
                         ? node.toBuilder().setDraining(true).build()
                         : node)
                 .toList();
-    }
-
-    private static List<NodeMemory> filterByRole(List<NodeMemory> nodes, Role role) {
-        return nodes.stream().filter(node -> node.getRole() == role).toList();
-    }
-
-    private static Collection<List<NodeMemory>> groupByMachine(List<NodeMemory> nodes) {
-        return nodes.stream()
-                .collect(Collectors.groupingBy(NodeMemory::getMachine, TreeMap::new, Collectors.toList()))
-                .values();
     }
 }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** Passes each record of the input's files to a consumer, and refuses or counts the invalid ones. Used for one pass. */
 final class InputScanner {
     interface RecordConsumer {
-        /** @param rowNumber the record's position in the whole input, from 1 */
+        /** {@code rowNumber} is the record's position in the whole input, from 1 */
         void acceptRecord(RecordReader record, long rowNumber) throws IOException;
     }
 

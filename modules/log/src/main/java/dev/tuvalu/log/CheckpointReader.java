@@ -11,6 +11,7 @@ import dev.tuvalu.log.proto.CheckpointLedger;
 import dev.tuvalu.log.proto.CheckpointMetadata;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 
@@ -22,6 +23,7 @@ public final class CheckpointReader {
     private static final int READ_AHEAD_FRAGMENTS = 8;
 
     private final CheckpointMetadata checkpoint;
+    private final List<CheckpointLedger> chunkLedgers;
     private final LedgerStore ledgers;
     private final LoopFutures futures;
     private final Queue<CompletableFuture<List<ByteString>>> fragmentReads = new ArrayDeque<>();
@@ -32,6 +34,9 @@ public final class CheckpointReader {
 
     CheckpointReader(CheckpointMetadata checkpoint, LedgerStore ledgers, LoopFutures futures) {
         this.checkpoint = checkpoint;
+        this.chunkLedgers = checkpoint.getLedgersList().stream()
+                .filter(ledger -> ledger.getAttachmentKey() == 0)
+                .toList();
         this.ledgers = ledgers;
         this.futures = futures;
     }
@@ -56,6 +61,23 @@ public final class CheckpointReader {
         return lastChunk;
     }
 
+    public CompletableFuture<ByteString> readAttachment(long key) {
+        return findAttachment(checkpoint, key)
+                .map(ledger -> CheckpointMetadata.newBuilder()
+                        .setChunkCount(1)
+                        .addLedgers(ledger.toBuilder().clearAttachmentKey())
+                        .build())
+                .map(attachment -> new CheckpointReader(attachment, ledgers, futures).readNextChunk())
+                .orElseGet(() -> CompletableFuture.failedFuture(
+                        new TuvaluException(ErrorCode.INTERNAL, "Corrupt checkpoint: it lacks the attachment " + key)));
+    }
+
+    static Optional<CheckpointLedger> findAttachment(CheckpointMetadata checkpoint, long key) {
+        return checkpoint.getLedgersList().stream()
+                .filter(ledger -> ledger.getAttachmentKey() == key)
+                .findFirst();
+    }
+
     private CompletableFuture<ByteString> readFragments(ByteString prefix) {
         startReads();
         if (fragmentReads.isEmpty()) {
@@ -72,8 +94,8 @@ public final class CheckpointReader {
     }
 
     private void startReads() {
-        while (fragmentReads.size() < READ_AHEAD_FRAGMENTS && nextLedgerIndex < checkpoint.getLedgersCount()) {
-            CheckpointLedger ledger = checkpoint.getLedgers(nextLedgerIndex);
+        while (fragmentReads.size() < READ_AHEAD_FRAGMENTS && nextLedgerIndex < chunkLedgers.size()) {
+            CheckpointLedger ledger = chunkLedgers.get(nextLedgerIndex);
             fragmentReads.add(ledgers.read(ledger.getLedgerId(), nextEntry++, 1, ChunkFragments.MAX_PAYLOAD_BYTES));
             if (nextEntry == ledger.getEntryCount()) {
                 nextLedgerIndex++;

@@ -2,18 +2,19 @@ package dev.tuvalu.log;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.runtime.LoopFutures;
 import dev.tuvalu.core.storage.LedgerStore;
-import dev.tuvalu.core.storage.LedgerStore.LedgerWriter;
 import dev.tuvalu.log.MetadataCell.Versioned;
 import dev.tuvalu.log.proto.CheckpointLedger;
 import dev.tuvalu.log.proto.CheckpointMetadata;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -22,14 +23,11 @@ import org.jspecify.annotations.Nullable;
  * Writes one checkpoint. Operations run in call order, one fragment at a time, and after a failure every later
  * operation fails. The caller paces the appends and ends with {@link #commit} or {@link #abort}.
  *
+ * <p>An <em>attachment</em> is content that rarely changes. It has a ledger of its own, which the next checkpoint can retain.
+ *
  * <p>Once a commit has been sent, its outcome may be unknown, so only {@link LedgerCollector} may delete the ledgers.
  */
 public final class CheckpointWriter {
-    /** Several ledgers spread a checkpoint over the storage nodes. */
-    private static final long LEDGER_MAX_BYTES = 128 << 20;
-
-    /** Storage recovery fences a degraded ledger that stays open, but repairs a closed one. */
-    private static final Duration DEGRADED_LEDGER_MAX_AGE = Duration.ofSeconds(5);
 
     private final MetadataCell<CheckpointMetadata> cell;
     private final LedgerStore ledgers;
@@ -39,10 +37,7 @@ public final class CheckpointWriter {
             CheckpointMetadata.newBuilder().setFormatVersion(MetadataCell.FORMAT_VERSION);
     private final List<Long> createdLedgerIds = new ArrayList<>();
     private CompletableFuture<?> lastOperation = CompletableFuture.completedFuture(true);
-    private @Nullable LedgerWriter ledger;
-    private long ledgerCreatedAtNanos;
-    private long ledgerEntryCount;
-    private long ledgerByteCount;
+    private @Nullable FragmentLedger ledger;
     private boolean finished;
     private boolean commitSent;
 
@@ -59,9 +54,34 @@ public final class CheckpointWriter {
         checkState(!finished, "append after commit or abort: path=%s", cell.path());
         checkpoint.setChunkCount(checkpoint.getChunkCount() + 1).setByteCount(checkpoint.getByteCount() + chunk.size());
         for (ByteString fragment : ChunkFragments.splitChunk(chunk)) {
-            enqueueOperation(() -> isLedgerComplete() ? closeLedger() : CompletableFuture.completedFuture(true));
+            enqueueOperation(() ->
+                    ledger != null && ledger.isComplete() ? closeLedger() : CompletableFuture.completedFuture(true));
             enqueueOperation(() -> appendFragment(fragment));
         }
+        return awaitOperations();
+    }
+
+    /** Keeps an attachment of the committed checkpoint, and returns false if that has none with {@code key}. */
+    public boolean retainAttachment(long key) {
+        Optional<CheckpointLedger> attachment = CheckpointReader.findAttachment(replaced.value(), key);
+        attachment.ifPresent(this::addAttachment);
+        return attachment.isPresent();
+    }
+
+    /** Completes once the attachment is stored. {@code key} is not 0, and determines {@code content}. */
+    public CompletableFuture<Void> appendAttachment(long key, ByteString content) {
+        checkState(!finished, "appendAttachment after commit or abort: path=%s", cell.path());
+        enqueueOperation(() -> futures.chainStage(createLedger(), created -> {
+            CompletableFuture<?> appended = CompletableFuture.completedFuture(true);
+            for (ByteString fragment : ChunkFragments.splitChunk(content)) {
+                appended = futures.chainStage(appended, _ -> created.appendFragment(fragment));
+            }
+            return futures.mapValue(
+                    futures.chainStage(appended, _ -> created.closeLedger(ledgers, cell.path())),
+                    closed -> addAttachment(closed.setAttachmentKey(key)
+                            .setAttachmentByteCount(content.size())
+                            .build()));
+        }));
         return awaitOperations();
     }
 
@@ -96,47 +116,35 @@ public final class CheckpointWriter {
         return CompletableFuture.allOf(lastOperation);
     }
 
-    private boolean isLedgerComplete() {
-        long ageNanos = futures.loop().getNanos() - ledgerCreatedAtNanos;
-        return ledger != null
-                && (ledgerByteCount >= LEDGER_MAX_BYTES
-                        || (ledger.isDegraded() && ageNanos >= DEGRADED_LEDGER_MAX_AGE.toNanos()));
+    private CheckpointMetadata.Builder addAttachment(CheckpointLedger attachment) {
+        return checkpoint
+                .addLedgers(attachment)
+                .setByteCount(checkpoint.getByteCount() + attachment.getAttachmentByteCount());
+    }
+
+    private CompletableFuture<FragmentLedger> createLedger() {
+        return futures.mapValue(ledgers.create(cell.createLabel(replaced.version())), created -> {
+            createdLedgerIds.add(created.getLedgerId());
+            return new FragmentLedger(created, futures);
+        });
     }
 
     private CompletableFuture<Long> appendFragment(ByteString fragment) {
-        if (ledger == null) {
-            return futures.chainStage(ledgers.create(cell.createLabel(replaced.version())), created -> {
-                createdLedgerIds.add(created.getLedgerId());
-                ledger = created;
-                ledgerCreatedAtNanos = futures.loop().getNanos();
-                ledgerEntryCount = 0;
-                ledgerByteCount = 0;
-                return appendFragment(fragment);
-            });
+        if (ledger != null) {
+            return ledger.appendFragment(fragment);
         }
-        ledgerEntryCount++;
-        ledgerByteCount += fragment.size();
-        return ledger.append(fragment);
+        return futures.chainStage(createLedger(), created -> {
+            ledger = created;
+            return created.appendFragment(fragment);
+        });
     }
 
-    /** Closes the current ledger and verifies its stored length, which a concurrent recovery could have shortened. */
     private CompletableFuture<?> closeLedger() {
-        if (ledger == null) {
-            return CompletableFuture.completedFuture(true);
-        }
-        long ledgerId = ledger.getLedgerId();
-        CompletableFuture<Long> storedCount = futures.chainStage(ledger.close(), _ -> ledgers.recover(ledgerId));
+        FragmentLedger open = ledger;
         ledger = null;
-        return futures.mapValue(storedCount, entryCount -> {
-            if (entryCount != ledgerEntryCount) {
-                throw new TuvaluException(
-                        ErrorCode.UNAVAILABLE,
-                        "A ledger of %s is incomplete: ledgerId=%d, entryCount=%d, expected %d"
-                                .formatted(cell.path(), ledgerId, entryCount, ledgerEntryCount));
-            }
-            return checkpoint.addLedgers(
-                    CheckpointLedger.newBuilder().setLedgerId(ledgerId).setEntryCount(entryCount));
-        });
+        return open == null
+                ? CompletableFuture.completedFuture(true)
+                : futures.mapValue(open.closeLedger(ledgers, cell.path()), closed -> checkpoint.addLedgers(closed));
     }
 
     private CompletableFuture<?> storeMetadata() {
@@ -152,7 +160,9 @@ public final class CheckpointWriter {
     }
 
     private void deleteReplacedLedgers() {
-        for (CheckpointLedger replacedLedger : replaced.value().getLedgersList()) {
+        for (CheckpointLedger replacedLedger : Sets.difference(
+                ImmutableSet.copyOf(replaced.value().getLedgersList()),
+                ImmutableSet.copyOf(checkpoint.getLedgersList()))) {
             futures.ignoreOutcome(ledgers.delete(replacedLedger.getLedgerId()));
         }
     }

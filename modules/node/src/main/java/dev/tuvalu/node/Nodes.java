@@ -11,6 +11,7 @@ import dev.tuvalu.core.storage.Storage;
 import dev.tuvalu.frontend.FrontendSettings;
 import dev.tuvalu.frontend.NodeServices;
 import dev.tuvalu.frontend.PublicServer;
+import dev.tuvalu.node.disk.LocalDisk;
 import dev.tuvalu.node.warmup.ThreadPriorities;
 import dev.tuvalu.node.warmup.WarmUp;
 import dev.tuvalu.storage.CoordinatorServer;
@@ -109,8 +110,8 @@ public final class Nodes implements AutoCloseable {
         }
         NodeServices services = switch (settings.role()) {
             case INGEST -> assembler.startIngest(connectStorage(metrics));
-            case TRAINER -> assembler.startTrainer(connectStorage(metrics), new TableMemory());
-            default -> startReplica(assembler, warmUp, metrics);
+            case TRAINER -> assembler.startTrainer(connectStorage(metrics), createTableMemory(context));
+            default -> startReplica(assembler, createTableMemory(context), warmUp, metrics);
         };
         var frontend = FrontendSettings.fromConfig(config, settings.listenHost(), settings.getPublicPort());
         resources.addResource(PublicServer.start(frontend, context.schema(), metrics, services));
@@ -119,9 +120,17 @@ public final class Nodes implements AutoCloseable {
         return assembler.getStarted();
     }
 
-    private static NodeServices startReplica(RoleAssembler assembler, WarmUp warmUp, MeterRegistry metrics) {
+    private TableMemory createTableMemory(NodeContext context) {
+        return new TableMemory(resources
+                .addResource(
+                        LocalDisk.fromConfig(config, context.getShardLoops().getFirst()))
+                .getDisk());
+    }
+
+    private static NodeServices startReplica(
+            RoleAssembler assembler, TableMemory memory, WarmUp warmUp, MeterRegistry metrics) {
         var isWarm = new AtomicBoolean();
-        NodeServices services = assembler.startReplica(new TableMemory(), isWarm::get);
+        NodeServices services = assembler.startReplica(memory, isWarm::get);
         var _ = warmUp.compileRequestPath(services.admin(), metrics).whenComplete((_, _) -> isWarm.set(true));
         return services;
     }

@@ -3,8 +3,15 @@ package dev.tuvalu.shard;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.DigestResponse;
+import dev.tuvalu.core.runtime.LoopFutures;
 import dev.tuvalu.table.SegmentDigest;
+import dev.tuvalu.table.ShardTable;
+import dev.tuvalu.table.dormant.DormantDigest;
+import dev.tuvalu.table.dormant.DormantTier;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Hashes a copy while steps keep arriving: each version from {@code startVersion} on hashes the next few segments.
@@ -17,6 +24,7 @@ final class DigestJob {
     private final boolean withOptimizer;
     private final int activeRowLimit;
     private final CompletableFuture<DigestResponse> result;
+    private final List<CompletableFuture<DormantDigest>> dormantDigests = new ArrayList<>();
     private int nextSegment;
     private long rowDigest;
     private long optimizerDigest;
@@ -30,7 +38,7 @@ final class DigestJob {
     }
 
     /** Hashes the segments that are due at {@code version}, and returns whether the job has ended. */
-    boolean processVersion(ShardState state, long version) {
+    boolean processVersion(ShardState state, @Nullable DormantTier tier, long version) {
         if (version < startVersion) {
             return isDone();
         }
@@ -40,15 +48,22 @@ final class DigestJob {
             rowDigest = rowDigest * 31 + digest.rowDigest();
             optimizerDigest = optimizerDigest * 31 + digest.optimizerDigest();
             rowCount += digest.rowCount();
-        }
-        if (nextSegment == state.getSegmentCount()) {
-            var response = DigestResponse.newBuilder().setRowDigest(rowDigest).setRowCount(rowCount);
-            if (withOptimizer) {
-                response.setOptimizerDigest(optimizerDigest);
+            if (tier != null && activeRowLimit == ShardTable.ALL_ROWS) {
+                dormantDigests.add(tier.getSegment(nextSegment).computeDigest());
+                rowCount += tier.getSegment(nextSegment).getRowCount();
             }
-            result.complete(response.build());
         }
-        return isDone();
+        if (nextSegment < state.getSegmentCount()) {
+            return isDone();
+        }
+        var _ = LoopFutures.collectValues(dormantDigests).whenComplete((digests, error) -> {
+            if (error == null) {
+                completeJob(digests);
+            } else {
+                fail("the copy was discarded");
+            }
+        });
+        return true;
     }
 
     boolean isRunning() {
@@ -62,5 +77,17 @@ final class DigestJob {
     void fail(String reason) {
         result.completeExceptionally(new TuvaluException(
                 ErrorCode.UNAVAILABLE, "No digest from start_version=%d: %s".formatted(startVersion, reason)));
+    }
+
+    private void completeJob(List<DormantDigest> digests) {
+        var response = DigestResponse.newBuilder()
+                .setRowDigest(rowDigest
+                        + digests.stream().mapToLong(DormantDigest::rowDigest).sum())
+                .setRowCount(rowCount);
+        if (withOptimizer) {
+            response.setOptimizerDigest(optimizerDigest
+                    + digests.stream().mapToLong(DormantDigest::optimizerDigest).sum());
+        }
+        result.complete(response.build());
     }
 }

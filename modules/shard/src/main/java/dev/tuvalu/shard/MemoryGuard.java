@@ -1,6 +1,7 @@
 package dev.tuvalu.shard;
 
 import dev.tuvalu.table.TableMemory;
+import dev.tuvalu.table.dormant.DormantTier;
 import java.time.Duration;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
@@ -22,6 +23,9 @@ import org.slf4j.LoggerFactory;
 public final class MemoryGuard {
     /** The delay before a discarded copy is loaded again. */
     public static final Duration RELOAD_DELAY = Duration.ofSeconds(30);
+
+    /** The interval at which a copy checks whether its disk has caught up. */
+    public static final Duration DISK_POLL_INTERVAL = Duration.ofMillis(20);
 
     private static final Logger LOGGER = LoggerFactory.getLogger(MemoryGuard.class);
     private static final int LOADING_PERCENT = 98;
@@ -51,8 +55,12 @@ public final class MemoryGuard {
         this.owned = owned;
     }
 
-    /** Returns why the copy is absent, or the empty string. */
+    /** Returns why the copy is absent or does not advance, or the empty string. */
     String getError() {
+        DormantTier tier = copy.getDormantTier();
+        if (tier != null && !tier.getError().isEmpty()) {
+            return tier.getError();
+        }
         return copy.isComplete() ? "" : error;
     }
 

@@ -3,16 +3,20 @@ package dev.tuvalu.shard;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
+import dev.tuvalu.core.proto.DormantImage;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.log.EntryWindow;
 import dev.tuvalu.shard.proto.SegmentChunk;
 import dev.tuvalu.shard.proto.Step;
 import dev.tuvalu.table.ShardTable;
+import dev.tuvalu.table.dormant.DormantTier;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -73,6 +77,7 @@ public final class ShardCopy {
     private @Nullable ShardState state;
     private Step lastStep = Step.getDefaultInstance();
     private volatile @Nullable ShardSnapshot snapshot;
+    private volatile @Nullable DormantTier dormantTier;
 
     ShardCopy(
             int shard,
@@ -136,6 +141,23 @@ public final class ShardCopy {
         return requireNonNull(state, "The copy is unset");
     }
 
+    /** Returns the dormant rows of the current state; null for a dense or unset copy, and without a disk. Thread-safe. */
+    public @Nullable DormantTier getDormantTier() {
+        return dormantTier;
+    }
+
+    /** Returns whether the copy must be discarded and loaded again, because a file is unreadable. */
+    public boolean isDamaged() {
+        DormantTier tier = dormantTier;
+        return tier != null && tier.isDamaged();
+    }
+
+    /** Returns whether the copy should take no further step until its disk has caught up. */
+    public boolean isDiskBacklogged() {
+        DormantTier tier = dormantTier;
+        return tier != null && tier.isBacklogged();
+    }
+
     /** Returns the last step that was added; only its version is set before the first one. */
     public Step getLastStep() {
         return lastStep;
@@ -179,7 +201,7 @@ public final class ShardCopy {
         getState().applyStep(step);
         lastStep = step;
         publishIfComplete();
-        digestJobs.removeIf(job -> job.processVersion(getState(), getVersion()));
+        digestJobs.removeIf(job -> job.processVersion(getState(), dormantTier, getVersion()));
     }
 
     /** Exports segments from {@code firstSegment}, up to {@code endSegment} or until the chunk is full. */
@@ -191,11 +213,17 @@ public final class ShardCopy {
     public SegmentChunk exportChunk(int firstSegment, int endSegment, boolean withOptimizer, int activeRowLimit) {
         var chunk =
                 SegmentChunk.newBuilder().setFormatVersion(ShardFormat.VERSION).setFirstSegment(firstSegment);
+        chunk.setHasUsedDisk(
+                getState() instanceof SparseState sparse && sparse.getTable().hasUsedDisk());
+        DormantTier tier = activeRowLimit == ShardTable.ALL_ROWS ? dormantTier : null;
         long sizeBytes = 0;
         for (int segment = firstSegment; segment < endSegment && sizeBytes < CHUNK_BYTES; segment++) {
             ByteString bytes = getState().exportSegment(segment, withOptimizer, activeRowLimit);
             chunk.addSegments(bytes);
             sizeBytes += bytes.size();
+            if (tier != null) {
+                tier.exportImage(segment, withOptimizer).ifPresent(chunk::addDormant);
+            }
         }
         if (firstSegment == 0 && withOptimizer && getState() instanceof SparseState sparse) {
             chunk.setDeletions(sparse.getDeletions().toRecord());
@@ -203,16 +231,25 @@ public final class ShardCopy {
         return chunk.build();
     }
 
-    /** Installs segments at their own versions, and returns the oldest of those. */
+    /** Installs segments, whose dormant rows are {@linkplain DormantChunks#stageRows staged}, at their own versions, and returns the oldest of those. */
     public long installSegments(SegmentChunk chunk) {
         ShardState target = getState();
         if (chunk.hasDeletions() && target instanceof SparseState sparse) {
             sparse.addDeletions(chunk.getDeletions());
         }
+        if (chunk.getHasUsedDisk() && target instanceof SparseState sparse) {
+            sparse.getTable().recordDiskUse();
+        }
+        DormantTier tier = dormantTier;
+        Map<Integer, DormantImage> images = Maps.uniqueIndex(chunk.getDormantList(), DormantImage::getSegment);
         long oldestVersion = Long.MAX_VALUE;
         for (int index = 0; index < chunk.getSegmentsCount(); index++) {
+            int segment = chunk.getFirstSegment() + index;
+            if (tier != null) {
+                tier.importImage(segment, images.getOrDefault(segment, DormantImage.getDefaultInstance()));
+            }
             target.importSegment(chunk.getSegments(index));
-            oldestVersion = Math.min(oldestVersion, target.getSegmentVersion(chunk.getFirstSegment() + index));
+            oldestVersion = Math.min(oldestVersion, target.getSegmentVersion(segment));
         }
         return oldestVersion;
     }
@@ -265,6 +302,7 @@ public final class ShardCopy {
             state.close();
         }
         state = newState;
+        dormantTier = newState instanceof SparseState sparse ? sparse.getTable().getDormantTier() : null;
         lastStep = Step.newBuilder().setVersion(version).build();
         transfers.clear();
         window.reset(version);
@@ -280,6 +318,10 @@ public final class ShardCopy {
         if (snapshot == null
                 && !(hasWatermarks && current.getMinVersion() == version && current.getMaxVersion() == version)) {
             return;
+        }
+        DormantTier tier = dormantTier;
+        if (snapshot == null && tier != null) {
+            tier.deleteSpareFiles();
         }
         var watermarks = new long[lastStep.getWatermarksCount()];
         Arrays.setAll(watermarks, lastStep::getWatermarks);

@@ -35,6 +35,9 @@ public final class ShardExport {
         if (!copy.coversRows(ShardTable.ALL_ROWS)) {
             throw new TuvaluException(ErrorCode.UNAVAILABLE, "No complete copy: shard=" + copy.getShard());
         }
+        if (copy.getState() instanceof SparseState sparse && sparse.getTable().hasUsedDisk()) {
+            throw ErrorMessages.createInvalidArgument("shard", "has dormant rows, which the caller cannot receive");
+        }
         int segmentCount = copy.getState().getSegmentCount();
         if (request.getFirstSegment() >= segmentCount) {
             throw ErrorMessages.createInvalidArgument(

@@ -21,13 +21,18 @@ record ShardStateFactory(
     ShardState createEmpty(int shard) {
         return shard == denseShard
                 ? new DenseState(0, networkDecoder)
-                : new SparseState(ShardTable.createEmpty(layout, memory), /* shardCount= */ denseShard);
+                : new SparseState(
+                        ShardTable.createEmpty(layout, memory, memory.createTier(shard, layout)),
+                        /* shardCount= */ denseShard);
     }
 
     ShardState createUnloaded(int shard) {
         return shard == denseShard
                 ? new DenseState(ShardState.ABSENT_VERSION, networkDecoder)
                 : new SparseState(
-                        ShardTable.createUnloaded(layout, memory, activeRowLimit), /* shardCount= */ denseShard);
+                        activeRowLimit == ShardTable.ALL_ROWS
+                                ? ShardTable.createUnloaded(layout, memory, memory.createTier(shard, layout))
+                                : ShardTable.createUnloaded(layout, memory, activeRowLimit),
+                        /* shardCount= */ denseShard);
     }
 }

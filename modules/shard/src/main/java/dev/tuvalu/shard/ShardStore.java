@@ -18,6 +18,7 @@ import dev.tuvalu.model.ModelSettings;
 import dev.tuvalu.table.ShardTable;
 import dev.tuvalu.table.TableMemory;
 import dev.tuvalu.table.TableSettings;
+import dev.tuvalu.table.dormant.DormantDisk;
 import io.micrometer.core.instrument.Gauge;
 import java.time.Duration;
 import java.util.List;
@@ -69,6 +70,7 @@ public final class ShardStore {
         this.denseWindowBytes = Math.clamp(settings.windowBytes() / 8, 1, windowBytesPerShard);
         this.budget = new MemoryGuard.NodeBudget(memory, tableSettings.maxMemoryBytes(), this::sumFollowerBytes);
         this.copies = new AtomicReferenceArray<>(schema.shardCount() + 1);
+        memory.getDisk().ifPresent(disk -> DiskMeters.registerMeters(context.metrics(), disk, this::countDormantRows));
         Gauge.builder("tuvalu.table.memory.limit", budget::limitBytes)
                 .description("The value of table.max_memory, or the one derived from the machine")
                 .baseUnit("bytes")
@@ -125,6 +127,9 @@ public final class ShardStore {
     public NodeReport addMemoryReport(NodeReport report) {
         return report.toBuilder()
                 .setMaxTableBytes(budget.limitBytes())
+                .setMaxDiskBytes(
+                        budget.memory().getDisk().map(DormantDisk::getMaxBytes).orElse(0L))
+                .setHasDormantRows(countDormantRows() > 0)
                 .setReplicaShardBytes(findMaxShardBytes(ShardTable::getReplicaSizeBytes))
                 .setTrainerShardBytes(
                         stateFactory.hasOptimizerState() ? findMaxShardBytes(ShardTable::getSizeBytes) : 0)
@@ -145,6 +150,8 @@ public final class ShardStore {
                 shardStatus
                         .setVersion(snapshot.version())
                         .setRowCount(snapshot.rowCount())
+                        .setDormantRowCount(
+                                snapshot.table() == null ? 0 : snapshot.table().getDormantRowCount())
                         .setRestoreIncomplete(snapshot.hasIncompleteRestore())
                         .addAllEventCounts(snapshot.eventCounts())
                         .setLagMs(TimeUnit.NANOSECONDS.toMillis(context.getNanos() - snapshot.publishedNanos()));
@@ -210,6 +217,14 @@ public final class ShardStore {
     private long sumFollowerBytes() {
         return streamCopies()
                 .mapToLong(copy -> copy.getMemoryGuard().getFollowerBytes())
+                .sum();
+    }
+
+    private long countDormantRows() {
+        return streamSnapshots()
+                .map(ShardSnapshot::table)
+                .filter(Objects::nonNull)
+                .mapToLong(ShardTable::getDormantRowCount)
                 .sum();
     }
 

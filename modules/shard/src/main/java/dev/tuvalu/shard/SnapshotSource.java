@@ -1,5 +1,7 @@
 package dev.tuvalu.shard;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.typesafe.config.Config;
 import com.typesafe.config.ConfigRenderOptions;
 import dev.tuvalu.api.ErrorCode;
@@ -65,11 +67,17 @@ public final class SnapshotSource {
                                                     "The copy of shard %d on %s does not reflect min_token yet"
                                                             .formatted(copy.getShard(), context.name()));
                                         }
-                                        result.complete(
-                                                request.getLifecycleOnly()
-                                                        ? buildLifecyclePart(
-                                                                context, placement, copy, request.getDeletionsAfter())
-                                                        : buildPart(context, copy, request));
+                                        copy.getLoop()
+                                                .onComplete(
+                                                        request.getLifecycleOnly()
+                                                                ? completedFuture(buildLifecyclePart(
+                                                                        context,
+                                                                        placement,
+                                                                        copy,
+                                                                        request.getDeletionsAfter()))
+                                                                : buildPart(context, copy, request),
+                                                        result::complete,
+                                                        result::completeExceptionally);
                                     } catch (TuvaluException error) {
                                         result.completeExceptionally(error);
                                     }
@@ -96,9 +104,10 @@ public final class SnapshotSource {
         return SnapshotPart.newBuilder().setLifecycle(lifecycle).build();
     }
 
-    private static SnapshotPart buildPart(NodeContext context, ShardCopy copy, SnapshotPartRequest request) {
+    private static CompletableFuture<SnapshotPart> buildPart(
+            NodeContext context, ShardCopy copy, SnapshotPartRequest request) {
         return switch (copy.getState()) {
-            case DenseState dense -> buildDensePart(context.config(), dense);
+            case DenseState dense -> completedFuture(buildDensePart(context.config(), dense));
             case SparseState sparse ->
                 buildSparsePart(
                         sparse.getTable(),
@@ -108,7 +117,7 @@ public final class SnapshotSource {
         };
     }
 
-    private static SnapshotPart buildSparsePart(
+    private static CompletableFuture<SnapshotPart> buildSparsePart(
             ShardTable table, int shardCount, long clockMillis, SnapshotPartRequest request) {
         int segmentCount = table.getLayout().segmentCount();
         if (request.getFirstSegment() >= segmentCount) {
@@ -133,14 +142,15 @@ public final class SnapshotSource {
                 table,
                 remainder,
                 RowOperations.computeTargetRowCount(table.getLayout().dimension() + 1));
-        var part = SnapshotPart.newBuilder().setOperation(RangeReader.readRange(table, range, clockMillis));
+        var part = SnapshotPart.newBuilder();
         if (range.getMaxHash() != remainder.getMaxHash()) {
             part.setNextRequest(request.toBuilder().setMinHash(range.getMaxHash() + 1));
         } else if (range.getEndSegment() < segmentCount) {
             part.setNextRequest(
                     request.toBuilder().setFirstSegment(range.getEndSegment()).clearMinHash());
         }
-        return part.build();
+        return RangeReader.readRange(table, range, clockMillis)
+                .thenApply(operation -> part.setOperation(operation).build());
     }
 
     private static SnapshotPart buildDensePart(Config config, DenseState state) {

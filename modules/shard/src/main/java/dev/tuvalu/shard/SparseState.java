@@ -54,7 +54,8 @@ public final class SparseState implements ShardState {
 
     @Override
     public void applyStep(Step step) {
-        table.applyStep(step.getVersion(), step.getClockMillis(), step.getRows(), step.getOptimizer());
+        table.applyStep(
+                step.getVersion(), step.getClockMillis(), step.getRows(), step.getOptimizer(), step.getDormant());
         if (step.hasDeletions()) {
             addDeletions(step.getDeletions());
         }

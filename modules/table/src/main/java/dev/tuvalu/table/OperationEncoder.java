@@ -1,5 +1,7 @@
 package dev.tuvalu.table;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.primitives.Ints;
 import dev.tuvalu.api.v1.RowKeys;
 import dev.tuvalu.api.v1.RowOperation;
@@ -7,6 +9,10 @@ import dev.tuvalu.api.v1.RowValues;
 import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowOperations;
 import dev.tuvalu.core.data.Schema;
+import dev.tuvalu.table.dormant.DormantTier;
+import dev.tuvalu.table.dormant.RowShape;
+import dev.tuvalu.table.dormant.StoredRows;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.random.RandomGenerator;
@@ -29,6 +35,7 @@ public final class OperationEncoder {
     private final TombstoneSelector tombstoneSelector;
     private final KeyLookup lookup = new KeyLookup();
     private final StepWriter writer;
+    private long memoryCapacity = Long.MAX_VALUE;
 
     public OperationEncoder(Schema schema, TableSettings settings) {
         maxRowCount = settings.getMaxShardRows(schema.shardCount());
@@ -38,6 +45,18 @@ public final class OperationEncoder {
                 settings.updateEncoding().getBitsPerWeight()));
     }
 
+    /** See {@link StepEncoder#setMemoryCapacity}. */
+    public void setMemoryCapacity(long memoryCapacity) {
+        this.memoryCapacity = memoryCapacity;
+    }
+
+    /** Encodes the next step of a table without dormant rows. */
+    public Result encodeOperation(
+            ShardTable table, RowOperation operation, long clockMillis, long rowCapacity, RandomGenerator random) {
+        checkArgument(table.getDormantRowCount() == 0, "table has dormant rows, which need a DormantInput");
+        return encodeOperation(table, operation, new DormantInput(), clockMillis, rowCapacity, random);
+    }
+
     /**
      * Encodes the step that follows the version of a readable table with optimizer state.
      *
@@ -45,10 +64,16 @@ public final class OperationEncoder {
      * @param rowCapacity see {@link StepEncoder#setRowCapacity}
      */
     public Result encodeOperation(
-            ShardTable table, RowOperation operation, long clockMillis, long rowCapacity, RandomGenerator random) {
+            ShardTable table,
+            RowOperation operation,
+            DormantInput dormantInput,
+            long clockMillis,
+            long rowCapacity,
+            RandomGenerator random) {
         RowStore store = table.getStore();
         RowValues rows = operation.getWrittenRows();
-        int[] positions = findPositions(store, rows.getKeys());
+        KeyBatch keys = RowOperations.decodeKeys(rows.getKeys());
+        int[] positions = findPositions(store, keys);
         var replacedPositions = new IntList();
         int[] rowIndexes = findLastIndexes(rows.getKeys());
         Arrays.stream(rowIndexes)
@@ -57,36 +82,102 @@ public final class OperationEncoder {
                 .forEach(replacedPositions::addValue);
         tombstoneSelector.startStep(store, replacedPositions);
         writer.startStep(positions.length, 0);
+        var edit = new DormantEdit(dormantInput, table.getLayout().segmentCount());
+
         boolean isLast =
                 !operation.hasReplacedRange() || tombstoneSelector.selectRange(store, operation.getReplacedRange());
-        if (!isLast) {
-            return new Result(finishStep(table, rows, 0, 0, 0), tombstoneSelector.getTombstoneCount(), 0, false);
+        edit.dropObsoleteRows(keys);
+        if (!isLast || !dormantInput.isRangeComplete) {
+            return new Result(
+                    finishStep(table, rows, edit, 0, 0, 0, random),
+                    tombstoneSelector.getTombstoneCount() + edit.getDroppedCount(),
+                    0,
+                    false);
         }
-        Arrays.stream(findPositions(store, operation.getDeletedKeys()))
-                .filter(position -> position != RowStore.NO_POSITION)
-                .forEach(tombstoneSelector::selectRow);
-        int deletedCount = tombstoneSelector.getTombstoneCount();
+        deleteKeys(table, RowOperations.decodeKeys(operation.getDeletedKeys()), keys, edit);
+        int deletedCount = tombstoneSelector.getTombstoneCount() + edit.getDroppedCount();
 
-        var limit = new RowLimit(store.getRowCount(), maxRowCount, rowCapacity);
-        int replacedCount = replacedPositions.getSize();
+        var isNew = new boolean[positions.length];
+        for (int index : rowIndexes) {
+            StoredRows dormantRow = edit.findRow(keys.getHash(index), keys.getFeature(index));
+            isNew[index] = positions[index] == RowStore.NO_POSITION && dormantRow == null;
+            if (dormantRow != null) {
+                edit.replaceRow(dormantRow);
+            }
+        }
+        var limit = new RowLimit(table.getRowCount(), maxRowCount, rowCapacity);
+        int replacedCount = replacedPositions.getSize() + edit.getUpdatedCount();
         int newCount = rowIndexes.length - replacedCount;
         boolean allowsEviction = operation.getAllowEviction();
         int insertedCount = (int) Math.min(
                 newCount,
                 allowsEviction ? limit.countInsertableRows(replacedCount) : limit.countFreeRows(deletedCount));
+        int evictedCount =
+                allowsEviction ? tombstoneSelector.selectEvictedRows(store, edit, insertedCount, limit, random) : 0;
+
+        int[] freeCounts = countFreeRows(table);
         int insertionBudget = insertedCount;
         for (int index : rowIndexes) {
-            if (positions[index] != RowStore.NO_POSITION || insertionBudget-- > 0) {
-                writer.writeWholeRow(rows, index, positions[index] != RowStore.NO_POSITION);
+            if (isNew[index] && insertionBudget-- <= 0) {
+                continue;
+            }
+            boolean isResident = positions[index] != RowStore.NO_POSITION;
+            if (isResident || freeCounts[store.getPages().getSegment(keys.getHash(index))]-- > 0) {
+                writer.writeWholeRow(rows, index, isResident);
+            } else {
+                edit.addRow(convertRow(table.getLayout().getRowShape(), rows, index, clockMillis));
             }
         }
-        int evictedCount =
-                allowsEviction ? tombstoneSelector.selectEvictedRows(store, insertedCount, limit, random) : 0;
         return new Result(
-                finishStep(table, rows, insertedCount, replacedCount, evictedCount),
+                finishStep(table, rows, edit, insertedCount, replacedCount, evictedCount, random),
                 deletedCount,
                 newCount - insertedCount,
                 true);
+    }
+
+    private void deleteKeys(ShardTable table, KeyBatch deletedKeys, KeyBatch writtenKeys, DormantEdit edit) {
+        Arrays.stream(findPositions(table.getStore(), deletedKeys))
+                .filter(position -> position != RowStore.NO_POSITION)
+                .forEach(tombstoneSelector::selectRow);
+        DormantTier tier = table.getDormantTier();
+        if (tier != null && table.hasUsedDisk()) {
+            edit.deleteKeys(tier, deletedKeys, writtenKeys);
+        }
+    }
+
+    /** Returns how many rows may enter each segment's memory. A restore writes one segment after another, and demotes nothing. */
+    private int[] countFreeRows(ShardTable table) {
+        RowStore store = table.getStore();
+        var share = new MemoryShare(memoryCapacity, table.getLayout().segmentCount());
+        int maxCount = Math.min(
+                SegmentIndex.MAX_ROW_INDEX,
+                table.getDormantRowCount() == 0 ? share.getPeakCount() : (int) share.getTargetCount());
+        var freeCounts = new int[share.segmentCount()];
+        Arrays.setAll(
+                freeCounts, segment -> maxCount - store.getSegment(segment).getRowCount());
+        IntList tombstones = tombstoneSelector.getSortedTombstones();
+        for (int index = 0; index < tombstones.getSize(); index++) {
+            freeCounts[store.getPages().getSegment(tombstones.getValue(index))]++;
+        }
+        return freeCounts;
+    }
+
+    private static StoredRows convertRow(RowShape shape, RowValues rows, int index, long clockMillis) {
+        var weights = new short[shape.weightCount()];
+        rows.getWeights()
+                .substring(index * weights.length * Short.BYTES, (index + 1) * weights.length * Short.BYTES)
+                .asReadOnlyByteBuffer()
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .asShortBuffer()
+                .get(weights);
+        return StoredRows.createRow(
+                shape,
+                rows.getKeys().getFeatures().byteAt(index),
+                rows.getKeys().getIds(index),
+                weights,
+                rows.getOptimizerStates(index),
+                rows.getEventCounts(index),
+                clockMillis - rows.getIdleMillis(index));
     }
 
     /** Returns the index of each distinct key's last occurrence. */
@@ -100,14 +191,26 @@ public final class OperationEncoder {
     }
 
     private EncodedStep finishStep(
-            ShardTable table, RowValues rows, int insertedCount, int updatedCount, int evictedCount) {
+            ShardTable table,
+            RowValues rows,
+            DormantEdit edit,
+            int insertedCount,
+            int updatedCount,
+            int evictedCount,
+            RandomGenerator random) {
         StepWriter.Columns columns = writer.finishWholeRowStep(
                 table.getLayout(), table.getMinVersion() + 1, tombstoneSelector.getSortedTombstones(), rows);
-        return new EncodedStep(columns.rows(), columns.optimizer(), insertedCount, updatedCount, 0, evictedCount);
+        return new EncodedStep(
+                columns.rows(),
+                columns.optimizer(),
+                edit.buildChanges(table.getLayout().getRowBytes(), random),
+                insertedCount,
+                updatedCount,
+                0,
+                evictedCount);
     }
 
-    private int[] findPositions(RowStore store, RowKeys encodedKeys) {
-        KeyBatch keys = RowOperations.decodeKeys(encodedKeys);
+    private int[] findPositions(RowStore store, KeyBatch keys) {
         var positions = new int[keys.getSize()];
         RowStore[] singleStore = {store};
         KeyLookup.forEachBlock(positions.length, (start, count) -> {

@@ -5,6 +5,13 @@ import static com.google.common.base.Preconditions.checkArgument;
 import dev.tuvalu.api.v1.KeyRange;
 import dev.tuvalu.api.v1.RowOperation;
 import dev.tuvalu.core.data.RowValuesBuilder;
+import dev.tuvalu.core.runtime.LoopFutures;
+import dev.tuvalu.table.dormant.DormantTier;
+import dev.tuvalu.table.dormant.StoredRows;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
  * Reads a readable table with optimizer state as operations that each replace one key range with its current rows. Use it
@@ -21,20 +28,19 @@ public final class RangeReader {
      * its first segment. The range must have the table's segment count.
      */
     public static KeyRange selectPrefix(ShardTable table, KeyRange range, int maxRowCount) {
-        RowStore store = table.getStore();
         int segmentLimit = Math.min(
                 range.getEndSegment(), range.getFirstSegment() + range.getSegmentCount() / MIN_RANGES_PER_TABLE);
         int endSegment = range.getFirstSegment();
         long rowCount = 0;
         do {
-            rowCount += store.getSegment(endSegment++).getRowCount();
-        } while (endSegment < segmentLimit
-                && rowCount + store.getSegment(endSegment).getRowCount() <= maxRowCount);
+            rowCount += countRows(table, endSegment++);
+        } while (endSegment < segmentLimit && rowCount + countRows(table, endSegment) <= maxRowCount);
         KeyRange prefix = range.toBuilder().setEndSegment(endSegment).build();
-        return rowCount <= maxRowCount ? prefix : limitHashes(store, prefix, maxRowCount);
+        return rowCount <= maxRowCount ? prefix : limitHashes(table, prefix, maxRowCount);
     }
 
-    public static RowOperation readRange(ShardTable table, KeyRange range, long clockMillis) {
+    /** Reads the rows as of the table's current version. The result is complete at once unless some are dormant. */
+    public static CompletableFuture<RowOperation> readRange(ShardTable table, KeyRange range, long clockMillis) {
         RowStore store = table.getStore();
         RowFormat format = store.getFormat();
         checkArgument(format.hasOptimizerState(), "table has no optimizer state");
@@ -52,21 +58,54 @@ public final class RangeReader {
                     clockMillis - format.getUpdateMillis(row));
             return true;
         });
-        return RowOperation.newBuilder()
-                .setReplacedRange(range)
-                .setWrittenRows(rows.takeRows())
-                .build();
+        DormantTier tier = table.getDormantTier();
+        List<CompletableFuture<StoredRows>> scans = tier == null
+                ? List.of()
+                : IntStream.range(range.getFirstSegment(), range.getEndSegment())
+                        .filter(segment -> tier.getSegment(segment).getRowCount() > 0)
+                        .mapToObj(segment ->
+                                tier.scanRows(segment, range.getMinHash(), range.getMaxHash(), Function.identity()))
+                        .toList();
+        return LoopFutures.collectValues(scans).thenApply(parts -> {
+            for (StoredRows part : parts) {
+                for (int index = 0; index < part.getCount(); index++) {
+                    part.readWeights(index, weights, 0);
+                    rows.addRow(
+                            part.getFeature(index),
+                            part.getId(index),
+                            weights,
+                            part.getOptimizerState(index),
+                            part.getEventCount(index),
+                            clockMillis - part.getUpdateMillis(index));
+                }
+            }
+            return RowOperation.newBuilder()
+                    .setReplacedRange(range)
+                    .setWrittenRows(rows.takeRows())
+                    .build();
+        });
     }
 
-    private static KeyRange limitHashes(RowStore store, KeyRange range, int maxRowCount) {
-        var rowCount = new int[1];
-        store.visitRange(range, _ -> ++rowCount[0] > 0);
+    private static long countRows(ShardTable table, int segment) {
+        DormantTier tier = table.getDormantTier();
+        return table.getStore().getSegment(segment).getRowCount()
+                + (tier == null ? 0L : tier.getSegment(segment).getRowCount());
+    }
+
+    private static KeyRange limitHashes(ShardTable table, KeyRange range, int maxRowCount) {
+        DormantTier tier = table.getDormantTier();
+        int[] rowCount = {
+            tier == null
+                    ? 0
+                    : tier.getSegment(range.getFirstSegment()).estimateRowCount(range.getMinHash(), range.getMaxHash())
+        };
+        table.getStore().visitRange(range, _ -> ++rowCount[0] > 0);
         if (rowCount[0] <= maxRowCount || range.getMinHash() == range.getMaxHash()) {
             return range;
         }
         long width =
                 Long.divideUnsigned(range.getMaxHash() - range.getMinHash(), Math.ceilDiv(rowCount[0], maxRowCount));
         return limitHashes(
-                store, range.toBuilder().setMaxHash(range.getMinHash() + width).build(), maxRowCount);
+                table, range.toBuilder().setMaxHash(range.getMinHash() + width).build(), maxRowCount);
     }
 }

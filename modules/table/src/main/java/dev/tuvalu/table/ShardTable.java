@@ -4,8 +4,12 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
+import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.data.KeyBatch;
+import dev.tuvalu.core.proto.DormantChanges;
+import dev.tuvalu.table.dormant.DormantTier;
+import dev.tuvalu.table.dormant.FileLayout;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -33,12 +37,17 @@ public final class ShardTable implements AutoCloseable {
     private final ActiveRegion activeRegion;
     private final StepApplier applier;
     private final ReadViewPublisher publisher;
+    private final @Nullable DormantTier tier;
     private volatile long minVersion;
     private volatile long maxVersion;
     private volatile long rowCount;
+    private volatile long dormantRowCount;
+    private volatile boolean hasUsedDisk;
     private boolean closed;
 
-    private ShardTable(TableLayout layout, TableMemory memory, long version, int activeRowLimit) {
+    private ShardTable(
+            TableLayout layout, TableMemory memory, long version, int activeRowLimit, @Nullable DormantTier tier) {
+        this.tier = tier;
         this.memory = memory;
         this.store = new RowStore(layout, memory);
         this.segmentVersions = new SegmentVersions(layout.segmentCount(), version);
@@ -50,7 +59,12 @@ public final class ShardTable implements AutoCloseable {
 
     /** Creates a readable table without rows, at version 0. */
     public static ShardTable createEmpty(TableLayout layout, TableMemory memory) {
-        return new ShardTable(layout, memory, 0, ALL_ROWS);
+        return createEmpty(layout, memory, null);
+    }
+
+    /** The same with a tier from {@link TableMemory#createTier}. */
+    public static ShardTable createEmpty(TableLayout layout, TableMemory memory, @Nullable DormantTier tier) {
+        return new ShardTable(layout, memory, 0, ALL_ROWS, tier);
     }
 
     /** Creates a table in which every segment is absent. */
@@ -60,7 +74,12 @@ public final class ShardTable implements AutoCloseable {
 
     /** Creates a table without segments, which will store only the first {@code activeRowLimit} rows of each. */
     public static ShardTable createUnloaded(TableLayout layout, TableMemory memory, int activeRowLimit) {
-        return new ShardTable(layout, memory, NO_VERSION, activeRowLimit);
+        return new ShardTable(layout, memory, NO_VERSION, activeRowLimit, null);
+    }
+
+    /** Creates a table without segments, with a tier from {@link TableMemory#createTier}. */
+    public static ShardTable createUnloaded(TableLayout layout, TableMemory memory, @Nullable DormantTier tier) {
+        return new ShardTable(layout, memory, NO_VERSION, ALL_ROWS, tier);
     }
 
     /** Converts the {@code active_row_limit} field of a message, in which 0 stands for all rows. */
@@ -73,6 +92,12 @@ public final class ShardTable implements AutoCloseable {
      * advance the version. A table without optimizer state ignores {@code optimizer}.
      */
     public void applyStep(long version, long clockMillis, ByteString rows, ByteString optimizer) {
+        applyStep(version, clockMillis, rows, optimizer, DormantChanges.getDefaultInstance());
+    }
+
+    /** The same for a step that may change dormant rows. */
+    public void applyStep(
+            long version, long clockMillis, ByteString rows, ByteString optimizer, DormantChanges dormant) {
         checkOpen();
         checkArgument(version >= 1, "version is %s; expected 1 or more", version);
         if (version - 1 < minVersion || version - 1 > maxVersion) {
@@ -82,8 +107,35 @@ public final class ShardTable implements AutoCloseable {
             UndoLog undoLog = publisher.prepareUndoLog(applier.prepareStep(version, rows, optimizer));
             changeRowsOrClose(() -> applier.applyStep(undoLog, clockMillis));
         }
+        if (dormant.getSerializedSize() > 0) {
+            recordDiskUse();
+            changeRowsOrClose(() -> applier.applyDormantChanges(version, dormant, tier));
+        }
         segmentVersions.advanceVersions(version);
         publishState();
+    }
+
+    /** Records that the shard has rows on disks, before the table gets a segment or a step that relies on them. */
+    public void recordDiskUse() {
+        if (tier == null && coversRows(ALL_ROWS)) {
+            throw new TuvaluException(ErrorCode.INTERNAL, "The shard has dormant rows, but this table has no disk");
+        }
+        hasUsedDisk = true;
+    }
+
+    /** Returns whether the shard has had rows on disks since this table was created. Safe on any thread. */
+    public boolean hasUsedDisk() {
+        return hasUsedDisk;
+    }
+
+    /** Returns null for a table without a disk, such as a scorer's. Safe on any thread. */
+    public @Nullable DormantTier getDormantTier() {
+        return tier;
+    }
+
+    /** Returns the part of {@link #getRowCount} that is on this node's disk. Safe on any thread. */
+    public long getDormantRowCount() {
+        return dormantRowCount;
     }
 
     /** Gives every segment {@code version} without changing its rows. An absent segment becomes an empty one. */
@@ -108,7 +160,7 @@ public final class ShardTable implements AutoCloseable {
                 store, segment, getSegmentVersion(segment), withOptimizerState, activeRowLimit);
     }
 
-    /** Adds or replaces a segment with an exported one, and returns its number. */
+    /** Adds or replaces a segment with an exported one, and returns its number. The caller first imports its dormant rows into the tier. */
     public int importSegment(ByteString bytes) {
         checkOpen();
         SegmentImage image = SegmentImage.parseSegment(bytes, getLayout());
@@ -138,7 +190,7 @@ public final class ShardTable implements AutoCloseable {
 
     /** Returns whether a key that an earlier read has not found may have a row in a full table. Safe on any thread. */
     public boolean hasDormantRows() {
-        return store.getMaxRowIndexLimit() >= activeRegion.getRowLimit();
+        return store.getMaxRowIndexLimit() >= activeRegion.getRowLimit() || (hasUsedDisk && tier == null);
     }
 
     /**
@@ -190,12 +242,14 @@ public final class ShardTable implements AutoCloseable {
 
     /** Returns the memory of the table, including the free rows of its pages. Safe on any thread. */
     public long getSizeBytes() {
-        return store.getSizeBytes();
+        return store.getSizeBytes() + estimateSummaryBytes();
     }
 
     /** Returns the memory that a copy without optimizer state takes, or slightly more. Safe on any thread. */
     public long getReplicaSizeBytes() {
-        return store.computeMaxPageBytes(store.getFormat().replicaRowBytes()) + store.getIndexBytes();
+        return store.computeMaxPageBytes(store.getFormat().replicaRowBytes())
+                + store.getIndexBytes()
+                + estimateSummaryBytes();
     }
 
     /** Returns the approximate memory of the table with every segment, extrapolated from the present ones. */
@@ -210,7 +264,7 @@ public final class ShardTable implements AutoCloseable {
 
     /** Returns the sum of the event counts of a feature's resident rows; 0 without optimizer state. */
     public long getEventCount(int feature) {
-        return store.getEventCount(feature);
+        return store.getEventCount(feature) + (tier == null ? 0 : tier.getEventCount(feature));
     }
 
     /** Frees the rows. A concurrent or later read reports {@link #NO_VERSION}. */
@@ -220,6 +274,9 @@ public final class ShardTable implements AutoCloseable {
             closed = true;
             publisher.invalidateReadView();
             store.clearSegments();
+            if (tier != null) {
+                tier.close();
+            }
             segmentVersions.setAllVersions(NO_VERSION);
             publishState();
         }
@@ -243,6 +300,11 @@ public final class ShardTable implements AutoCloseable {
         return memory.isClosed();
     }
 
+    private long estimateSummaryBytes() {
+        return (long)
+                (dormantRowCount * FileLayout.getSummaryBytesPerRow(getLayout().getRowShape()));
+    }
+
     private void changeRowsOrClose(Runnable change) {
         try {
             change.run();
@@ -259,7 +321,8 @@ public final class ShardTable implements AutoCloseable {
         if (lowest == highest && lowest != NO_VERSION) {
             publisher.publishVersion(lowest);
         }
-        rowCount = store.getRowCount();
+        dormantRowCount = tier == null || closed ? 0 : tier.getRowCount();
+        rowCount = store.getRowCount() + dormantRowCount;
         maxVersion = highest;
         minVersion = lowest;
     }

@@ -1,9 +1,17 @@
 package dev.tuvalu.table;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.protobuf.ByteString;
 import dev.tuvalu.core.data.KeyBatch;
+import dev.tuvalu.core.data.RowOperations;
+import dev.tuvalu.core.proto.DormantChanges;
+import dev.tuvalu.table.dormant.DormantTier;
+import dev.tuvalu.table.dormant.StoredRows;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies steps to a store, on its writer thread. {@link #prepareStep} rejects an invalid step and changes nothing;
@@ -55,6 +63,39 @@ final class StepApplier {
                 columns.getKeys().getSize(), (start, count) -> applyKeyedRows(undoLog, clockMillis, start, count));
         KeyLookup.forEachBlock(
                 columns.getActivatedKeys().getSize(), (start, count) -> applyActivations(undoLog, start, count));
+    }
+
+    /** Applies the part of a step that concerns the disks, after its row column. A scorer has no {@code tier}. */
+    void applyDormantChanges(long version, DormantChanges changes, @Nullable DormantTier tier) {
+        baseVersion = version - 1;
+        KeyBatch keys = RowOperations.decodeKeys(changes.getRemovedKeys());
+        for (int index = 0; index < keys.getSize(); index++) {
+            long hash = keys.getHash(index);
+            if (isSelected(hash) && index >= changes.getPromotedCount()) {
+                recordDormantChange(hash);
+            } else if (isSelected(hash) && format.hasOptimizerState()) {
+                long row = store.getAddress(store.findPosition(hash, keys.getFeature(index), keys.getId(index)));
+                checkState(
+                        row != RowFormat.ABSENT_ROW,
+                        "The step of version %s promotes a row that it does not insert",
+                        version);
+                store.setOptimizerFields(
+                        row,
+                        format.getOptimizerState(row),
+                        format.getEventCount(row) + changes.getRemovedEventCounts(index),
+                        format.getUpdateMillis(row));
+            }
+        }
+        var added = new StoredRows(
+                store.getLayout().getRowShape().withOptimizerState(true),
+                changes.getAddedRows().toByteArray());
+        IntStream.range(0, added.getCount())
+                .mapToLong(added::getHash)
+                .filter(this::isSelected)
+                .forEach(this::recordDormantChange);
+        if (tier != null) {
+            tier.applyChanges(changes, keys, added, version, this::isSelected);
+        }
     }
 
     /** Records the changes at those of the ascending {@code positions} that are dormant, and counts the others. */

@@ -7,9 +7,12 @@ import com.google.protobuf.ByteString;
 import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowUpdates;
 import dev.tuvalu.core.data.Schema;
+import dev.tuvalu.core.proto.DormantChanges;
+import dev.tuvalu.table.dormant.StoredRows;
 import java.util.Arrays;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Computes the next step of a shard from its table, without changing the table. Use one encoder per shard, on the
@@ -17,7 +20,8 @@ import java.util.stream.IntStream;
  * too.
  */
 public final class StepEncoder {
-    private static final EncodedStep EMPTY_STEP = new EncodedStep(ByteString.EMPTY, ByteString.EMPTY, 0, 0, 0, 0);
+    private static final EncodedStep EMPTY_STEP =
+            new EncodedStep(ByteString.EMPTY, ByteString.EMPTY, DormantChanges.getDefaultInstance(), 0, 0, 0, 0);
 
     /** The rows whose weights and updates stay in the L1 cache between computing and rounding. */
     private static final int BLOCK_ROWS = 32;
@@ -26,13 +30,17 @@ public final class StepEncoder {
     private final long maxRowCount;
     private final TombstoneSelector tombstoneSelector;
     private final ActivationSelector activationSelector;
+    private final DemotionSelector demotionSelector = new DemotionSelector();
     private final KeyLookup lookup = new KeyLookup();
     private final StepWriter writer;
     private final IntList updatedPositions = new IntList();
     private final int dimension;
     private final short[][] blockWeights;
     private final float[][] blockUpdates;
+    private final int[] blockOptimizerStates = new int[BLOCK_ROWS];
+    private final @Nullable StoredRows[] blockDormantRows = new StoredRows[BLOCK_ROWS];
     private long rowCapacity = Long.MAX_VALUE;
+    private long memoryCapacity = Long.MAX_VALUE;
     private int activeRowLimit = ShardTable.ALL_ROWS;
 
     /** The number of further rows that the current step may insert. */
@@ -57,9 +65,20 @@ public final class StepEncoder {
         this.rowCapacity = rowCapacity;
     }
 
+    /** Sets the row count beyond which idle rows move to the disks; {@code Long.MAX_VALUE} moves none. */
+    public void setMemoryCapacity(long memoryCapacity) {
+        this.memoryCapacity = memoryCapacity;
+    }
+
     /** Sets the number of rows per segment that scorers store, into which later steps move the trained rows. */
     public void setActiveRowLimit(int activeRowLimit) {
         this.activeRowLimit = activeRowLimit;
+    }
+
+    /** Encodes the next step of a table without dormant rows. */
+    public EncodedStep encodeStep(ShardTable table, RowUpdates updates, long clockMillis, RandomGenerator random) {
+        checkArgument(table.getDormantRowCount() == 0, "table has dormant rows, which need a DormantInput");
+        return encodeStep(table, updates, new DormantInput(), clockMillis, random);
     }
 
     /**
@@ -68,7 +87,8 @@ public final class StepEncoder {
      *
      * @param clockMillis the shard clock, which must also be passed to {@link ShardTable#applyStep}
      */
-    public EncodedStep encodeStep(ShardTable table, RowUpdates updates, long clockMillis, RandomGenerator random) {
+    public EncodedStep encodeStep(
+            ShardTable table, RowUpdates updates, DormantInput dormantInput, long clockMillis, RandomGenerator random) {
         checkArgument(table.getLayout().hasOptimizerState(), "table has no optimizer state");
         checkState(
                 table.getReadView() != null,
@@ -87,28 +107,39 @@ public final class StepEncoder {
         updatedPositions.clear();
         activationSelector.startStep(activeRowLimit, table.getLayout().segmentCount(), clockMillis);
         RowStore[] singleStore = {store};
-        var limit = new RowLimit(store.getRowCount(), maxRowCount, rowCapacity);
+        var edit = new DormantEdit(dormantInput, table.getLayout().segmentCount());
+        demotionSelector.startStep(table, updates.getKeys(), memoryCapacity);
+        var limit = new RowLimit(table.getRowCount(), maxRowCount, rowCapacity);
         // Only a step with more keys than the table can hold omits new rows, and needs the count of its resident keys.
         long maxInsertedCount = keyCount > limit.countInsertableRows(0)
-                ? limit.countInsertableRows(countResidentKeys(store, updates.getKeys()))
+                ? limit.countInsertableRows(countResidentKeys(store, updates.getKeys()) + dormantInput.rowsByKey.size())
                 : keyCount;
         insertionBudget = maxInsertedCount;
         KeyLookup.forEachBlock(keyCount, (start, count) -> {
             lookup.findRows(singleStore, store.getFormat(), updates.getKeys(), start, count);
             for (int from = 0; from < count; from += BLOCK_ROWS) {
                 int to = Math.min(count, from + BLOCK_ROWS);
-                computeUpdates(store.getFormat(), updates, start, from, to);
-                writeRows(updates.getKeys(), start, from, to);
+                computeUpdates(store.getFormat(), updates, edit, start, from, to);
+                for (int offset = from; offset < to; offset++) {
+                    if (lookup.getPosition(offset) == RowStore.NO_POSITION) {
+                        insertRow(table, updates, edit, start + offset, offset - from, clockMillis);
+                    } else {
+                        updateRow(updates.getKeys(), start + offset, offset - from, lookup.getPosition(offset));
+                    }
+                }
             }
         });
 
-        int updatedCount = updatedPositions.getSize();
+        int updatedCount = updatedPositions.getSize() + edit.getUpdatedCount();
         int insertedCount = (int) (maxInsertedCount - insertionBudget);
         int omittedCount = keyCount - updatedCount - insertedCount;
         tombstoneSelector.startStep(store, updatedPositions);
-        int expiredCount = tombstoneSelector.selectExpiredRows(store, version, clockMillis);
-        int evictedCount = tombstoneSelector.selectEvictedRows(store, insertedCount, limit, random);
-        if (keyCount + expiredCount + evictedCount == 0) {
+        edit.dropObsoleteRows(updates.getKeys());
+        int expiredCount = tombstoneSelector.selectExpiredRows(store, version, clockMillis) + edit.getDroppedCount();
+        int evictedCount = tombstoneSelector.selectEvictedRows(store, edit, insertedCount, limit, random);
+        demotionSelector.selectRows(table, tombstoneSelector, edit, clockMillis);
+        DormantChanges dormant = edit.buildChanges(store.getFormat().rowBytes(), random);
+        if (keyCount + expiredCount + evictedCount + dormant.getRewrittenSegmentsCount() == 0) {
             return EMPTY_STEP;
         }
         activationSelector.writeActivations(
@@ -118,6 +149,7 @@ public final class StepEncoder {
         return new EncodedStep(
                 columns.rows(),
                 columns.optimizer(),
+                dormant,
                 insertedCount + omittedCount,
                 updatedCount,
                 expiredCount,
@@ -132,53 +164,84 @@ public final class StepEncoder {
     }
 
     /** Computing and rounding are long dependency chains. In separate loops, the processor overlaps several rows. */
-    private void computeUpdates(RowFormat format, RowUpdates updates, int start, int from, int to) {
+    private void computeUpdates(RowFormat format, RowUpdates updates, DormantEdit edit, int start, int from, int to) {
         for (int offset = from; offset < to; offset++) {
             int index = start + offset;
             long row = lookup.getAddress(offset);
             short[] weights = blockWeights[offset - from];
-            if (row == RowFormat.ABSENT_ROW) {
-                Arrays.fill(weights, (short) 0);
-                updates.initializeRow(index, weights, 0);
-            } else {
+            long eventCount = format.getEventCount(row);
+            int previousState = format.getOptimizerState(row);
+            if (row != RowFormat.ABSENT_ROW) {
                 format.readWeights(row, weights, 0);
                 updatedPositions.addValue(lookup.getPosition(offset));
+            } else {
+                StoredRows dormantRow =
+                        edit.findRow(lookup.getHash(offset), updates.getKeys().getFeature(index));
+                blockDormantRows[offset - from] = dormantRow;
+                if (dormantRow == null) {
+                    Arrays.fill(weights, (short) 0);
+                    updates.initializeRow(index, weights, 0);
+                } else {
+                    dormantRow.readWeights(0, weights, 0);
+                    eventCount = dormantRow.getEventCount(0);
+                    previousState = dormantRow.getOptimizerState(0);
+                }
             }
-            int optimizerState = updates.computeUpdate(
-                    index,
-                    weights,
-                    0,
-                    format.getEventCount(row),
-                    format.getOptimizerState(row),
-                    blockUpdates[offset - from]);
+            int optimizerState =
+                    updates.computeUpdate(index, weights, 0, eventCount, previousState, blockUpdates[offset - from]);
+            blockOptimizerStates[offset - from] = optimizerState;
             writer.writeOptimizerEntry(index, optimizerState, updates.getEventCount(index));
         }
     }
 
-    private void writeRows(KeyBatch keys, int start, int from, int to) {
-        for (int offset = from; offset < to; offset++) {
-            int index = start + offset;
-            int position = lookup.getPosition(offset);
-            short[] weights = blockWeights[offset - from];
-            float[] update = blockUpdates[offset - from];
-            if (position == RowStore.NO_POSITION) {
-                if (insertionBudget == 0) {
-                    continue;
-                }
-                insertionBudget--;
-            }
-            activationSelector.recordUpdate(index, position);
-            if (position == RowStore.NO_POSITION
-                    || encoding == UpdateEncoding.ABSOLUTE
-                    || !writer.writeUpdate(index, position, weights, update)) {
-                writer.writeKeyedRow(
-                        index,
-                        keys.getFeature(index),
-                        keys.getId(index),
-                        position != RowStore.NO_POSITION,
-                        weights,
-                        update);
-            }
+    private void updateRow(KeyBatch keys, int index, int blockRow, int position) {
+        short[] weights = blockWeights[blockRow];
+        float[] update = blockUpdates[blockRow];
+        activationSelector.recordUpdate(index, position);
+        if (encoding == UpdateEncoding.ABSOLUTE || !writer.writeUpdate(index, position, weights, update)) {
+            writer.writeKeyedRow(
+                    index, keys.getFeature(index), keys.getId(index), /* isResident= */ true, weights, update);
         }
+    }
+
+    /** Writes a row that is new or dormant. */
+    private void insertRow(
+            ShardTable table, RowUpdates updates, DormantEdit edit, int index, int blockRow, long clockMillis) {
+        StoredRows dormantRow = blockDormantRows[blockRow];
+        if (dormantRow == null) {
+            if (insertionBudget == 0) {
+                return;
+            }
+            insertionBudget--;
+        }
+        KeyBatch keys = updates.getKeys();
+        short[] weights = blockWeights[blockRow];
+        if (demotionSelector.tryInsertRow(keys.getHash(index))) {
+            writer.writeKeyedRow(
+                    index,
+                    keys.getFeature(index),
+                    keys.getId(index),
+                    /* isResident= */ false,
+                    weights,
+                    blockUpdates[blockRow]);
+            if (dormantRow != null) {
+                edit.promoteRow(dormantRow);
+            }
+            return;
+        }
+        long eventCount = updates.getEventCount(index);
+        if (dormantRow != null) {
+            eventCount += dormantRow.getEventCount(0);
+            edit.replaceRow(dormantRow);
+        }
+        writer.roundRow(weights, blockUpdates[blockRow]);
+        edit.addRow(StoredRows.createRow(
+                table.getLayout().getRowShape(),
+                keys.getFeature(index),
+                keys.getId(index),
+                weights,
+                blockOptimizerStates[blockRow],
+                eventCount,
+                clockMillis));
     }
 }

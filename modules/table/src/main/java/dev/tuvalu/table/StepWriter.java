@@ -66,11 +66,19 @@ final class StepWriter {
     }
 
     void writeKeyedRow(int change, int feature, long id, boolean isResident, short[] weights, float[] update) {
-        rounder.loadUpdate(update);
-        short[] levels = rounder.roundUpdate(weights, 1);
+        roundRow(weights, update);
         int offset = startKeyedRow(change, feature, id, isResident);
         for (int index = 0; index < weights.length; index++) {
-            Bytes.putShort(keyedRows, offset + index * Short.BYTES, weights[index] + levels[index]);
+            Bytes.putShort(keyedRows, offset + index * Short.BYTES, weights[index]);
+        }
+    }
+
+    /** Adds {@code update} to {@code weights}, without quantization. */
+    void roundRow(short[] weights, float[] update) {
+        rounder.loadUpdate(update);
+        short[] levels = rounder.roundUpdate(weights, 1);
+        for (int index = 0; index < weights.length; index++) {
+            weights[index] += levels[index];
         }
     }
 

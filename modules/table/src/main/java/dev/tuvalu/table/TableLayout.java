@@ -2,6 +2,8 @@ package dev.tuvalu.table;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.tuvalu.table.dormant.RowShape;
+
 /**
  * The shape of a table. Copies of a shard may differ only in {@code hasOptimizerState}, which is true on trainers and
  * adds the optimizer state, the event count and the update time to each row.
@@ -16,7 +18,7 @@ public record TableLayout(int dimension, int featureCount, int segmentCount, boo
      * A segment's row count is Poisson-distributed, and the segment keeps the pages of its highest count, which is about
      * this many standard deviations above the mean after a thousand replacements of every row.
      */
-    private static final double PEAK_DEVIATIONS = 4;
+    static final double PEAK_DEVIATIONS = 4;
 
     /** The same for segments that share their pages, and so keep those of the highest count among them. */
     private static final double GROUP_PEAK_DEVIATIONS = 5;
@@ -70,6 +72,10 @@ public record TableLayout(int dimension, int featureCount, int segmentCount, boo
             }
         }
         return low;
+    }
+
+    public RowShape getRowShape() {
+        return new RowShape(featureCount, dimension + 1, computeRowBytes(dimension, false), hasOptimizerState);
     }
 
     /** Returns the size of one row in memory, without its index entry. */

@@ -5,12 +5,18 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.common.math.LongMath;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.table.dormant.DormantDisk;
+import dev.tuvalu.table.dormant.DormantTier;
+import dev.tuvalu.table.dormant.FilterMemory;
+import java.lang.foreign.MemorySegment;
 import java.lang.ref.Cleaner;
 import java.lang.ref.Reference;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The pool of off-heap memory that all tables of a process share. Thread-safe.
@@ -22,7 +28,8 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class TableMemory implements AutoCloseable {
     enum BlockKind {
         PAGE,
-        INDEX
+        INDEX,
+        FILTER
     }
 
     /** The unused memory of one kind's slabs. */
@@ -31,6 +38,24 @@ public final class TableMemory implements AutoCloseable {
         long nextSlabBytes = Slab.MIN_SIZE_BYTES;
     }
 
+    private final class Filters implements FilterMemory {
+        @Override
+        public MemorySegment allocateFilter(long sizeBytes) {
+            return NativeMemory.ADDRESS_SPACE.asSlice(
+                    takeBlock(getRegion(BlockKind.FILTER), alignSize(sizeBytes)), sizeBytes);
+        }
+
+        @Override
+        public void freeFilter(MemorySegment filter) {
+            freeBlock(BlockKind.FILTER, filter.address(), alignSize(filter.byteSize()));
+        }
+
+        private static long alignSize(long sizeBytes) {
+            return Math.ceilDiv(sizeBytes, BLOCK_ALIGNMENT) * BLOCK_ALIGNMENT;
+        }
+    }
+
+    private static final int BLOCK_ALIGNMENT = 64;
     private static final long MAX_SLAB_BYTES = 64 << 20;
     private static final Cleaner CLEANER = Cleaner.create();
 
@@ -38,6 +63,8 @@ public final class TableMemory implements AutoCloseable {
     private final List<Slab> slabs = new CopyOnWriteArrayList<>();
     private final Region pageRegion = new Region();
     private final Region indexRegion = new Region();
+    private final Region filterRegion = new Region();
+    private final @Nullable DormantDisk disk;
     private final AtomicLong hugePageBytes = new AtomicLong();
     private volatile long usedBytes;
     private volatile boolean closed;
@@ -49,12 +76,33 @@ public final class TableMemory implements AutoCloseable {
 
     /** Creates a pool that hands out at most {@code limitBytes}, or any amount if that is 0. */
     public TableMemory(long limitBytes) {
+        this(limitBytes, null);
+    }
+
+    /** Creates a pool without a limit, whose tables keep their dormant rows on {@code disk}. */
+    public TableMemory(DormantDisk disk) {
+        this(0, disk);
+    }
+
+    private TableMemory(long limitBytes, @Nullable DormantDisk disk) {
+        this.disk = disk;
         this.limitBytes = limitBytes;
         List<Slab> slabsToFree = slabs;
         CLEANER.register(this, () -> slabsToFree.forEach(Slab::freeMemory));
     }
 
-    /** Returns the size of the blocks that open tables hold: their rows and indexes. */
+    public Optional<DormantDisk> getDisk() {
+        return Optional.ofNullable(disk);
+    }
+
+    /** Creates the tier of a new table; null without a disk. */
+    public @Nullable DormantTier createTier(int shard, TableLayout layout) {
+        return disk == null
+                ? null
+                : new DormantTier(shard, layout.segmentCount(), layout.getRowShape(), disk, new Filters());
+    }
+
+    /** Returns the size of the blocks that open tables hold: their rows, indexes and the summaries of their files. */
     public long getUsedBytes() {
         return usedBytes;
     }
@@ -91,7 +139,11 @@ public final class TableMemory implements AutoCloseable {
     }
 
     private Region getRegion(BlockKind kind) {
-        return kind == BlockKind.PAGE ? pageRegion : indexRegion;
+        return switch (kind) {
+            case PAGE -> pageRegion;
+            case INDEX -> indexRegion;
+            case FILTER -> filterRegion;
+        };
     }
 
     private synchronized long takeBlock(Region region, long sizeBytes) {

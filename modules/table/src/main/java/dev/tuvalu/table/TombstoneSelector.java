@@ -16,7 +16,7 @@ import java.util.random.RandomGenerator;
  * owner starts from any point.
  */
 final class TombstoneSelector {
-    private static final int SCANS_PER_TTL = 20;
+    static final int SCANS_PER_TTL = 20;
     private static final int MAX_SCANNED_ROWS_PER_STEP = 1 << 19;
     private static final int MAX_TOMBSTONES_PER_STEP = 1 << 15;
 
@@ -38,11 +38,20 @@ final class TombstoneSelector {
     private Progress proposedProgress = committedProgress;
 
     TombstoneSelector(Schema schema) {
-        ttlMillisByFeature = schema.features().stream()
-                .mapToLong(feature -> feature.ttl().toMillis())
-                .toArray();
+        ttlMillisByFeature = listTtlMillis(schema);
         cycleMillis =
                 Math.max(1.0, (double) Arrays.stream(ttlMillisByFeature).min().orElseThrow() / SCANS_PER_TTL);
+    }
+
+    static long[] listTtlMillis(Schema schema) {
+        return schema.features().stream()
+                .mapToLong(feature -> feature.ttl().toMillis())
+                .toArray();
+    }
+
+    /** Returns how many of {@code excessCount} rows one step evicts. */
+    static int limitEvictions(long excessCount, int insertedCount) {
+        return (int) Math.min(excessCount, insertedCount + MAX_TOMBSTONES_PER_STEP);
     }
 
     /** Starts a selection that excludes the rows at {@code updatedPositions}, which it may reorder. */
@@ -85,21 +94,29 @@ final class TombstoneSelector {
         return tombstones.getSize();
     }
 
-    /** Evicts enough rows for {@code insertedCount} new ones to fit in {@code limit}, and returns their number. */
-    int selectEvictedRows(RowStore store, int insertedCount, RowLimit limit, RandomGenerator random) {
-        long excessCount = limit.countExcessRows(insertedCount, retainedPositions.getSize(), tombstones.getSize());
-        int evictedCount = (int) Math.min(excessCount, insertedCount + MAX_TOMBSTONES_PER_STEP);
-        if (evictedCount > 0) {
-            sampler.selectRows(store, evictedCount, this::isExcluded, random, this::addTombstone);
+    /** Evicts enough rows, the dormant ones first, for {@code insertedCount} new ones to fit in {@code limit}. Returns their number. */
+    int selectEvictedRows(RowStore store, DormantEdit edit, int insertedCount, RowLimit limit, RandomGenerator random) {
+        long excessCount = limit.countExcessRows(
+                insertedCount,
+                retainedPositions.getSize() + edit.getUpdatedCount(),
+                tombstones.getSize() + edit.getDroppedCount());
+        int evictionCount = limitEvictions(excessCount, insertedCount);
+        int dormantCount = edit.evictRows(evictionCount);
+        int residentCount = (int) Math.min(
+                evictionCount - dormantCount, store.getRowCount() - retainedPositions.getSize() - tombstones.getSize());
+        if (residentCount > 0) {
+            sampler.selectRows(store, residentCount, this::isExcluded, random, this::addTombstone);
         }
-        return evictedCount;
+        return dormantCount + residentCount;
     }
 
-    /** Selects the row at {@code position}, unless it is excluded. */
-    void selectRow(int position) {
-        if (!isExcluded(position)) {
-            addTombstone(position);
+    /** Selects the row at {@code position}, and returns false if it is excluded. */
+    boolean selectRow(int position) {
+        if (isExcluded(position)) {
+            return false;
         }
+        addTombstone(position);
+        return true;
     }
 
     /** Selects the rows of {@code range} that are not excluded, and returns false if some may be left for a further step. */

@@ -103,8 +103,9 @@ class RowOperationTest {
     void deletesALargeRangeInSeveralSteps() {
         shard.commitStep(TestShard.createKeys(1, 0, 10));
         Set<RowValues> expectedRows = listRows(shard);
-        RowOperation operation =
-                RangeReader.readRange(shard.owner, createRange(shard, 0).build(), 0);
+        RowOperation operation = RangeReader.readRange(
+                        shard.owner, createRange(shard, 0).build(), 0)
+                .join();
         shard.commitStep(TestShard.createKeys(1, 0, 70_000));
 
         assertThat(applyOperation(shard, operation, Long.MAX_VALUE)).isEqualTo(3);
@@ -195,7 +196,8 @@ class RowOperationTest {
         KeyRange.Builder rest = createRange(source, 0);
         while (rest.getFirstSegment() < rest.getEndSegment()) {
             KeyRange range = RangeReader.selectPrefix(source.owner, rest.build(), maxRowCount);
-            operations.add(RangeReader.readRange(source.owner, range, source.clockMillis));
+            operations.add(RangeReader.readRange(source.owner, range, source.clockMillis)
+                    .join());
             rest = range.getMaxHash() == -1
                     ? createRange(source, range.getEndSegment())
                     : range.toBuilder().setMinHash(range.getMaxHash() + 1).setMaxHash(-1);
@@ -215,6 +217,7 @@ class RowOperationTest {
     private static Set<RowValues> listRows(TestShard source) {
         RowValues rows = RangeReader.readRange(
                         source.owner, createRange(source, 0).build(), source.clockMillis)
+                .join()
                 .getWrittenRows();
         var builder = new RowValuesBuilder(ROW_LENGTH);
         var singleRows = new HashSet<RowValues>();

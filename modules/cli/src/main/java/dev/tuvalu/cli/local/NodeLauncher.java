@@ -1,7 +1,9 @@
 package dev.tuvalu.cli.local;
 
+import com.google.common.io.MoreFiles;
 import com.typesafe.config.Config;
 import dev.tuvalu.core.security.SecuritySettings;
+import dev.tuvalu.node.disk.LocalDisk;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.net.BindException;
@@ -24,6 +26,7 @@ final class NodeLauncher {
     private final SecuritySettings security;
     private final LocalMemory memory;
     private final boolean hasTableLimit;
+    private final boolean hasDiskLimit;
 
     NodeLauncher(ClusterDirectory directory, int basePort, Config config, LocalMemory memory) {
         this.directory = directory;
@@ -31,6 +34,7 @@ final class NodeLauncher {
         this.security = SecuritySettings.fromConfig(config);
         this.memory = memory;
         this.hasTableLimit = config.getBytes("table.max_memory") != 0;
+        this.hasDiskLimit = !config.getString(LocalDisk.MAX_DISK_KEY).equals(LocalDisk.AUTOMATIC);
     }
 
     static boolean isPortFree(int port) throws IOException {
@@ -61,7 +65,7 @@ final class NodeLauncher {
     LocalNode launchNode(NodeSlot slot, boolean firstStart) throws IOException {
         String name = slot.getName();
         int port = slot.getFirstPort(basePort);
-        String dataDirectory = slot.role().isStateful()
+        String dataDirectory = slot.role() != NodeRole.INGEST
                 ? ClusterDirectory.createPrivateDirectory(
                                 directory.getDataDirectory().resolve(name))
                         .toString()
@@ -103,6 +107,11 @@ final class NodeLauncher {
         security.apiTokenFile().ifPresent(file -> command.add("--api-token-file=" + file));
         if (!hasTableLimit && (slot.role() == NodeRole.TRAINER || slot.role() == NodeRole.REPLICA)) {
             command.add("--set=table.max_memory=" + memory.getTableBytes(slot.role()));
+        }
+        if (!hasDiskLimit && dataDirectory != null && !slot.role().isStateful()) {
+            long totalBytes = LocalDisk.computeDefaultLimit(MoreFiles.listFiles(directory.getDataDirectory()));
+            command.add("--set=%s=%d"
+                    .formatted(LocalDisk.MAX_DISK_KEY, totalBytes / (memory.trainerCount() + memory.replicaCount())));
         }
         if (dataDirectory != null) {
             command.add("--data-directory=" + dataDirectory);

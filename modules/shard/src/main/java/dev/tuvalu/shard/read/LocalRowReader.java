@@ -3,6 +3,7 @@ package dev.tuvalu.shard.read;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.shard.ShardCopy;
@@ -10,6 +11,8 @@ import dev.tuvalu.shard.ShardSnapshot;
 import dev.tuvalu.shard.ShardStore;
 import dev.tuvalu.table.RowReader;
 import dev.tuvalu.table.ShardTable;
+import dev.tuvalu.table.dormant.DormantRead;
+import dev.tuvalu.table.dormant.DormantTier;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
@@ -82,8 +85,9 @@ public final class LocalRowReader {
         }
     }
 
-    /** Reads each pending shard whose copy is complete, at its minimum version and, unless {@code allowLag}, fresh. */
-    public void readShards(RowRead read, boolean allowLag) {
+    /** Reads each pending shard whose copy is complete, at its minimum version and, unless {@code allowLag}, fresh. Returns the part that needs the disk, or null. */
+    @Nullable
+    DiskReads readShards(RowRead read, boolean allowLag) {
         Scratch scratch = scratches.get();
         long nowNanos = context.getNanos();
         BitSet pending = read.getPendingShards();
@@ -110,9 +114,7 @@ public final class LocalRowReader {
                 hasTables = true;
             }
         }
-        if (hasTables) {
-            readTables(read, scratch);
-        }
+        return hasTables ? readTables(read, scratch) : null;
     }
 
     /** Returns whether the node has a complete copy of the shard that is not used because of its lag. */
@@ -124,7 +126,7 @@ public final class LocalRowReader {
         return dormantRows;
     }
 
-    private void readTables(RowRead read, Scratch scratch) {
+    private @Nullable DiskReads readTables(RowRead read, Scratch scratch) {
         scratch.reader.readRows(
                 scratch.tables,
                 read.getMaxVersions(),
@@ -132,6 +134,7 @@ public final class LocalRowReader {
                 read.getRows(),
                 scratch.versions,
                 read.getOptions().withEventCounts());
+        DiskReads diskReads = findDiskRows(read, scratch);
         boolean hasDormantRows = false;
         for (int shard = 0; shard < scratch.tables.length; shard++) {
             ShardTable table = scratch.tables[shard];
@@ -140,6 +143,8 @@ public final class LocalRowReader {
                 scratch.tables[shard] = null;
             } else if (table.hasDormantRows()) {
                 hasDormantRows = true;
+            } else if (diskReads != null && diskReads.isWaiting(shard)) {
+                deferShard(read, scratch, shard, diskReads);
             } else {
                 resolveShard(read, scratch, shard);
             }
@@ -147,6 +152,42 @@ public final class LocalRowReader {
         if (hasDormantRows) {
             findDormantKeys(read, scratch);
         }
+        return diskReads;
+    }
+
+    /** Looks up the keys that are not in memory among the dormant rows, at the versions at which the memory was read. */
+    private static @Nullable DiskReads findDiskRows(RowRead read, Scratch scratch) {
+        boolean hasUsedDisk = false;
+        for (ShardTable table : scratch.tables) {
+            hasUsedDisk |= table != null && table.hasUsedDisk() && table.getDormantTier() != null;
+        }
+        DiskReads diskReads = null;
+        boolean[] presence = read.getRows().getPresence();
+        KeyBatch keys = read.getKeys();
+        for (int index = 0; hasUsedDisk && index < keys.getSize(); index++) {
+            int shard = read.getKeyShard(index);
+            ShardTable table = presence[index] || scratch.versions[shard] < 0 ? null : scratch.tables[shard];
+            DormantTier tier = table == null ? null : table.getDormantTier();
+            if (tier == null) {
+                continue;
+            }
+            DormantRead lookup = tier.findRow(keys.getHash(index), keys.getFeature(index), scratch.versions[shard]);
+            if (lookup.needsDisk()) {
+                diskReads = diskReads == null ? new DiskReads(read, tier.getDisk()) : diskReads;
+                diskReads.addKey(index, lookup);
+            } else if (!DiskReads.copyRow(lookup, read, index)) {
+                scratch.versions[shard] = ShardTable.NO_VERSION;
+            }
+        }
+        return diskReads;
+    }
+
+    private static void deferShard(RowRead read, Scratch scratch, int shard, DiskReads diskReads) {
+        long version = scratch.versions[shard];
+        long ageNanos = scratch.ageNanos[shard];
+        boolean reflectsToken = scratch.reflectsToken[shard];
+        diskReads.deferShard(shard, () -> read.resolveShard(shard, version, ageNanos, reflectsToken));
+        scratch.tables[shard] = null;
     }
 
     /** Resolves the shards of the remaining tables, or pins those that have a key that is neither active nor cached. */

@@ -15,6 +15,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -40,12 +41,16 @@ final class RowCollector {
     /** Reads that may wait for a token are open for longer without using the loop. */
     private static final int MAX_WAITING_PEER_READS = 1024;
 
+    /** Added to the hedge delay of the local disk for each key, so that a large read is not taken for a slow one. */
+    private static final Duration DISK_DELAY_PER_KEY = Duration.ofNanos(200_000);
+
     private record PeerLoop(EventLoop loop, PeerRowReader reader, AtomicInteger readCount) {}
 
     private final NodeContext context;
     private final LocalRowReader localReader;
     private final VersionFloors floors;
     private final Supplier<Duration> maxLag;
+    private final Duration hedgeDelay;
     private final List<PeerLoop> peerLoops;
     private final Counter peerReads;
     private final Counter dormantKeys;
@@ -62,7 +67,7 @@ final class RowCollector {
         this.localReader = localReader;
         this.floors = floors;
         this.maxLag = context.liveConfig().followConfig(Timing::getMaxLag);
-        Duration hedgeDelay = context.config().getDuration("serving.hedge_delay");
+        this.hedgeDelay = context.config().getDuration("serving.hedge_delay");
         this.peerLoops = context.getModelLoops().stream()
                 .map(loop -> new PeerLoop(
                         loop,
@@ -100,12 +105,16 @@ final class RowCollector {
         EventLoop loop = peerLoops
                 .get(Math.floorMod(read.getStartNanos() >> 10, peerLoops.size()))
                 .loop();
-        localReader.awaitCopies(read, loop, result, () -> {
-            localReader.readShards(read, false);
+        Runnable continueRead = () -> {
             if (read.isComplete()) {
                 respond.run();
             } else {
                 admitPeerRead(read, respond, result);
+            }
+        };
+        localReader.awaitCopies(read, loop, result, () -> {
+            if (!tryReadLocally(read, /* allowLag= */ false, loop, hedgeDelay, continueRead)) {
+                result.completeExceptionally(DiskReads.createRefusal(context.name()));
             }
         });
         return result;
@@ -113,6 +122,35 @@ final class RowCollector {
 
     boolean isStale(RowRead read) {
         return read.getAgeNanos() > maxLag.get().toNanos();
+    }
+
+    /**
+     * Reads the local copies, and runs {@code continuation} on any thread. The shards for which the disk exceeds {@code timeout}
+     * stay pending. Returns false instead if the disk is overloaded.
+     */
+    private boolean tryReadLocally(
+            RowRead read, boolean allowLag, EventLoop loop, Duration timeout, Runnable continuation) {
+        DiskReads diskReads = localReader.readShards(read, allowLag);
+        if (diskReads == null) {
+            continuation.run();
+            return true;
+        }
+        var isDecided = new AtomicBoolean();
+        Duration delay = timeout.plus(DISK_DELAY_PER_KEY.multipliedBy(diskReads.getKeyCount()));
+        boolean isStarted = diskReads.tryStartReads(() -> {
+            if (isDecided.compareAndSet(false, true)) {
+                diskReads.resolveShards();
+                continuation.run();
+            }
+        });
+        if (isStarted) {
+            loop.schedule(delay, () -> {
+                if (isDecided.compareAndSet(false, true)) {
+                    continuation.run();
+                }
+            });
+        }
+        return isStarted;
     }
 
     private void admitPeerRead(RowRead read, Runnable respond, CompletableFuture<?> result) {
@@ -128,7 +166,7 @@ final class RowCollector {
         PeerLoop peers = selectPeerLoop();
         peers.readCount().incrementAndGet();
         peers.loop()
-                .execute(() -> readFromPeers(peers.reader(), read, sawLaggingCopy -> {
+                .execute(() -> readFromPeers(peers, read, sawLaggingCopy -> {
                     peers.readCount().decrementAndGet();
                     permits.release();
                     if (read.isComplete()) {
@@ -152,14 +190,24 @@ final class RowCollector {
         return selected;
     }
 
-    private void readFromPeers(PeerRowReader peers, RowRead read, Consumer<Boolean> finishRead) {
-        if (!read.getOptions().allowStale()) {
-            peers.readShards(read, Mode.FRESH, finishRead);
-            return;
-        }
-        peers.readShards(read, Mode.FRESH_IF_HEALTHY, sawLaggingCopy -> {
-            localReader.readShards(read, true);
-            peers.readShards(read, Mode.ANY, finishRead);
+    /** After the fresh peers, the local copies get a second attempt: with more time for their disk, or despite their lag. */
+    private void readFromPeers(PeerLoop peers, RowRead read, Consumer<Boolean> finishRead) {
+        boolean allowStale = read.getOptions().allowStale();
+        peers.reader().readShards(read, allowStale ? Mode.FRESH_IF_HEALTHY : Mode.FRESH, sawLaggingCopy -> {
+            if (read.isComplete()) {
+                finishRead.accept(sawLaggingCopy);
+                return;
+            }
+            Runnable continuation = () -> peers.loop().execute(() -> {
+                if (allowStale) {
+                    peers.reader().readShards(read, Mode.ANY, finishRead);
+                } else {
+                    finishRead.accept(sawLaggingCopy);
+                }
+            });
+            if (!tryReadLocally(read, allowStale, peers.loop(), PEER_TIMEOUT, continuation)) {
+                continuation.run();
+            }
         });
     }
 

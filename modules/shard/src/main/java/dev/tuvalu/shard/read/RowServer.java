@@ -45,13 +45,23 @@ public final class RowServer {
         RowRead read = pool.acquireRead();
         ReadRowsCodec.decodeRequest(request, read, denseShard, context.getNanos());
         var result = new CompletableFuture<ReadRowsResponse>();
-        reader.awaitCopies(read, loop, result, () -> {
-            reader.readShards(read, request.getAllowStale());
+        Runnable respond = () -> {
             boolean hasLaggingCopy = read.getPendingShards().stream().anyMatch(reader::hasLaggingCopy);
             result.complete(ReadRowsCodec.encodeResponse(read, denseShard)
                     .setHasLaggingCopy(hasLaggingCopy)
                     .build());
             pool.releaseRead(read);
+        };
+        reader.awaitCopies(read, loop, result, () -> {
+            DiskReads diskReads = reader.readShards(read, request.getAllowStale());
+            if (diskReads == null) {
+                respond.run();
+            } else if (!diskReads.tryStartReads(() -> {
+                diskReads.resolveShards();
+                respond.run();
+            })) {
+                result.completeExceptionally(DiskReads.createRefusal(context.name()));
+            }
         });
         return result;
     }

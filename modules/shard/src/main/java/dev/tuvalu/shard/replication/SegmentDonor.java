@@ -3,6 +3,8 @@ package dev.tuvalu.shard.replication;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.runtime.NodeContext;
+import dev.tuvalu.shard.DormantChunks;
+import dev.tuvalu.shard.ShardCopy;
 import dev.tuvalu.shard.ShardMethods;
 import dev.tuvalu.shard.ShardSettings;
 import dev.tuvalu.shard.ShardStore;
@@ -11,6 +13,7 @@ import dev.tuvalu.shard.proto.SegmentChunk;
 import dev.tuvalu.shard.proto.Step;
 import dev.tuvalu.table.ShardTable;
 import io.micrometer.core.instrument.Counter;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -27,6 +30,9 @@ public final class SegmentDonor {
 
     /** Costs a few percent of each core, the kernel included. A node has one data loop per core. */
     private static final long BYTES_PER_SECOND_PER_LOOP = 24 << 20;
+
+    /** A chunk takes no further segment once its dormant rows have this size. */
+    private static final long DORMANT_CHUNK_BYTES = 2 << 20;
 
     private final ShardStore store;
     private final long bytesPerSecond;
@@ -82,19 +88,34 @@ public final class SegmentDonor {
                     && !request.getWithOptimizer()) {
                 result.completeExceptionally(leases.createRefusal(request.getShard()));
             } else {
-                SegmentChunk chunk = copy.exportChunk(
-                        request.getFirstSegment(),
-                        Math.min(request.getEndSegment(), request.getFirstSegment() + request.getMaxSegments()),
-                        request.getWithOptimizer(),
-                        activeRowLimit);
-                long sendNanos = reserveSendTime(nowNanos, chunk.getSerializedSize());
-                if (chunk.getSegmentsCount() == request.getEndSegment() - request.getFirstSegment()) {
-                    leases.releaseLease(request.getShard(), request.getReceiver());
-                }
-                sentBytes.increment(chunk.getSerializedSize());
-                copy.getLoop().scheduleAt(sendNanos, () -> result.complete(chunk));
+                sendChunk(copy, request, result);
             }
         });
+    }
+
+    private void sendChunk(ShardCopy copy, FetchSegmentsRequest request, CompletableFuture<SegmentChunk> result) {
+        var dormant = new DormantChunks(copy);
+        Set<Long> localGenerations = Set.copyOf(request.getLocalGenerationsList());
+        int activeRowLimit = ShardTable.decodeActiveRowLimit(request.getActiveRowLimit());
+        int endSegment = Math.min(request.getEndSegment(), request.getFirstSegment() + request.getMaxSegments());
+        if (activeRowLimit == ShardTable.ALL_ROWS) {
+            endSegment = dormant.findEndSegment(
+                    request.getFirstSegment(), endSegment, localGenerations, DORMANT_CHUNK_BYTES);
+        }
+        SegmentChunk exported =
+                copy.exportChunk(request.getFirstSegment(), endSegment, request.getWithOptimizer(), activeRowLimit);
+        copy.getLoop()
+                .onComplete(
+                        dormant.addRows(exported, localGenerations, request.getWithOptimizer()),
+                        chunk -> {
+                            long sendNanos = reserveSendTime(copy.getLoop().getNanos(), chunk.getSerializedSize());
+                            if (chunk.getSegmentsCount() == request.getEndSegment() - request.getFirstSegment()) {
+                                leases.releaseLease(request.getShard(), request.getReceiver());
+                            }
+                            sentBytes.increment(chunk.getSerializedSize());
+                            copy.getLoop().scheduleAt(sendNanos, () -> result.complete(chunk));
+                        },
+                        result::completeExceptionally);
     }
 
     private long reserveSendTime(long nowNanos, int sizeBytes) {

@@ -2,15 +2,18 @@ package dev.tuvalu.shard.replication;
 
 import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.shard.DormantChunks;
 import dev.tuvalu.shard.PeerPenalties;
 import dev.tuvalu.shard.ShardCopy;
 import dev.tuvalu.shard.ShardMethods;
 import dev.tuvalu.shard.proto.FetchSegmentsRequest;
+import dev.tuvalu.shard.proto.SegmentChunk;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,6 +74,8 @@ final class SegmentLoader {
                 .setWithOptimizer(copy.hasOptimizerState())
                 .setActiveRowLimit(copy.getActiveRowLimit())
                 .setReceiver(receiver)
+                .addAllLocalGenerations(new DormantChunks(copy)
+                        .listLocalGenerations(firstSegment, Math.min(endSegment, firstSegment + maxChunkSegments)))
                 .build();
         Runnable retry = () -> {
             penalties.penalizePeer(donor);
@@ -78,24 +83,26 @@ final class SegmentLoader {
         };
         long sentNanos = scope.getNanos();
         ShardCopy.Transfer transfer = copy.beginTransfer();
+        Consumer<Throwable> onFailure = _ -> {
+            transfer.close();
+            retry.run();
+        };
+        Consumer<SegmentChunk> importChunk = chunk -> {
+            transfer.close();
+            boolean isSlow = scope.getNanos() - sentNanos > TARGET_CHUNK_LATENCY.toNanos();
+            maxChunkSegments = isSlow
+                    ? Math.max(1, maxChunkSegments / 2)
+                    : Math.max(maxChunkSegments, 2 * chunk.getSegmentsCount());
+            if (isLoading() && transfer.importChunk(chunk)) {
+                fetchSegments(firstSegment + chunk.getSegmentsCount(), endSegment, donor);
+            } else {
+                retry.run();
+            }
+        };
         scope.onComplete(
                 cluster.call(donor, ShardMethods.FETCH_SEGMENTS, request, FETCH_TIMEOUT),
-                chunk -> {
-                    transfer.close();
-                    boolean isSlow = scope.getNanos() - sentNanos > TARGET_CHUNK_LATENCY.toNanos();
-                    maxChunkSegments = isSlow
-                            ? Math.max(1, maxChunkSegments / 2)
-                            : Math.max(maxChunkSegments, 2 * chunk.getSegmentsCount());
-                    if (isLoading() && transfer.importChunk(chunk)) {
-                        fetchSegments(firstSegment + chunk.getSegmentsCount(), endSegment, donor);
-                    } else {
-                        retry.run();
-                    }
-                },
-                error -> {
-                    transfer.close();
-                    retry.run();
-                });
+                chunk -> scope.onComplete(new DormantChunks(copy).stageRows(chunk), importChunk, onFailure),
+                onFailure);
     }
 
     /** The steps of one range's transfer can also bring forward a chunk that another range has rejected as too old. */

@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
  *       loads its segments afterwards. A source that fails, lacks the next step or is late is left for the next one.
  *   <li><em>Replaying:</em> not even the owner holds the next step in memory, so it reads steps from the delta log. If they
  *       are too old for that, or the owner stays too busy, the copy is discarded and loaded again.
- *   <li><em>Waiting:</em> for a retry, or for memory after the copy was discarded.
+ *   <li><em>Waiting:</em> for a retry, for the disk to write dormant rows, or for memory after the copy was discarded.
  * </ul>
  *
  * <p>Each state's work runs in the {@link StreamClient}'s attempt, which the next state cancels.
@@ -59,7 +59,7 @@ public final class ShardFollower {
     private int consumedBytes;
     private OptionalLong gapSinceNanos = OptionalLong.empty();
     private boolean reportedLate;
-    private boolean awaitsMemory;
+    private boolean isWaiting;
 
     public ShardFollower(NodeContext context, Cluster cluster, ShardCopy copy) {
         this.name = context.name();
@@ -81,7 +81,7 @@ public final class ShardFollower {
 
     /** Starts following, or continues under a new placement. */
     public void updateRoute(FollowRoute route) {
-        if (!selector.updateRoute(route) || awaitsMemory) {
+        if (!selector.updateRoute(route) || isWaiting) {
             return;
         }
         if (copy.isUnset()) {
@@ -160,22 +160,32 @@ public final class ShardFollower {
         }
     }
 
-    /** Called after steps were added. Returns false if they have made the copy too large to keep. */
+    /** Called after steps were added. Returns false if the copy cannot take further steps now. */
     private boolean recordProgress() {
         gapSinceNanos = OptionalLong.empty();
         selector.clearPenalty();
         stream.resetBackoff();
-        if (copy.getMemoryGuard().permitsCopy()) {
-            return true;
+        if (copy.isDamaged() || !copy.getMemoryGuard().permitsCopy()) {
+            Duration delay = copy.isDamaged() ? MemoryGuard.DISK_POLL_INTERVAL : MemoryGuard.RELOAD_DELAY;
+            discardCopy();
+            pauseFollowing(delay);
+        } else if (copy.isDiskBacklogged()) {
+            pauseFollowing(MemoryGuard.DISK_POLL_INTERVAL);
         }
-        discardCopy();
+        return !isWaiting;
+    }
+
+    private void pauseFollowing(Duration delay) {
         stream.close();
-        awaitsMemory = true;
-        scope.schedule(MemoryGuard.RELOAD_DELAY, () -> {
-            awaitsMemory = false;
-            followSource();
+        isWaiting = true;
+        scope.schedule(delay, () -> {
+            isWaiting = false;
+            if (copy.isDiskBacklogged()) {
+                pauseFollowing(MemoryGuard.DISK_POLL_INTERVAL);
+            } else {
+                followSource();
+            }
         });
-        return false;
     }
 
     private void handleGap() {
@@ -244,7 +254,7 @@ public final class ShardFollower {
         reportedLate = isLate;
         if (!isLate) {
             selector.recordTimelyStep();
-        } else if (selector.recordLateStep()) {
+        } else if (!isWaiting && selector.recordLateStep()) {
             leaveSource();
             // The next source may be the one that made the previous source late.
             expectVersion(head);

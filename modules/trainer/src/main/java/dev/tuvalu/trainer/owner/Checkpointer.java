@@ -7,8 +7,8 @@ import dev.tuvalu.log.CheckpointWriter;
 import dev.tuvalu.log.DiskBudget;
 import dev.tuvalu.log.LogWriter;
 import dev.tuvalu.log.StoredNames;
+import dev.tuvalu.shard.CheckpointChunks;
 import dev.tuvalu.shard.ShardCopy;
-import dev.tuvalu.shard.proto.SegmentChunk;
 import dev.tuvalu.trainer.TrainerContext;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
@@ -106,14 +106,14 @@ final class Checkpointer {
 
         openWriter = writer;
         int segmentCount = copy.getState().getSegmentCount();
-        SegmentChunk chunk = copy.exportChunk(firstSegment, segmentCount, true);
         long newestVersion = copy.getVersion();
-        int nextSegment = firstSegment + chunk.getSegmentsCount();
-        long totalBytes = writtenBytes + chunk.getSerializedSize();
-        long nextChunkNanos = loop.getNanos() + computeChunkNanos(chunk, segmentCount);
+        long chunkStartNanos = loop.getNanos();
         loop.onComplete(
-                writer.append(chunk.toByteString()),
-                stored -> {
+                new CheckpointChunks(copy, loop).writeChunk(writer, firstSegment),
+                chunk -> {
+                    int nextSegment = firstSegment + chunk.segmentCount();
+                    long totalBytes = writtenBytes + chunk.writtenBytes();
+                    long nextChunkNanos = chunkStartNanos + computeChunkNanos(chunk, segmentCount);
                     if (nextSegment == segmentCount) {
                         commitCheckpoint(writer, oldestVersion, newestVersion, totalBytes);
                     } else {
@@ -127,12 +127,12 @@ final class Checkpointer {
                 });
     }
 
-    private long computeChunkNanos(SegmentChunk chunk, int segmentCount) {
+    private long computeChunkNanos(CheckpointChunks.WrittenChunk chunk, int segmentCount) {
         double elapsedSeconds = Math.max(1, (loop.getNanos() - startNanos) / 1e9);
         double bytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, logBytes / elapsedSeconds);
         return Math.min(
-                (long) (1e9 * chunk.getSerializedSize() / bytesPerSecond),
-                intervalNanos / 2 / segmentCount * chunk.getSegmentsCount());
+                (long) (1e9 * chunk.writtenBytes() / bytesPerSecond),
+                intervalNanos / 2 / segmentCount * chunk.segmentCount());
     }
 
     private void commitCheckpoint(CheckpointWriter writer, long oldestVersion, long newestVersion, long sizeBytes) {

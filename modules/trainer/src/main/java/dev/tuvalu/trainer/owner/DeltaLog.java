@@ -39,7 +39,7 @@ final class DeltaLog {
     private final EventLoop loop;
     private final Log log;
     private final int maxReplaySteps;
-    private @Nullable ShardOwner owner;
+    private volatile @Nullable ShardOwner owner;
     private @Nullable CompletableFuture<Long> nextSealedHead;
     private int replayCount;
     private boolean closed;

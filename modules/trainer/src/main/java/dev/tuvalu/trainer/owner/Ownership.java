@@ -73,15 +73,19 @@ public final class Ownership {
                 .build();
     }
 
-    /** Returns the time since the first of the current run of failures, or 0. */
+    /** Returns the time since the first of the current run of failures, or since the disk has delayed the steps, or 0. */
     public long getFailingMillis() {
-        OptionalLong since = failingSinceNanos;
+        ShardOwner owner = deltaLog.getOwner();
+        OptionalLong since = active && owner != null ? owner.getDiskWaitStartNanos() : failingSinceNanos;
         return since.isEmpty()
                 ? 0
                 : TimeUnit.NANOSECONDS.toMillis(copy.getLoop().getNanos() - since.getAsLong());
     }
 
     void start() {
+        if (copy.isDamaged()) {
+            copy.discardState();
+        }
 
         if (copy.isComplete()) {
             takeOverLog();

@@ -1,12 +1,17 @@
 package dev.tuvalu.trainer.owner;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.google.protobuf.ByteString;
 import dev.tuvalu.api.v1.OperationState;
+import dev.tuvalu.api.v1.OperationStateOrBuilder;
 import dev.tuvalu.api.v1.RowOperation;
 import dev.tuvalu.api.v1.RowOperation.RestorePhase;
 import dev.tuvalu.core.data.RowOperations;
 import dev.tuvalu.shard.ShardCopy;
 import dev.tuvalu.shard.proto.Step;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives each step the {@link OperationState} of the previous one, begins and finishes restores, and discards the operations
@@ -24,6 +29,13 @@ record RestoreFence(ShardCopy copy, StepBuilder delegate) implements StepBuilder
     }
 
     @Override
+    public CompletableFuture<?> prepareStep(@Nullable RowOperation operation, Step lastStep) {
+        return operation != null && isDiscarded(operation, lastStep.getOperationState())
+                ? completedFuture(true)
+                : delegate.prepareStep(operation, lastStep);
+    }
+
+    @Override
     public void buildStep(Step.Builder step) {
         delegate.buildStep(step.setOperationState(copy.getLastStep().getOperationState()));
     }
@@ -32,6 +44,9 @@ record RestoreFence(ShardCopy copy, StepBuilder delegate) implements StepBuilder
     public boolean buildOperationStep(RowOperation operation, Step.Builder step) {
         OperationState.Builder state =
                 step.setOperationState(copy.getLastStep().getOperationState()).getOperationStateBuilder();
+        if (isDiscarded(operation, state)) {
+            return true;
+        }
         if (operation.getRestorePhase() == RestorePhase.RESTORE_PHASE_BEGIN) {
             // A superseded restore may have deleted rows without writing their replacements.
             long rowCount = Math.max(
@@ -40,17 +55,20 @@ record RestoreFence(ShardCopy copy, StepBuilder delegate) implements StepBuilder
                     .getIncompleteRestoreBuilder()
                     .setStartRowCount(rowCount);
         }
-        boolean isCurrentRestore = state.hasIncompleteRestore() && operation.getRestoreId() == state.getRestoreId();
-        if (operation.getRestoreId() != 0 && !isCurrentRestore) {
-            return true;
-        }
+
         boolean isLast = delegate.buildOperationStep(operation, step);
-        if (isLast && isCurrentRestore) {
+        if (isLast && operation.getRestoreId() != 0) {
             state.setReceivedRowCount(state.getReceivedRowCount() + RowOperations.countWrittenRows(operation));
         }
         if (isLast && operation.getRestorePhase() == RestorePhase.RESTORE_PHASE_FINISH) {
             state.clearIncompleteRestore();
         }
         return isLast;
+    }
+
+    private static boolean isDiscarded(RowOperation operation, OperationStateOrBuilder state) {
+        return operation.getRestoreId() != 0
+                && operation.getRestorePhase() != RestorePhase.RESTORE_PHASE_BEGIN
+                && !(state.hasIncompleteRestore() && operation.getRestoreId() == state.getRestoreId());
     }
 }

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.api.v1.RowOperation;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.FreshnessStage;
 import dev.tuvalu.core.runtime.Scope;
@@ -28,11 +29,14 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The writer of one shard's delta log, from a takeover until its first failed append.
@@ -83,6 +87,11 @@ final class ShardOwner {
     private long stepDueNanos;
     private long lastStepNanos;
     private boolean appending;
+
+    /** The step's rows are being read from the disk, so the builder takes no gradients. */
+    private boolean preparing;
+
+    private volatile OptionalLong diskWaitStartNanos = OptionalLong.empty();
 
     /** Creates the owner of a copy that is at the end of the writer's log. */
     ShardOwner(TrainerContext context, ShardCopy copy, LogWriter writer, Consumer<Throwable> onFailure) {
@@ -159,6 +168,11 @@ final class ShardOwner {
         scheduleStep();
     }
 
+    /** Returns since when the steps have been waiting for the disk. Thread-safe. */
+    OptionalLong getDiskWaitStartNanos() {
+        return diskWaitStartNanos;
+    }
+
     long getCommittedVersion() {
         return copy.getVersion();
     }
@@ -175,11 +189,21 @@ final class ShardOwner {
 
     private void updateThrottle() {
         int replicaCount = context.cluster().getView().getShard(copy.getShard()).getReplicasCount();
-        inbox.setThrottled(throttle.isThrottling(replicaCount, scope.getNanos()));
+        boolean isDiskBacklogged = copy.isDiskBacklogged();
+        recordDiskWait(preparing || isDiskBacklogged);
+        inbox.setThrottled(throttle.isThrottling(replicaCount, scope.getNanos()) || isDiskBacklogged);
         drainInbox();
     }
 
+    private void recordDiskWait(boolean isWaiting) {
+        diskWaitStartNanos =
+                isWaiting ? OptionalLong.of(diskWaitStartNanos.orElse(scope.getNanos())) : OptionalLong.empty();
+    }
+
     private void drainInbox() {
+        if (preparing) {
+            return;
+        }
         eventPushNanos.addAll(Collections.nCopies(inbox.drainInto(builder), scope.getNanos()));
     }
 
@@ -200,7 +224,7 @@ final class ShardOwner {
         if (!eventPushNanos.isEmpty() || hasOperation) {
             return trigger.getDueNanos(context.getTickInterval(), builder.isFull() || hasOperation);
         }
-        if (copy.isComputingDigest() || hasUncommittedFirstPush()) {
+        if (diskWaitStartNanos.isPresent() || copy.isComputingDigest() || hasUncommittedFirstPush()) {
             return lastStepNanos + EARLY_STEP_INTERVAL.toNanos();
         }
         // All idle logs append at the same tick, so that each storage node syncs its journal once for them.
@@ -222,12 +246,37 @@ final class ShardOwner {
         lastStepNanos = scope.getNanos();
         stepDueNanos = lastStepNanos - 1;
         trigger.recordStep(lastStepNanos);
+        if (copy.isDamaged()) {
+            onFailure.accept(new TuvaluException(ErrorCode.UNAVAILABLE, "A file of dormant rows is unreadable"));
+            return;
+        }
+        // A due operation follows the drained gradients, so those get their step first.
+        ByteString dueOperation = inbox.getDueOperation();
+        RowOperation operation = dueOperation == null || !eventPushNanos.isEmpty()
+                ? null
+                : EventEntryCodec.decodeOperation(dueOperation);
+        CompletableFuture<?> preparation = builder.prepareStep(operation, copy.getLastStep());
+        if (preparation.state() == Future.State.SUCCESS) {
+            appendPreparedStep(operation);
+        } else {
+            preparing = true;
+            recordDiskWait(true);
+            scope.onComplete(preparation, _ -> appendPreparedStep(operation), onFailure);
+        }
+    }
+
+    private void appendPreparedStep(@Nullable RowOperation operation) {
+        preparing = false;
 
         Step.Builder next = Step.newBuilder()
                 .setFormatVersion(ShardFormat.VERSION)
                 .setVersion(copy.getVersion() + 1)
                 .setClockMillis(clock.advanceClock(inbox.getAddedOffsets(), lastStepNanos));
-        buildColumns(next);
+        if (operation == null) {
+            builder.buildStep(next);
+        } else if (builder.buildOperationStep(operation, next)) {
+            inbox.completeOperation();
+        }
         Progress progress = inbox.getAddedProgress();
         LogPosition.writeWatermarks(next, Arrays.asList(progress.watermarks()));
         // New settings apply from the next step, because a builder is empty only now.
@@ -248,16 +297,6 @@ final class ShardOwner {
         eventPushNanos.forEach(pushNanos -> stepStage.record(appendNanos - pushNanos, TimeUnit.NANOSECONDS));
         eventPushNanos.clear();
         drainInbox();
-    }
-
-    /** A due operation follows the drained gradients, so those get their step first. */
-    private void buildColumns(Step.Builder step) {
-        ByteString operation = inbox.getDueOperation();
-        if (operation == null || !eventPushNanos.isEmpty()) {
-            builder.buildStep(step);
-        } else if (builder.buildOperationStep(EventEntryCodec.decodeOperation(operation), step)) {
-            inbox.completeOperation();
-        }
     }
 
     private void commitStep(Step step, Progress progress, int headReadCount) {

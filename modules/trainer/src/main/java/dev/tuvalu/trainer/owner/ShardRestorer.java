@@ -12,6 +12,8 @@ import dev.tuvalu.log.CheckpointReader;
 import dev.tuvalu.log.CheckpointStore;
 import dev.tuvalu.log.Log;
 import dev.tuvalu.log.LogTruncatedException;
+import dev.tuvalu.shard.CheckpointChunks;
+import dev.tuvalu.shard.MemoryGuard;
 import dev.tuvalu.shard.ShardCopy;
 import dev.tuvalu.shard.ShardFormat;
 import dev.tuvalu.shard.ShardMethods;
@@ -96,7 +98,9 @@ final class ShardRestorer {
     }
 
     private void runIfCopyFits(Runnable action) {
-        if (copy.getMemoryGuard().permitsCopy()) {
+        if (copy.isDiskBacklogged()) {
+            loop.schedule(MemoryGuard.DISK_POLL_INTERVAL, () -> runIfCopyFits(action));
+        } else if (copy.getMemoryGuard().permitsCopy()) {
             action.run();
         } else {
             copy.discardState();
@@ -109,9 +113,9 @@ final class ShardRestorer {
             onImported.run();
             return;
         }
-        awaitData(reader.readNextChunk(), bytes -> {
+        awaitData(new CheckpointChunks(copy, loop).readChunk(reader), chunk -> {
             checkState(
-                    copy.installSegments(ShardFormat.parseChunk(bytes)) >= reader.getOldestVersion(),
+                    copy.installSegments(chunk) >= reader.getOldestVersion(),
                     "A segment is older than its checkpoint: shard=%s, oldestVersion=%s",
                     copy.getShard(),
                     reader.getOldestVersion());

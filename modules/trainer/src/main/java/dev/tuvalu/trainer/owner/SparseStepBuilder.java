@@ -11,14 +11,20 @@ import dev.tuvalu.model.learning.GradientAccumulator;
 import dev.tuvalu.shard.CapacityReporter;
 import dev.tuvalu.shard.SparseState;
 import dev.tuvalu.shard.proto.Step;
+import dev.tuvalu.shard.proto.StepOrBuilder;
+import dev.tuvalu.table.DormantInput;
+import dev.tuvalu.table.DormantLoader;
 import dev.tuvalu.table.EncodedStep;
 import dev.tuvalu.table.OperationEncoder;
+import dev.tuvalu.table.RowLimit;
 import dev.tuvalu.table.ShardTable;
 import dev.tuvalu.table.StepEncoder;
 import dev.tuvalu.table.TableSettings;
 import dev.tuvalu.trainer.TrainerContext;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Meter.MeterProvider;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Builds the steps of a sparse shard: one optimizer update per changed row, and the tombstones that are due. */
 final class SparseStepBuilder implements StepBuilder {
@@ -31,8 +37,11 @@ final class SparseStepBuilder implements StepBuilder {
     private final GradientAccumulator accumulator;
     private final StepEncoder encoder;
     private final OperationEncoder operationEncoder;
+    private final DormantLoader loader;
+    private final long maxShardRows;
     private final MeterProvider<Counter> changedRows;
     private final Counter rowBytes;
+    private CompletableFuture<DormantInput> dormantInput = new CompletableFuture<>();
 
     SparseStepBuilder(TrainerContext context, SparseState state, EventLoop loop) {
         this.cluster = context.cluster();
@@ -44,6 +53,8 @@ final class SparseStepBuilder implements StepBuilder {
         var tableSettings = TableSettings.fromConfig(context.node().config());
         this.encoder = new StepEncoder(context.getSchema(), tableSettings);
         this.operationEncoder = new OperationEncoder(context.getSchema(), tableSettings);
+        this.loader = new DormantLoader(schema, loop.getRandom());
+        this.maxShardRows = tableSettings.getMaxShardRows(schema.shardCount());
         this.changedRows = Counter.builder(CapacityReporter.STEP_ROWS_METER)
                 .description("Row changes in the steps that this node built")
                 .withRegistry(context.getMetrics());
@@ -64,13 +75,23 @@ final class SparseStepBuilder implements StepBuilder {
     }
 
     @Override
+    public CompletableFuture<?> prepareStep(@Nullable RowOperation operation, Step lastStep) {
+        var limit = new RowLimit(state.getRowCount(), maxShardRows, getRowCapacity(lastStep));
+        dormantInput = operation == null
+                ? loader.loadForTraining(state.getTable(), accumulator.getKeys(), lastStep.getClockMillis(), limit)
+                : loader.loadForOperation(state.getTable(), operation, limit);
+        return dormantInput;
+    }
+
+    @Override
     public void buildStep(Step.Builder step) {
 
         encoder.setActiveRowLimit(
                 ShardTable.decodeActiveRowLimit(cluster.getView().getPlacement().getActiveRowLimit()));
         encoder.setRowCapacity(getRowCapacity(step));
-        EncodedStep encoded =
-                encoder.encodeStep(state.getTable(), accumulator, step.getClockMillis(), loop.getRandom());
+        encoder.setMemoryCapacity(getMemoryCapacity());
+        EncodedStep encoded = encoder.encodeStep(
+                state.getTable(), accumulator, dormantInput.resultNow(), step.getClockMillis(), loop.getRandom());
         accumulator.clear();
         setColumns(step, encoded);
         if (step.getOperationState().hasIncompleteRestore()) {
@@ -83,11 +104,18 @@ final class SparseStepBuilder implements StepBuilder {
         var recorder = new DeletionRecorder(schema, state.getDeletions(), step);
         recorder.recordDeletions(operation, loop.getUnixMillis());
         RowOperation filtered = recorder.skipDeletedRows(operation);
+        operationEncoder.setMemoryCapacity(getMemoryCapacity());
         OperationEncoder.Result result = operationEncoder.encodeOperation(
-                state.getTable(), filtered, step.getClockMillis(), getRowCapacity(step), loop.getRandom());
+                state.getTable(),
+                filtered,
+                dormantInput.resultNow(),
+                step.getClockMillis(),
+                getRowCapacity(step),
+                loop.getRandom());
         setColumns(step, result.step());
         countRows("deleted", result.deletedCount());
         if (result.isLast()) {
+            loader.finishOperation();
             int skippedCount = RowOperations.countWrittenRows(operation) - RowOperations.countWrittenRows(filtered);
             OperationState.Builder totals = step.getOperationStateBuilder();
             totals.setOmittedRowCount(totals.getOmittedRowCount() + result.omittedCount())
@@ -101,12 +129,20 @@ final class SparseStepBuilder implements StepBuilder {
         totals.setEvictedRowCount(totals.getEvictedRowCount() + encoded.evictedCount());
     }
 
-    private long getRowCapacity(Step.Builder step) {
+    private long getMemoryCapacity() {
+        long capacity = cluster.getView().getPlacement().getShardMemoryCapacity();
+        return capacity == 0 || state.getTable().getDormantTier() == null ? Long.MAX_VALUE : capacity;
+    }
+
+    private long getRowCapacity(StepOrBuilder step) {
         return CapacityReporter.getMemoryCapacity(cluster.getView().getPlacement(), step.getOperationState());
     }
 
     private void setColumns(Step.Builder step, EncodedStep encoded) {
         step.setRows(encoded.rows()).setOptimizer(encoded.optimizer());
+        if (encoded.dormant().getSerializedSize() > 0) {
+            step.setDormant(encoded.dormant());
+        }
         countRows("inserted", encoded.insertedCount());
         countRows("updated", encoded.updatedCount());
         countRows("expired", encoded.expiredCount());

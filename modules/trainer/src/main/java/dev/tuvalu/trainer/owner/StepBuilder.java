@@ -1,5 +1,7 @@
 package dev.tuvalu.trainer.owner;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.google.protobuf.ByteString;
 import dev.tuvalu.api.v1.RowOperation;
 import dev.tuvalu.shard.DenseState;
@@ -7,6 +9,8 @@ import dev.tuvalu.shard.ShardCopy;
 import dev.tuvalu.shard.SparseState;
 import dev.tuvalu.shard.proto.Step;
 import dev.tuvalu.trainer.TrainerContext;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Collects the accepted gradients of one shard and computes its next step from the committed state. */
 interface StepBuilder {
@@ -15,6 +19,13 @@ interface StepBuilder {
 
     /** Returns whether the next step has no capacity for more gradients. */
     boolean isFull();
+
+    /**
+     * Reads what the next step needs from the disk: that of {@code operation}, or else that of the gradients. The step is built next.
+     */
+    default CompletableFuture<?> prepareStep(@Nullable RowOperation operation, Step lastStep) {
+        return completedFuture(true);
+    }
 
     /** Sets the step's row and optimizer columns and forgets the gradients. The state is not changed. */
     void buildStep(Step.Builder step);

@@ -1,0 +1,125 @@
+package dev.tuvalu.controller;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
+import dev.tuvalu.controller.proto.NodeMemory;
+import dev.tuvalu.core.proto.Placement;
+import dev.tuvalu.core.proto.Role;
+import dev.tuvalu.core.proto.ShardAssignment;
+import dev.tuvalu.table.TableLayout;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.ToLongBiFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Computes the rows per shard that one resource of the nodes holds, memory or disks, also after the loss of one machine.
+ *
+ * @param settingKey names the resource's limit, which the nodes give as {@code max_table_bytes}
+ * @param countRows converts the bytes of one copy to rows
+ */
+record CapacityCalculator(
+        int shardCount,
+        int servingCopies,
+        TableLayout trainerLayout,
+        TableLayout replicaLayout,
+        String settingKey,
+        ToLongBiFunction<TableLayout, Long> countRows) {
+    /** The part of a node's limit that tables take at the capacity; below every threshold for dropping a copy. */
+    private static final int CAPACITY_PERCENT = 90;
+
+    record Capacity(long shardRowCount, String reason) {}
+
+    /** Returns empty if no node has a limit. */
+    Optional<Capacity> computeCapacity(List<NodeMemory> nodes, Placement placement) {
+        List<NodeMemory> trainers = filterByRole(nodes, Role.TRAINER);
+        return Stream.of(
+                        computeTrainerCapacity(trainers),
+                        computeOwnerCapacity(trainers, placement),
+                        computeReplicaCapacity(filterByRole(nodes, Role.REPLICA)))
+                .flatMap(Optional::stream)
+                .min(Comparator.comparingLong(Capacity::shardRowCount));
+    }
+
+    /**
+     * A trainer holds an equal part of the owners and standbys, or of the owners alone once the largest machine is lost,
+     * and one more copy for a move. The standbys of a lost machine are replaced only as far as they fit.
+     */
+    private Optional<Capacity> computeTrainerCapacity(List<NodeMemory> trainers) {
+        int largestMachineSize =
+                groupByMachine(trainers).stream().mapToInt(List::size).max().orElse(0);
+        int survivorCount = trainers.size() - largestMachineSize;
+        return findSmallestCapacity(trainers, trainer -> {
+            int copyCount = Math.max(
+                    Math.ceilDiv(2 * shardCount, trainers.size()),
+                    survivorCount == 0 ? 0 : Math.ceilDiv(shardCount, survivorCount));
+            return computeNodeCapacity(trainer, Math.min(shardCount, copyCount + 1), trainerLayout);
+        });
+    }
+
+    /** After the loss of several machines, an owner stops growing before it exceeds its node's memory. */
+    private Optional<Capacity> computeOwnerCapacity(List<NodeMemory> trainers, Placement placement) {
+        Multiset<String> ownedCounts = HashMultiset.create(
+                Lists.transform(placement.getShardsList().subList(0, shardCount), ShardAssignment::getOwner));
+        return findSmallestCapacity(
+                trainers.stream()
+                        .filter(trainer -> ownedCounts.contains(trainer.getName()))
+                        .toList(),
+                trainer -> computeNodeCapacity(trainer, ownedCounts.count(trainer.getName()), trainerLayout));
+    }
+
+    private Optional<Capacity> computeReplicaCapacity(List<NodeMemory> replicas) {
+        if (servingCopies == 0) {
+            return findSmallestCapacity(replicas, replica -> computeNodeCapacity(replica, shardCount, replicaLayout));
+        }
+        if (replicas.isEmpty() || replicas.stream().anyMatch(replica -> replica.getMaxTableBytes() == 0)) {
+            return Optional.empty();
+        }
+        List<List<Long>> machines = groupByMachine(replicas).stream()
+                .map(machine -> Lists.transform(machine, NodeMemory::getMaxTableBytes))
+                .toList();
+        return Optional.of(new Capacity(
+                countRows.applyAsLong(
+                        replicaLayout, ReplicaMemory.computeMaxShardBytes(machines, shardCount, servingCopies)),
+                settingKey
+                        + " = %d bytes in total on %d replicas, with serving.copies = %d"
+                                .formatted(
+                                        replicas.stream()
+                                                .mapToLong(NodeMemory::getMaxTableBytes)
+                                                .sum(),
+                                        replicas.size(),
+                                        servingCopies)));
+    }
+
+    private static Optional<Capacity> findSmallestCapacity(
+            List<NodeMemory> nodes, Function<NodeMemory, Capacity> computeCapacity) {
+        return nodes.stream()
+                .filter(node -> node.getMaxTableBytes() > 0)
+                .map(computeCapacity)
+                .min(Comparator.comparingLong(Capacity::shardRowCount));
+    }
+
+    private Capacity computeNodeCapacity(NodeMemory node, int copyCount, TableLayout layout) {
+        return new Capacity(
+                countRows.applyAsLong(layout, node.getMaxTableBytes() / 100 * CAPACITY_PERCENT / copyCount),
+                settingKey
+                        + " = %d bytes on %s, for %d shards"
+                                .formatted(node.getMaxTableBytes(), node.getName(), copyCount));
+    }
+
+    private static List<NodeMemory> filterByRole(List<NodeMemory> nodes, Role role) {
+        return nodes.stream().filter(node -> node.getRole() == role).toList();
+    }
+
+    private static Collection<List<NodeMemory>> groupByMachine(List<NodeMemory> nodes) {
+        return nodes.stream()
+                .collect(Collectors.groupingBy(NodeMemory::getMachine, TreeMap::new, Collectors.toList()))
+                .values();
+    }
+}

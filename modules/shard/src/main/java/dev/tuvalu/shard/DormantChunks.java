@@ -1,0 +1,72 @@
+package dev.tuvalu.shard;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tuvalu.core.data.KeyBatch;
+import dev.tuvalu.core.proto.DormantImage;
+import dev.tuvalu.core.runtime.LoopFutures;
+import dev.tuvalu.shard.proto.SegmentChunk;
+import dev.tuvalu.table.dormant.DormantSegment;
+import dev.tuvalu.table.dormant.DormantTier;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Moves the dormant rows of a {@link SegmentChunk} between a disk and the chunk. A chunk describes them without their bytes, which
+ * only a receiver without the file needs. Confined to the copy's loop; the futures complete on any thread.
+ */
+public record DormantChunks(ShardCopy copy) {
+    /** Returns the generations for which this copy needs no rows. */
+    public List<Long> listLocalGenerations(int firstSegment, int endSegment) {
+        DormantTier tier = copy.getDormantTier();
+        return tier == null ? List.of() : tier.listLocalGenerations(firstSegment, endSegment);
+    }
+
+    /** Returns the end of the first segments whose rows, apart from {@code omittedGenerations}, reach {@code targetBytes}. */
+    public int findEndSegment(int firstSegment, int maxEndSegment, Set<Long> omittedGenerations, long targetBytes) {
+        DormantTier tier = copy.getDormantTier();
+        if (tier == null) {
+            return maxEndSegment;
+        }
+        int endSegment = firstSegment;
+        for (long sizeBytes = 0; endSegment < maxEndSegment && sizeBytes < targetBytes; endSegment++) {
+            DormantSegment segment = tier.getSegment(endSegment);
+            if (!omittedGenerations.contains(segment.getGeneration())) {
+                sizeBytes += (long) segment.getRowCount() * tier.getShape().getRowBytes();
+            }
+        }
+        return endSegment;
+    }
+
+    /** Reads the rows of a chunk that was exported since the copy's last step. */
+    public CompletableFuture<SegmentChunk> addRows(
+            SegmentChunk chunk, Set<Long> omittedGenerations, boolean withOptimizer) {
+        List<CompletableFuture<DormantImage>> images = chunk.getDormantList().stream()
+                .map(image -> omittedGenerations.contains(image.getGeneration())
+                        ? completedFuture(image)
+                        : requireNonNull(copy.getDormantTier()).addRows(image, withOptimizer))
+                .toList();
+        return LoopFutures.collectValues(images)
+                .thenApply(complete ->
+                        chunk.toBuilder().clearDormant().addAllDormant(complete).build());
+    }
+
+    /** Gives each of the chunk's generations a local file. Must precede {@link ShardCopy#installSegments}. */
+    public CompletableFuture<SegmentChunk> stageRows(SegmentChunk chunk) {
+        return CompletableFuture.allOf(chunk.getDormantList().stream()
+                        .map(image -> requireNonNull(copy.getDormantTier(), "The copy has no disk")
+                                .stageImage(image))
+                        .toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> chunk);
+    }
+
+    /** Returns the key of the checkpoint attachment that has the chunk's dormant rows. Stored data depends on this function. */
+    public static long computeAttachmentKey(SegmentChunk chunk) {
+        return chunk.getDormantList().stream()
+                        .mapToLong(image -> KeyBatch.hashKey(image.getSegment(), image.getGeneration()))
+                        .sum()
+                | 1;
+    }
+}

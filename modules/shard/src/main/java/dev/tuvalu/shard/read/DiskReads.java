@@ -1,0 +1,88 @@
+package dev.tuvalu.shard.read;
+
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.core.data.RowBatch;
+import dev.tuvalu.table.dormant.DormantDisk;
+import dev.tuvalu.table.dormant.DormantRead;
+import dev.tuvalu.table.dormant.StoredRows;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The keys of a {@link RowRead} that wait for this node's disk, and the shards that are complete apart from them. Not thread-safe. */
+final class DiskReads {
+    private final RowRead read;
+    private final DormantDisk disk;
+    private final List<DormantRead> reads = new ArrayList<>();
+    private final List<Integer> keyIndexes = new ArrayList<>();
+    private final BitSet waitingShards = new BitSet();
+    private final Map<Integer, Runnable> resolutionsByShard = new TreeMap<>();
+
+    DiskReads(RowRead read, DormantDisk disk) {
+        this.read = read;
+        this.disk = disk;
+    }
+
+    /** Copies the result of a complete lookup to a row that is absent so far. Returns false if the lookup has failed. */
+    static boolean copyRow(DormantRead lookup, RowRead read, int keyIndex) {
+        StoredRows row = lookup.getResult();
+        if (row != null && row.getCount() > 0) {
+            RowBatch rows = read.getRows();
+            rows.getPresence()[keyIndex] = true;
+            row.readWeights(0, rows.getWeights(), keyIndex * rows.getRowLength());
+            if (read.getOptions().withEventCounts()) {
+                rows.getEventCounts()[keyIndex] = row.getEventCount(0);
+            }
+        }
+        return row != null;
+    }
+
+    void addKey(int keyIndex, DormantRead lookup) {
+        reads.add(lookup);
+        keyIndexes.add(keyIndex);
+        waitingShards.set(read.getKeyShard(keyIndex));
+    }
+
+    boolean isWaiting(int shard) {
+        return waitingShards.get(shard);
+    }
+
+    /** Sets the action that resolves a waiting shard. */
+    void deferShard(int shard, Runnable resolution) {
+        resolutionsByShard.put(shard, resolution);
+    }
+
+    int getKeyCount() {
+        return reads.size();
+    }
+
+    /**
+     * Starts the reads, which do not touch the {@link RowRead}, so the caller may abandon them. Runs {@code onFinished} on a
+     * thread of the disk. Returns false, and does nothing, if the disk is overloaded.
+     */
+    boolean tryStartReads(Runnable onFinished) {
+        if (disk.isOverloaded()) {
+            return false;
+        }
+        disk.readRows(reads, onFinished);
+        return true;
+    }
+
+    /** Resolves each shard whose reads have all succeeded. */
+    void resolveShards() {
+        for (int index = 0; index < reads.size(); index++) {
+            if (!copyRow(reads.get(index), read, keyIndexes.get(index))) {
+                resolutionsByShard.remove(read.getKeyShard(keyIndexes.get(index)));
+            }
+        }
+        resolutionsByShard.values().forEach(Runnable::run);
+    }
+
+    static TuvaluException createRefusal(String nodeName) {
+        return new TuvaluException(
+                ErrorCode.OVERLOADED, "Node %s has too many requests waiting for its disk".formatted(nodeName));
+    }
+}

@@ -1,0 +1,46 @@
+package dev.tuvalu.table;
+
+import dev.tuvalu.table.dormant.StoredRows;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * The dormant rows that one step may change, which a {@link DormantLoader} has read at the version before it. Each element is one
+ * row.
+ */
+public final class DormantInput {
+    record Key(long hash, int feature) {
+        Key(StoredRows row) {
+            this(row.getHash(0), row.getFeature(0));
+        }
+    }
+
+    /** The rows of the step's keys. */
+    final Map<Key, StoredRows> rowsByKey = new HashMap<>();
+
+    /** The rows that have expired, or that are in the range that an operation replaces. */
+    final List<StoredRows> obsoleteRows = new ArrayList<>();
+
+    /** Idle rows in the order of their eviction. The loader keeps this map for later steps. */
+    final SequencedMap<Key, StoredRows> idleRows;
+
+    final Set<Integer> rewrittenSegments = new TreeSet<>();
+
+    /** False if {@link #obsoleteRows} covers only some segments of the replaced range. */
+    boolean isRangeComplete = true;
+
+    /** Creates the input for a table without dormant rows. */
+    public DormantInput() {
+        this(new LinkedHashMap<>());
+    }
+
+    DormantInput(SequencedMap<Key, StoredRows> idleRows) {
+        this.idleRows = idleRows;
+    }
+}

@@ -1,0 +1,240 @@
+package dev.tuvalu.table;
+
+import static dev.tuvalu.table.dormant.DormantSegment.MAX_HASH;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.api.v1.KeyRange;
+import dev.tuvalu.api.v1.RowOperation;
+import dev.tuvalu.core.data.KeyBatch;
+import dev.tuvalu.core.data.KeyRanges;
+import dev.tuvalu.core.data.RowOperations;
+import dev.tuvalu.core.data.Schema;
+import dev.tuvalu.table.DormantInput.Key;
+import dev.tuvalu.table.dormant.DormantRead;
+import dev.tuvalu.table.dormant.DormantSegment;
+import dev.tuvalu.table.dormant.DormantTier;
+import dev.tuvalu.table.dormant.StoredRows;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Reads the {@link DormantInput} of an owner's next step. The table must not change until that step is encoded, and every step
+ * since this loader's creation must have come from its inputs. Confined to the table's writer thread.
+ */
+public final class DormantLoader {
+    /** Bounds the delay that scans add to one step, apart from its first. */
+    private static final int MAX_SCANNED_ROWS = 1 << 17;
+
+    private static final int EXPIRY_CHECKS_PER_STEP = 256;
+
+    /** An evicted row is among about the oldest 1 / ROWS_PER_IDLE_ROW of its segment. */
+    private static final int ROWS_PER_IDLE_ROW = 32;
+
+    private final long[] ttlMillisByFeature;
+    private final KeyLookup lookup = new KeyLookup();
+    private final SequencedMap<Key, StoredRows> idleRows = new LinkedHashMap<>();
+    private int nextExpirySegment;
+    private int nextEvictionSegment;
+
+    /** The earlier steps of the current operation have emptied its range in the segments below this one. */
+    private int nextRangeSegment;
+
+    /** The reads of one step. */
+    private final class Load {
+        final DormantInput input = new DormantInput(idleRows);
+        final List<DormantRead> reads = new ArrayList<>();
+        final List<CompletableFuture<List<StoredRows>>> obsoleteScans = new ArrayList<>();
+        final List<CompletableFuture<List<StoredRows>>> idleScans = new ArrayList<>();
+
+        DormantInput collectResults() {
+            for (DormantRead read : reads) {
+                StoredRows row = read.getResult();
+                if (row == null) {
+                    throw new TuvaluException(ErrorCode.UNAVAILABLE, "A dormant row is unreadable");
+                }
+                if (row.getCount() > 0) {
+                    input.rowsByKey.put(new Key(row), row);
+                }
+            }
+            obsoleteScans.forEach(scan -> input.obsoleteRows.addAll(scan.resultNow()));
+            idleScans.forEach(scan -> scan.resultNow().forEach(row -> idleRows.put(new Key(row), row)));
+            return input;
+        }
+    }
+
+    public DormantLoader(Schema schema, RandomGenerator random) {
+        ttlMillisByFeature = TombstoneSelector.listTtlMillis(schema);
+        // Otherwise frequent changes of the owner would favor the first segments.
+        nextEvictionSegment = random.nextInt(Short.MAX_VALUE);
+        nextExpirySegment = nextEvictionSegment;
+    }
+
+    /** Reads what a step that trains {@code keys} needs. The result is complete at once if that is nothing on the disk. */
+    public CompletableFuture<DormantInput> loadForTraining(
+            ShardTable table, KeyBatch keys, long clockMillis, RowLimit limit) {
+        DormantTier tier = table.getDormantTier();
+        if (tier == null || tier.getRowCount() == 0) {
+            return completedFuture(new DormantInput());
+        }
+        var load = new Load();
+        int missCount = findRows(table, tier, keys, load);
+        scanExpiredRows(table, tier, clockMillis, load);
+        scanIdleRows(
+                table, tier, TombstoneSelector.limitEvictions(limit.countExcessRows(missCount, 0, 0), missCount), load);
+        return startReads(tier, load);
+    }
+
+    /** The same for the next step of {@code operation}. */
+    public CompletableFuture<DormantInput> loadForOperation(ShardTable table, RowOperation operation, RowLimit limit) {
+        DormantTier tier = table.getDormantTier();
+        if (tier == null || !table.hasUsedDisk()) {
+            return completedFuture(new DormantInput());
+        }
+        var load = new Load();
+        findRows(table, tier, RowOperations.decodeKeys(operation.getDeletedKeys()), load);
+        int missCount = findRows(
+                table, tier, RowOperations.decodeKeys(operation.getWrittenRows().getKeys()), load);
+        if (operation.hasReplacedRange()) {
+            scanRange(table, tier, operation.getReplacedRange(), load);
+        }
+        if (operation.getAllowEviction()) {
+            scanIdleRows(
+                    table,
+                    tier,
+                    TombstoneSelector.limitEvictions(limit.countExcessRows(missCount, 0, 0), missCount),
+                    load);
+        }
+        return startReads(tier, load);
+    }
+
+    /** Must follow the last step of each operation. */
+    public void finishOperation() {
+        nextRangeSegment = 0;
+    }
+
+    /** Looks up the keys that are not in memory, and returns their number. */
+    private int findRows(ShardTable table, DormantTier tier, KeyBatch keys, Load load) {
+        RowStore[] singleStore = {table.getStore()};
+        int previousCount = load.reads.size();
+        KeyLookup.forEachBlock(keys.getSize(), (start, count) -> {
+            lookup.findRows(singleStore, table.getStore().getFormat(), keys, start, count);
+            for (int offset = 0; offset < count; offset++) {
+                if (lookup.getAddress(offset) == RowFormat.ABSENT_ROW) {
+                    load.reads.add(tier.findRow(
+                            keys.getHash(start + offset), keys.getFeature(start + offset), table.getMinVersion()));
+                }
+            }
+        });
+        return load.reads.size() - previousCount;
+    }
+
+    /** A segment is scanned only when a row is overdue by one cycle of the scan in memory, so each scan finds many. */
+    private void scanExpiredRows(ShardTable table, DormantTier tier, long clockMillis, Load load) {
+        int segmentCount = table.getLayout().segmentCount();
+        int scannedCount = 0;
+        for (int check = 0;
+                check < Math.min(segmentCount, EXPIRY_CHECKS_PER_STEP) && scannedCount < MAX_SCANNED_ROWS;
+                check++) {
+            int segment = nextExpirySegment++ & (segmentCount - 1);
+            if (hasOverdueRow(tier.getSegment(segment), clockMillis)) {
+                scannedCount += tier.getSegment(segment).getRowCount();
+                // Even without an expired row, because the overdue one may be a removed row.
+                load.input.rewrittenSegments.add(segment);
+                load.obsoleteScans.add(tier.scanRows(
+                        segment,
+                        0,
+                        MAX_HASH,
+                        rows -> selectRows(
+                                        rows,
+                                        index -> clockMillis - rows.getUpdateMillis(index)
+                                                > ttlMillisByFeature[rows.getFeature(index)])
+                                .toList()));
+            }
+        }
+    }
+
+    private boolean hasOverdueRow(DormantSegment segment, long clockMillis) {
+        for (int feature = 0; feature < ttlMillisByFeature.length; feature++) {
+            long ttlMillis = ttlMillisByFeature[feature];
+            if (segment.getMinUpdateMillis(feature)
+                    < clockMillis - ttlMillis - ttlMillis / TombstoneSelector.SCANS_PER_TTL) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void scanRange(ShardTable table, DormantTier tier, KeyRange range, Load load) {
+        int segmentCount = table.getLayout().segmentCount();
+        for (int scannedCount = 0;
+                nextRangeSegment < segmentCount && scannedCount < MAX_SCANNED_ROWS;
+                nextRangeSegment++) {
+            DormantSegment segment = tier.getSegment(nextRangeSegment);
+            if (segment.getRowCount() > 0 && KeyRanges.overlapsSegment(range, nextRangeSegment, segmentCount)) {
+                scannedCount += segment.estimateRowCount(range.getMinHash(), range.getMaxHash());
+                load.obsoleteScans.add(tier.scanRows(
+                        nextRangeSegment,
+                        range.getMinHash(),
+                        range.getMaxHash(),
+                        rows -> selectRows(rows, _ -> true).toList()));
+            }
+        }
+        load.input.isRangeComplete = nextRangeSegment == segmentCount;
+    }
+
+    private void scanIdleRows(ShardTable table, DormantTier tier, int evictionCount, Load load) {
+        int segmentCount = table.getLayout().segmentCount();
+        long missingCount = evictionCount - idleRows.size();
+        double fraction =
+                Math.clamp((double) evictionCount / Math.max(1, tier.getRowCount()), 1.0 / ROWS_PER_IDLE_ROW, 1);
+        for (int scan = 0; scan < segmentCount && missingCount > 0; scan++) {
+            int segment = nextEvictionSegment++ & (segmentCount - 1);
+            int count = (int) Math.ceil(fraction * tier.getSegment(segment).getRowCount());
+            if (count > 0) {
+                missingCount -= count;
+                load.idleScans.add(tier.scanRows(segment, 0, MAX_HASH, rows -> selectIdleRows(rows, count)));
+            }
+        }
+    }
+
+    private static List<StoredRows> selectIdleRows(StoredRows rows, int count) {
+        long thresholdMillis = IntStream.range(0, rows.getCount())
+                .mapToLong(rows::getUpdateMillis)
+                .sorted()
+                .toArray()[count - 1];
+        return Stream.concat(
+                        selectRows(rows, index -> rows.getUpdateMillis(index) < thresholdMillis),
+                        selectRows(rows, index -> rows.getUpdateMillis(index) == thresholdMillis))
+                .limit(count)
+                .toList();
+    }
+
+    private static Stream<StoredRows> selectRows(StoredRows rows, IntPredicate isSelected) {
+        return IntStream.range(0, rows.getCount())
+                .filter(isSelected)
+                .mapToObj(index -> rows.copyRange(index, index + 1));
+    }
+
+    private static CompletableFuture<DormantInput> startReads(DormantTier tier, Load load) {
+        List<CompletableFuture<?>> parts = new ArrayList<>(load.obsoleteScans);
+        parts.addAll(load.idleScans);
+        List<DormantRead> diskReads =
+                load.reads.stream().filter(DormantRead::needsDisk).toList();
+        if (!diskReads.isEmpty()) {
+            var finished = new CompletableFuture<Boolean>();
+            parts.add(finished);
+            tier.getDisk().readRows(diskReads, () -> finished.complete(true));
+        }
+        return CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> load.collectResults());
+    }
+}

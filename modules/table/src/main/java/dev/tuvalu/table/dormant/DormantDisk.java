@@ -1,0 +1,176 @@
+package dev.tuvalu.table.dormant;
+
+import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.core.storage.RowFiles;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/** The disk that all tables of one node share, with the threads that wait for it. Thread-safe. */
+public final class DormantDisk {
+    /** The time for which a replaced file serves the reads that began earlier. */
+    static final Duration RELEASE_DELAY = Duration.ofSeconds(2);
+
+    /** A spare file may hold a deleted ID, which must leave every disk within an hour. */
+    private static final Duration MAX_SPARE_AGE = Duration.ofMinutes(20);
+
+    private static final Duration SWEEP_INTERVAL = Duration.ofMinutes(1);
+
+    /** The reads of one task. Consecutive reads save a wake-up each, and separate tasks overlap their waits. */
+    private static final int READS_PER_TASK = 8;
+
+    private static final int MAX_TASKS_PER_BATCH = 8;
+
+    /** About 20 ms of work for a solid-state disk. */
+    private static final int MAX_QUEUED_READS = 1024;
+
+    private static final int CACHE_SLOT_COUNT = 1 << 15;
+
+    /**
+     * The executors of a disk.
+     *
+     * @param reads runs the reads that a request or a step waits for
+     * @param transfers runs the reads and writes of whole files
+     * @param timers runs no file access
+     */
+    public record Threads(Executor reads, Executor transfers, EventLoop timers) {}
+
+    /**
+     * The bounds of a disk.
+     *
+     * @param maxDiskBytes {@code table.max_disk}
+     * @param maxPendingBytes the heap of the rows that wait for their files, at which their tables stop taking steps
+     */
+    public record Limits(long maxDiskBytes, long maxPendingBytes) {}
+
+    private final FileCatalog catalog;
+    private final Threads threads;
+    private final Limits limits;
+    private final AtomicLong pendingBytes = new AtomicLong();
+    private final AtomicInteger queuedReadCount = new AtomicInteger();
+    private final LongAdder readCount = new LongAdder();
+    private final LongAdder writtenBytes = new LongAdder();
+
+    /** Recent reads, so that a worker's pull also serves the owner's step. Files are immutable, so no entry becomes wrong. */
+    private final AtomicReferenceArray<@Nullable DormantRead> recentReads =
+            new AtomicReferenceArray<>(CACHE_SLOT_COUNT);
+
+    /** Lists the existing files, which blocks. */
+    public DormantDisk(RowFiles files, Threads threads, Limits limits) throws IOException {
+        this.catalog =
+                new FileCatalog(files, limits.maxDiskBytes(), threads.timers().getNanos());
+        this.threads = threads;
+        this.limits = limits;
+        threads.timers().schedule(SWEEP_INTERVAL, this::sweepSpareFiles);
+    }
+
+    public long getMaxBytes() {
+        return limits.maxDiskBytes();
+    }
+
+    public long getUsedBytes() {
+        return catalog.getUsedBytes();
+    }
+
+    public long getReadCount() {
+        return readCount.sum();
+    }
+
+    public long getWrittenBytes() {
+        return writtenBytes.sum();
+    }
+
+    /** Returns whether a further request should be refused, because its reads would only wait. */
+    public boolean isOverloaded() {
+        return queuedReadCount.get() >= MAX_QUEUED_READS;
+    }
+
+    /** Performs one or more reads that need the disk, and then runs {@code onFinished} on a thread of the disk. */
+    public void readRows(List<DormantRead> reads, Runnable onFinished) {
+        var batch = new ReadBatch(reads, onFinished);
+        queuedReadCount.addAndGet(batch.weight);
+        for (int task = Math.min(MAX_TASKS_PER_BATCH, Math.ceilDiv(reads.size(), READS_PER_TASK)); task > 0; task--) {
+            threads.reads().execute(batch);
+        }
+    }
+
+    FileCatalog getCatalog() {
+        return catalog;
+    }
+
+    Threads getThreads() {
+        return threads;
+    }
+
+    void addPendingBytes(long byteCount) {
+        pendingBytes.addAndGet(byteCount);
+    }
+
+    void addWrittenBytes(long byteCount) {
+        writtenBytes.add(byteCount);
+    }
+
+    boolean isBacklogged() {
+        return pendingBytes.get() > limits.maxPendingBytes();
+    }
+
+    DormantRead createRead(DormantFile file, long hash, int feature) {
+        DormantRead recent = recentReads.getAcquire(selectSlot(hash));
+        return recent != null && recent.matchesKey(file, hash, feature)
+                ? recent
+                : new DormantRead(file, hash, feature, null);
+    }
+
+    private static int selectSlot(long hash) {
+        return (int) (hash >>> Short.SIZE) & (CACHE_SLOT_COUNT - 1);
+    }
+
+    private void sweepSpareFiles() {
+        long maxSinceNanos = threads.timers().getNanos() - MAX_SPARE_AGE.toNanos();
+        threads.transfers().execute(() -> catalog.deleteSpareFiles(_ -> true, maxSinceNanos));
+        threads.timers().schedule(SWEEP_INTERVAL, this::sweepSpareFiles);
+    }
+
+    /** A task that queues itself again, so that a large batch shares the threads with later small ones. */
+    private final class ReadBatch implements Runnable {
+        final int weight;
+        private final List<DormantRead> reads;
+        private final Runnable onFinished;
+        private final AtomicInteger nextIndex = new AtomicInteger();
+        private final AtomicInteger remainingCount;
+
+        ReadBatch(List<DormantRead> reads, Runnable onFinished) {
+            this.weight = Math.min(reads.size(), MAX_QUEUED_READS / 4);
+            this.reads = reads;
+            this.onFinished = onFinished;
+            this.remainingCount = new AtomicInteger(reads.size());
+        }
+
+        @Override
+        public void run() {
+            int start = nextIndex.getAndAdd(READS_PER_TASK);
+            int end = Math.min(reads.size(), start + READS_PER_TASK);
+            if (start >= end) {
+                return;
+            }
+            for (DormantRead read : reads.subList(start, end)) {
+                if (read.readFromDisk()) {
+                    recentReads.setRelease(selectSlot(read.getHash()), read);
+                }
+            }
+            if (remainingCount.addAndGet(start - end) == 0) {
+                readCount.add(reads.size());
+                queuedReadCount.addAndGet(-weight);
+                onFinished.run();
+            } else if (nextIndex.get() < reads.size()) {
+                threads.reads().execute(this);
+            }
+        }
+    }
+}

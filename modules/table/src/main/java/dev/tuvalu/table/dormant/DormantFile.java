@@ -1,0 +1,95 @@
+package dev.tuvalu.table.dormant;
+
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.VarHandle;
+import java.util.function.Consumer;
+
+/** The open file of one generation, with its summary in memory. Thread-safe. */
+final class DormantFile {
+    private final PageCodec pages;
+    private final FilterMemory memory;
+    private final FileSummary summary;
+    private final Consumer<IOException> onDamage;
+    private final DormantDigest digest;
+
+    /** Set before the summary's memory is reused, so a result that precedes a read of false is valid. */
+    private volatile boolean isReleased;
+
+    DormantFile(PageCodec pages, byte[] encodedSummary, FilterMemory memory, Consumer<IOException> onDamage) {
+        this.pages = pages;
+        this.memory = memory;
+        this.summary = new FileSummary(
+                pages.layout(),
+                memory.allocateFilter(encodedSummary.length).copyFrom(MemorySegment.ofArray(encodedSummary)));
+        this.onDamage = onDamage;
+        this.digest = new DormantDigest(
+                summary.getField(FileLayout.ROW_DIGEST_OFFSET), summary.getField(FileLayout.OPTIMIZER_DIGEST_OFFSET));
+    }
+
+    String getName() {
+        return pages.name();
+    }
+
+    long getGeneration() {
+        return pages.generation();
+    }
+
+    DormantDigest getDigest() {
+        return digest;
+    }
+
+    /** Returns {@code Long.MAX_VALUE} without a row of the feature. Requires a file that is not released. */
+    long getMinUpdateMillis(int feature) {
+        return summary.getField(FileLayout.UPDATE_TIMES_OFFSET + feature * Long.BYTES);
+    }
+
+    boolean mayContain(long hash) {
+        return summary.mayContain(hash) || wasReleased();
+    }
+
+    /** Returns an upper bound of the rows in a range of hashes. Requires a file that is not released. */
+    int estimateRowCount(long minHash, long maxHash) {
+        int pageCount = summary.findPage(maxHash, Integer.MAX_VALUE) - summary.findPage(minHash, 0) + 1;
+        return Math.min(pages.layout().rowCount(), pageCount * pages.layout().getRowsPerPage());
+    }
+
+    /** Returns the row of a key, or no row. Blocks. */
+    StoredRows readRow(long hash, int feature) throws IOException {
+        int page = summary.findPage(hash, feature);
+        StoredRows rows = readPages(page, page);
+        int index = rows.findIndex(hash, feature);
+        return rows.copyRange(Math.max(0, index), index + 1);
+    }
+
+    /** Blocks. */
+    StoredRows readRows(long minHash, long maxHash) throws IOException {
+        return readPages(summary.findPage(minHash, 0), summary.findPage(maxHash, Integer.MAX_VALUE))
+                .selectHashes(minHash, maxHash);
+    }
+
+    /** Frees the summary. Later reads fail. Called once. */
+    void releaseFile() {
+        isReleased = true;
+        memory.freeFilter(summary.getMemory());
+    }
+
+    private StoredRows readPages(int firstPage, int lastPage) throws IOException {
+        if (wasReleased()) {
+            throw new IOException(getName() + " was replaced during the read");
+        }
+        try {
+            return pages.readRows(firstPage, lastPage);
+        } catch (IOException error) {
+            if (!isReleased) {
+                onDamage.accept(error);
+            }
+            throw error;
+        }
+    }
+
+    private boolean wasReleased() {
+        VarHandle.loadLoadFence();
+        return isReleased;
+    }
+}

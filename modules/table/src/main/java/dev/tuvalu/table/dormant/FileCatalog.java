@@ -1,0 +1,158 @@
+package dev.tuvalu.table.dormant;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tuvalu.core.storage.RowFiles;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The names and sizes of one node's files. A file is either <em>claimed</em> by one table or <em>spare:</em> left by an earlier process
+ * or copy, for a table that needs its generation. Thread-safe; only the deletions block.
+ */
+final class FileCatalog {
+    private static final Logger LOGGER = LoggerFactory.getLogger(FileCatalog.class);
+    private static final int LOADING_PERCENT = 96;
+    private static final Pattern FILE_NAME =
+            Pattern.compile("(\\d{1,9})-(\\d{1,9})-(\\p{XDigit}{16})-(\\d{1,18})\\.rows");
+
+    /** The sequence number keeps a table that is closing from touching the file that its successor writes. */
+    private record FileName(int shard, int segment, long generation, long sequence) {
+        static final Comparator<FileName> ORDER = Comparator.comparingInt(FileName::shard)
+                .thenComparingInt(FileName::segment)
+                .thenComparingLong(FileName::generation)
+                .thenComparingLong(FileName::sequence);
+
+        static Optional<FileName> parseName(String name) {
+            Matcher parts = FILE_NAME.matcher(name);
+            return parts.matches()
+                    ? Optional.of(new FileName(
+                            Integer.parseInt(parts.group(1)),
+                            Integer.parseInt(parts.group(2)),
+                            Long.parseUnsignedLong(parts.group(3), 16),
+                            Long.parseLong(parts.group(4))))
+                    : Optional.empty();
+        }
+
+        static FileName createLowest(int shard, int segment) {
+            return new FileName(shard, segment, Long.MIN_VALUE, 0);
+        }
+    }
+
+    private record SpareFile(String name, long sinceNanos) {}
+
+    private final RowFiles files;
+    private final long limitBytes;
+    private final Map<String, Long> sizesByName = new HashMap<>();
+    private final NavigableMap<FileName, SpareFile> spareFiles = new TreeMap<>(FileName.ORDER);
+    private long usedBytes;
+    private long nextSequence;
+
+    FileCatalog(RowFiles files, long limitBytes, long nowNanos) throws IOException {
+        this.files = files;
+        this.limitBytes = limitBytes;
+        files.listFiles()
+                .forEach((name, sizeBytes) -> FileName.parseName(name).ifPresent(parsed -> {
+                    sizesByName.put(name, sizeBytes);
+                    spareFiles.put(parsed, new SpareFile(name, nowNanos));
+                    usedBytes += sizeBytes;
+                    nextSequence = Math.max(nextSequence, parsed.sequence() + 1);
+                }));
+    }
+
+    RowFiles getFiles() {
+        return files;
+    }
+
+    synchronized long getUsedBytes() {
+        return usedBytes;
+    }
+
+    /** Claims a new name, or fails at {@code table.max_disk}. A copy that is loading leaves some space to the complete ones. */
+    synchronized String claimNewFile(int shard, int segment, long generation, long sizeBytes, boolean isLoading)
+            throws IOException {
+        if (usedBytes + sizeBytes > (isLoading ? limitBytes / 100 * LOADING_PERCENT : limitBytes)) {
+            throw new IOException("The files have %d bytes and need %d more, but table.max_disk is %d"
+                    .formatted(usedBytes, sizeBytes, limitBytes));
+        }
+        String name =
+                shard + "-" + segment + "-" + HexFormat.of().toHexDigits(generation) + "-" + nextSequence++ + ".rows";
+        sizesByName.put(name, sizeBytes);
+        usedBytes += sizeBytes;
+        return name;
+    }
+
+    /** Claims a spare file of a generation. A file of another size was torn. */
+    synchronized Optional<String> claimSpareFile(int shard, int segment, long generation, long sizeBytes) {
+        return selectSpareFiles(shard, segment, segment + 1).entrySet().stream()
+                .filter(entry -> entry.getKey().generation() == generation
+                        && sizesByName.getOrDefault(entry.getValue().name(), 0L) == sizeBytes)
+                .map(Map.Entry::getKey)
+                .findFirst()
+                .map(spareFiles::remove)
+                .map(SpareFile::name);
+    }
+
+    synchronized List<Long> listSpareGenerations(int shard, int firstSegment, int endSegment) {
+        return selectSpareFiles(shard, firstSegment, endSegment).keySet().stream()
+                .map(FileName::generation)
+                .toList();
+    }
+
+    synchronized void markSpare(String name, long nowNanos) {
+        spareFiles.put(FileName.parseName(name).orElseThrow(), new SpareFile(name, nowNanos));
+    }
+
+    /** Deletes a claimed file. */
+    void deleteFile(String name) {
+        try {
+            files.deleteFile(name);
+        } catch (IOException error) {
+            LOGGER.warn("Cannot delete {}: {}", name, error.toString());
+        }
+        synchronized (this) {
+            usedBytes -= requireNonNull(sizesByName.remove(name));
+        }
+    }
+
+    /** Deletes the files of the selected shards that have been spare since {@code maxSinceNanos} or earlier. */
+    void deleteSpareFiles(IntPredicate isShardSelected, long maxSinceNanos) {
+        List<String> names = new ArrayList<>();
+        synchronized (this) {
+            spareFiles
+                    .entrySet()
+                    .removeIf(entry -> isShardSelected.test(entry.getKey().shard())
+                            && maxSinceNanos - entry.getValue().sinceNanos() >= 0
+                            && names.add(entry.getValue().name()));
+        }
+        names.forEach(this::deleteFile);
+    }
+
+    /** Deletes the spare files of a segment for which a table has written another generation. */
+    void deleteSpareFiles(int shard, int segment) {
+        List<SpareFile> replaced;
+        synchronized (this) {
+            Map<FileName, SpareFile> selected = selectSpareFiles(shard, segment, segment + 1);
+            replaced = List.copyOf(selected.values());
+            selected.clear();
+        }
+        replaced.forEach(file -> deleteFile(file.name()));
+    }
+
+    private Map<FileName, SpareFile> selectSpareFiles(int shard, int firstSegment, int endSegment) {
+        return spareFiles.subMap(FileName.createLowest(shard, firstSegment), FileName.createLowest(shard, endSegment));
+    }
+}

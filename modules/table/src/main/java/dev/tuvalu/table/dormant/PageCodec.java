@@ -1,0 +1,73 @@
+package dev.tuvalu.table.dormant;
+
+import static dev.tuvalu.core.storage.RowFiles.MAX_READ_PAGES;
+import static dev.tuvalu.core.storage.RowFiles.PAGE_BYTES;
+import static dev.tuvalu.table.dormant.FileLayout.PAYLOAD_BYTES;
+
+import dev.tuvalu.core.storage.RowFiles;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+
+/** Writes and verifies the pages of one file. Every call blocks. */
+record PageCodec(RowFiles files, String name, long generation, FileLayout layout) {
+    void writeFile(byte[] summary, StoredRows rows) throws IOException {
+        int summaryPageCount = layout.getSummaryPageCount();
+        int rowsPerPage = layout.getRowsPerPage();
+        files.writeFile(name, layout.getPageCount(), (target, page) -> {
+            if (page < summaryPageCount) {
+                int offset = page * PAYLOAD_BYTES;
+                target.put(summary, offset, Math.min(PAYLOAD_BYTES, summary.length - offset));
+            } else {
+                int index = (page - summaryPageCount) * rowsPerPage;
+                rows.writeRows(index, Math.min(rowsPerPage, layout.rowCount() - index), target);
+            }
+            target.putInt(PAYLOAD_BYTES, computeChecksum(target.slice(0, PAYLOAD_BYTES), page));
+        });
+    }
+
+    byte[] readSummary() throws IOException {
+        return readPayloads(0, PAYLOAD_BYTES, layout.getSummaryBytes());
+    }
+
+    /** Reads the pages of rows from {@code firstPage} to {@code lastPage}. */
+    StoredRows readRows(int firstPage, int lastPage) throws IOException {
+        int rowsPerPage = layout.getRowsPerPage();
+        int rowBytes = layout.shape().getRowBytes();
+        int rowCount = Math.min(layout.rowCount(), (lastPage + 1) * rowsPerPage) - firstPage * rowsPerPage;
+        return new StoredRows(
+                layout.shape(),
+                readPayloads(layout.getSummaryPageCount() + firstPage, rowsPerPage * rowBytes, rowCount * rowBytes));
+    }
+
+    private byte[] readPayloads(int firstPage, int bytesPerPage, int sizeBytes) throws IOException {
+        var payloads = new byte[sizeBytes];
+        int pageCount = Math.ceilDiv(sizeBytes, bytesPerPage);
+        for (int start = 0; start < pageCount; start += MAX_READ_PAGES) {
+            int count = Math.min(MAX_READ_PAGES, pageCount - start);
+            ByteBuffer pages = files.readPages(name, firstPage + start, count);
+            for (int index = 0; index < count; index++) {
+                int page = firstPage + start + index;
+                int offset = index * PAGE_BYTES;
+                if (pages.getInt(offset + PAYLOAD_BYTES) != computeChecksum(pages.slice(offset, PAYLOAD_BYTES), page)) {
+                    throw new IOException("Page %d of %s has a wrong checksum".formatted(page, name));
+                }
+                int targetOffset = (start + index) * bytesPerPage;
+                pages.get(offset, payloads, targetOffset, Math.min(bytesPerPage, sizeBytes - targetOffset));
+            }
+        }
+        return payloads;
+    }
+
+    private int computeChecksum(ByteBuffer payload, int page) {
+        var checksum = new CRC32C();
+        checksum.update(ByteBuffer.allocate(Long.BYTES + 3 * Integer.BYTES)
+                .putInt(FileLayout.FORMAT_VERSION)
+                .putLong(generation)
+                .putInt(layout.shape().getRowBytes())
+                .putInt(page)
+                .flip());
+        checksum.update(payload);
+        return (int) checksum.getValue();
+    }
+}

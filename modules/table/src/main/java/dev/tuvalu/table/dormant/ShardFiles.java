@@ -1,0 +1,238 @@
+package dev.tuvalu.table.dormant;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.core.storage.RowFiles;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Writes, opens and releases the files of one table on the threads of its disk. Thread-safe. */
+final class ShardFiles {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ShardFiles.class);
+    private static final Duration WRITE_RETRY_DELAY = Duration.ofSeconds(1);
+
+    interface DiskTask<T> {
+        T runTask() throws IOException;
+    }
+
+    private final int shard;
+    private final RowShape shape;
+    private final DormantDisk disk;
+    private final FileCatalog catalog;
+    private final FilterMemory memory;
+    private final Map<String, DormantFile> openFiles = new LinkedHashMap<>();
+    private final Set<String> damagedNames = ConcurrentHashMap.newKeySet();
+    private final AtomicLong pendingBytes = new AtomicLong();
+    private volatile boolean isClosed;
+    private volatile String writeError = "";
+    private volatile String readError = "";
+
+    ShardFiles(int shard, RowShape shape, DormantDisk disk, FilterMemory memory) {
+        this.shard = shard;
+        this.shape = shape;
+        this.disk = disk;
+        this.catalog = disk.getCatalog();
+        this.memory = memory;
+    }
+
+    /** Runs {@code task} on {@code executor}. An {@link IOException} becomes {@code UNAVAILABLE}, and any other exception is fatal. */
+    <T> CompletableFuture<T> submitTask(Executor executor, DiskTask<T> task) {
+        var result = new CompletableFuture<T>();
+        executor.execute(() -> {
+            try {
+                result.complete(task.runTask());
+            } catch (IOException error) {
+                result.completeExceptionally(createFailure(error.getMessage()));
+            }
+        });
+        return result;
+    }
+
+    /** Writes a pending generation after its predecessor, and repeats that until it succeeds. */
+    void writeGeneration(int segment, Generation generation, Generation.Pending pending) {
+        addPendingBytes(measureBytes(pending));
+        var _ = pending.predecessor()
+                .generation
+                .written
+                .whenComplete((_, _) -> submitWrite(segment, generation, pending));
+    }
+
+    /** Opens a spare file of a generation, or else writes the rows that {@code rowSource} supplies. Blocks. */
+    DormantFile obtainFile(
+            int segment, long generation, int rowCount, boolean isLoading, DiskTask<StoredRows> rowSource)
+            throws IOException {
+        var layout = new FileLayout(shape, rowCount);
+        Optional<String> spareName = catalog.claimSpareFile(shard, segment, generation, layout.getFileBytes());
+        if (spareName.isPresent()) {
+            var pages = new PageCodec(catalog.getFiles(), spareName.get(), generation, layout);
+            try {
+                return addFile(pages, pages.readSummary());
+            } catch (IOException error) {
+                LOGGER.warn("Ignoring a file of shard {}: {}", shard, error.getMessage());
+                catalog.deleteFile(spareName.get());
+            }
+        }
+        catalog.deleteSpareFiles(shard, segment);
+        StoredRows rows = rowSource.runTask();
+        checkState(
+                rows.getCount() == rowCount,
+                "This copy has diverged from its log: segment %s of shard %s has %s dormant rows; expected %s",
+                segment,
+                shard,
+                rows.getCount(),
+                rowCount);
+        byte[] summary = FileSummary.encodeSummary(layout, rows);
+        return addFile(writeFile(segment, generation, layout, summary, rows, isLoading), summary);
+    }
+
+    /** Deletes the file of a generation that the table has replaced, once it is written and no read needs it. */
+    void retireGeneration(Generation generation) {
+        var _ = generation.written.thenAccept(written -> {
+            DormantFile file = written.file();
+            if (file != null) {
+                disk.getThreads().timers().schedule(DormantDisk.RELEASE_DELAY, () -> deleteFile(file));
+            }
+        });
+    }
+
+    synchronized void deleteFile(DormantFile file) {
+        if (openFiles.remove(file.getName()) != null) {
+            file.releaseFile();
+            disk.getThreads().transfers().execute(() -> catalog.deleteFile(file.getName()));
+        }
+    }
+
+    /** Releases every file, and leaves the intact ones to the shard's next table. */
+    synchronized void closeFiles() {
+        isClosed = true;
+        for (DormantFile file : List.copyOf(openFiles.values())) {
+            if (damagedNames.contains(file.getName())) {
+                deleteFile(file);
+            } else {
+                file.releaseFile();
+                catalog.markSpare(file.getName(), disk.getThreads().timers().getNanos());
+            }
+        }
+        openFiles.clear();
+    }
+
+    boolean isBacklogged() {
+        return pendingBytes.get() > 0 && disk.isBacklogged();
+    }
+
+    boolean isDamaged() {
+        return !readError.isEmpty();
+    }
+
+    String getError() {
+        return isDamaged() ? readError : writeError;
+    }
+
+    private void submitWrite(int segment, Generation generation, Generation.Pending pending) {
+        disk.getThreads().transfers().execute(() -> {
+            if (isClosed || isDamaged()) {
+                addPendingBytes(-measureBytes(pending));
+                generation.written.completeExceptionally(createFailure("the copy is damaged or discarded"));
+                return;
+            }
+            try {
+                completeWrite(segment, generation, pending);
+            } catch (IOException _) {
+                disk.getThreads().timers().schedule(WRITE_RETRY_DELAY, () -> submitWrite(segment, generation, pending));
+            }
+        });
+    }
+
+    private void completeWrite(int segment, Generation generation, Generation.Pending pending) throws IOException {
+        DormantSegment predecessor = pending.predecessor();
+        DormantFile file = generation.rowCount == 0
+                ? null
+                : obtainFile(
+                        segment,
+                        generation.id,
+                        generation.rowCount,
+                        /* isLoading= */ false,
+                        () -> {
+                            DormantFile previousFile = predecessor.generation.getFile();
+                            if (previousFile == null) {
+                                return pending.addedRows();
+                            }
+                            StoredRows previousRows = previousFile.readRows(0, DormantSegment.MAX_HASH);
+                            return previousRows.mergeRows(
+                                    predecessor.removals.findIndexes(previousRows), pending.addedRows());
+                        });
+        var written = new Generation.Written(file);
+        generation.source = written;
+        addPendingBytes(-measureBytes(pending));
+        generation.written.complete(written);
+        disk.getThreads().timers().schedule(DormantDisk.RELEASE_DELAY, () -> generation.predecessor = null);
+        retireGeneration(predecessor.generation);
+    }
+
+    private PageCodec writeFile(
+            int segment, long generation, FileLayout layout, byte[] summary, StoredRows rows, boolean isLoading)
+            throws IOException {
+        String name = null;
+        try {
+            name = catalog.claimNewFile(shard, segment, generation, layout.getFileBytes(), isLoading);
+            var pages = new PageCodec(catalog.getFiles(), name, generation, layout);
+            pages.writeFile(summary, rows);
+            disk.addWrittenBytes(layout.getFileBytes());
+            writeError = "";
+            return pages;
+        } catch (IOException error) {
+            if (writeError.isEmpty()) {
+                LOGGER.error("Cannot write the dormant rows of shard {}; retrying: {}", shard, error.getMessage());
+            }
+            writeError = "Cannot write the dormant rows of shard %d: %s".formatted(shard, error.getMessage());
+            if (name != null) {
+                catalog.deleteFile(name);
+            }
+            catalog.deleteSpareFiles(_ -> true, disk.getThreads().timers().getNanos());
+            throw error;
+        }
+    }
+
+    private synchronized DormantFile addFile(PageCodec pages, byte[] summary) {
+        var file = new DormantFile(pages, summary, memory, error -> {
+            if (damagedNames.add(pages.name())) {
+                readError = "Cannot read the dormant rows of shard %d: %s".formatted(shard, error.getMessage());
+                LOGGER.error("{}. The shard is loaded again", readError);
+            }
+        });
+        openFiles.put(pages.name(), file);
+        if (isClosed) {
+            closeFiles();
+        }
+        return file;
+    }
+
+    private void addPendingBytes(long byteCount) {
+        pendingBytes.addAndGet(byteCount);
+        disk.addPendingBytes(byteCount);
+    }
+
+    /** The page also bounds the number of pending generations, and so the length of their chains. */
+    private static long measureBytes(Generation.Pending pending) {
+        return pending.addedRows().getSizeBytes() + (long) RowFiles.PAGE_BYTES;
+    }
+
+    private TuvaluException createFailure(@Nullable String reason) {
+        return new TuvaluException(
+                ErrorCode.UNAVAILABLE, "The dormant rows of shard %d are unavailable: %s".formatted(shard, reason));
+    }
+}

@@ -1,0 +1,271 @@
+package dev.tuvalu.table;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import com.typesafe.config.ConfigFactory;
+import dev.tuvalu.api.v1.KeyRange;
+import dev.tuvalu.api.v1.RowKeys;
+import dev.tuvalu.api.v1.RowOperation;
+import dev.tuvalu.core.data.KeyBatch;
+import dev.tuvalu.core.data.RowBatch;
+import dev.tuvalu.core.data.RowOperations;
+import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.table.dormant.DormantDisk;
+import dev.tuvalu.table.dormant.DormantDisk.Limits;
+import dev.tuvalu.table.dormant.DormantDisk.Threads;
+import dev.tuvalu.table.dormant.DormantRead;
+import dev.tuvalu.table.dormant.DormantTier;
+import dev.tuvalu.testkit.SimulatedRowFiles;
+import dev.tuvalu.testkit.Simulator;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Compares an owner and a replica whose rows are mostly on slow disks with a table that has all of them in memory. */
+class TieredTableTest {
+    private static final int MEMORY_CAPACITY = 200;
+    private static final int ID_COUNT = 3000;
+    private static final List<Key> ALL_KEYS = Stream.of(0, 1)
+            .flatMap(feature -> TestShard.createKeys(feature, 0, ID_COUNT).stream())
+            .toList();
+
+    @AutoClose
+    private final TestShard reference = new TestShard(UpdateEncoding.ABSOLUTE);
+
+    private final Simulator simulator = new Simulator(1);
+    private final EventLoop loop = simulator
+            .startProcess("node", ConfigFactory.load(), 1, _ -> {})
+            .getContext()
+            .controlLoop();
+    private final SimulatedRowFiles ownerFiles = new SimulatedRowFiles();
+    private final ShardTable owner = createTable(ownerFiles, true);
+    private final ShardTable replica = createTable(new SimulatedRowFiles(), false);
+    private final StepEncoder encoder = new StepEncoder(reference.schema, reference.settings);
+    private final OperationEncoder operations = new OperationEncoder(reference.schema, reference.settings);
+    private final DormantLoader loader = new DormantLoader(reference.schema, loop.getRandom());
+    private long rowCapacity = Long.MAX_VALUE;
+
+    TieredTableTest() throws IOException {
+        encoder.setMemoryCapacity(MEMORY_CAPACITY);
+        operations.setMemoryCapacity(MEMORY_CAPACITY);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void hasTheRowsOfATableInMemoryThroughTrainingDeletionsAndRestores(long seed) {
+        var random = new SplittableRandom(seed);
+        List<RowOperation> snapshot = List.of();
+        for (int round = 0; round < 120; round++) {
+            reference.clockMillis += 10;
+            List<Key> keys = random.ints(random.nextInt(random.nextInt(8) == 0 ? 900 : 60), 0, ALL_KEYS.size())
+                    .distinct()
+                    .mapToObj(ALL_KEYS::get)
+                    .toList();
+            if (round == 50) {
+                snapshot = readSnapshot();
+            } else if (round == 90) {
+                snapshot.forEach(this::commitOperation);
+            } else if (random.nextInt(6) == 0) {
+                commitOperation(createDeletion(keys));
+            } else {
+                trainKeys(keys);
+            }
+            simulator.runFor(Duration.ofMillis(random.nextInt(random.nextInt(10) == 0 ? 4000 : 20)));
+            if (round % 10 == 0) {
+                assertEqualRows();
+            }
+            assertThat(owner.getRowCount() - owner.getDormantRowCount())
+                    .isLessThanOrEqualTo(4 * new MemoryShare(MEMORY_CAPACITY, 4).getPeakCount());
+        }
+        assertThat(owner.getDormantRowCount()).isGreaterThan(5 * MEMORY_CAPACITY);
+    }
+
+    @Test
+    void writesNoFileWhileTheRowsFitInMemory() {
+        trainKeys(TestShard.createKeys(1, 0, MEMORY_CAPACITY));
+        trainKeys(TestShard.createKeys(1, 0, MEMORY_CAPACITY));
+        simulator.runFor(Duration.ofSeconds(5));
+
+        assertThat(ownerFiles.getContents()).isEmpty();
+    }
+
+    @Test
+    void expiresDormantRowsOfOneFeatureAndKeepsTheOthers() {
+        Lists.partition(ALL_KEYS, 100).forEach(this::trainKeys);
+        simulator.runFor(Duration.ofSeconds(5));
+
+        reference.clockMillis = TestShard.SHORT_TTL_MILLIS;
+        trainKeys(List.of());
+        assertThat(owner.getRowCount()).isEqualTo(2 * ID_COUNT);
+        reference.clockMillis += TestShard.SHORT_TTL_MILLIS / 10;
+        trainKeys(List.of());
+
+        assertThat(owner.getRowCount()).isEqualTo(ID_COUNT);
+        assertEqualRows();
+    }
+
+    @Test
+    void evictsExactlyTheExcessAndKeepsTheRecentRows() {
+        rowCapacity = 2000;
+        encoder.setRowCapacity(rowCapacity);
+        for (List<Key> keys : Lists.partition(TestShard.createKeys(1, 0, ID_COUNT), 50)) {
+            reference.clockMillis += 10;
+            trainKeys(keys);
+            assertThat(owner.getRowCount()).isEqualTo(Math.min(rowCapacity, reference.owner.getRowCount()));
+        }
+
+        assertThat(Arrays.copyOf(
+                        readRows(replica, TestShard.createKeys(1, 1300, ID_COUNT))
+                                .getPresence(),
+                        ID_COUNT - 1300))
+                .containsOnly(true);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deletionErasesTheIdFromTheFiles(boolean isPromoted) {
+        List<Key> deleted = List.of(new Key(1, 0x1122334455667788L));
+        byte[] idBytes = Longs.toByteArray(Long.reverseBytes(deleted.getFirst().id()));
+        trainKeys(deleted);
+        reference.clockMillis += 10;
+        Lists.partition(TestShard.createKeys(1, 0, 1000), 50).forEach(this::trainKeys);
+        encoder.setMemoryCapacity(Long.MAX_VALUE);
+        trainKeys(isPromoted ? deleted : List.of());
+        simulator.runFor(Duration.ofSeconds(5));
+        assertThat(ownerFiles.getContents().values())
+                .anyMatch(content -> com.google.common.primitives.Bytes.indexOf(content, idBytes) >= 0);
+
+        commitOperation(createDeletion(deleted));
+        simulator.runFor(Duration.ofSeconds(5));
+
+        assertThat(ownerFiles.getContents().values())
+                .noneMatch(content -> com.google.common.primitives.Bytes.indexOf(content, idBytes) >= 0);
+    }
+
+    private ShardTable createTable(SimulatedRowFiles files, boolean hasOptimizerState) throws IOException {
+        var threads = new Threads(loop, task -> loop.schedule(Duration.ofMillis(40), task), loop);
+        var memory = new TableMemory(new DormantDisk(files, threads, new Limits(Long.MAX_VALUE, Long.MAX_VALUE)));
+        TableLayout layout = reference.settings.createLayout(reference.schema, hasOptimizerState);
+        return ShardTable.createEmpty(layout, memory, memory.createTier(0, layout));
+    }
+
+    private RowLimit getLimit() {
+        return new RowLimit(owner.getRowCount(), Long.MAX_VALUE, rowCapacity);
+    }
+
+    private void trainKeys(List<Key> keys) {
+        reference.commitStep(keys);
+        var updates = new FixedUpdates(keys, _ -> 3);
+        DormantInput input =
+                awaitResult(loader.loadForTraining(owner, updates.getKeys(), reference.clockMillis, getLimit()));
+        applyStep(encoder.encodeStep(owner, updates, input, reference.clockMillis, loop.getRandom()), owner, replica);
+    }
+
+    private void commitOperation(RowOperation operation) {
+        DormantInput input = awaitResult(loader.loadForOperation(owner, operation, getLimit()));
+        applyStep(
+                operations
+                        .encodeOperation(owner, operation, input, reference.clockMillis, rowCapacity, loop.getRandom())
+                        .step(),
+                owner,
+                replica);
+        loader.finishOperation();
+        applyStep(
+                new OperationEncoder(reference.schema, reference.settings)
+                        .encodeOperation(
+                                reference.owner, operation, reference.clockMillis, rowCapacity, loop.getRandom())
+                        .step(),
+                reference.owner,
+                reference.replica);
+    }
+
+    private void applyStep(EncodedStep step, ShardTable... tables) {
+        for (ShardTable table : tables) {
+            table.applyStep(
+                    table.getMinVersion() + 1, reference.clockMillis, step.rows(), step.optimizer(), step.dormant());
+        }
+    }
+
+    private static RowOperation createDeletion(List<Key> keys) {
+        var deleted = RowKeys.newBuilder()
+                .addAllIds(Lists.transform(keys, Key::id))
+                .setFeatures(ByteString.copyFrom(
+                        com.google.common.primitives.Bytes.toArray(Lists.transform(keys, Key::feature))));
+        return RowOperation.newBuilder().setDeletedKeys(deleted).build();
+    }
+
+    private List<RowOperation> readSnapshot() {
+        List<RowOperation> parts = new ArrayList<>();
+        for (int segment = 0; segment < 4; segment++) {
+            var remainder = KeyRange.newBuilder()
+                    .setMaxHash(-1)
+                    .setSegmentCount(4)
+                    .setFirstSegment(segment)
+                    .setEndSegment(segment + 1);
+            do {
+                KeyRange range = RangeReader.selectPrefix(owner, remainder.build(), 200);
+                parts.add(awaitResult(RangeReader.readRange(owner, range, reference.clockMillis)));
+                remainder.setMinHash(range.getMaxHash() + 1);
+            } while (remainder.getMinHash() != 0);
+        }
+        assertThat(parts).allMatch(part -> RowOperations.countWrittenRows(part) <= 200);
+        assertThat(parts.stream().mapToLong(RowOperations::countWrittenRows).sum())
+                .isEqualTo(reference.owner.getRowCount());
+        return parts;
+    }
+
+    private void assertEqualRows() {
+        RowBatch expected = TestShard.readRows(reference.owner, ALL_KEYS);
+        for (ShardTable table : List.of(owner, replica)) {
+            RowBatch actual = readRows(table, ALL_KEYS);
+            assertThat(actual.getPresence()).isEqualTo(expected.getPresence());
+            assertThat(actual.getWeights()).isEqualTo(expected.getWeights());
+            assertThat(table.getRowCount()).isEqualTo(reference.owner.getRowCount());
+        }
+        assertThat(readRows(owner, ALL_KEYS).getEventCounts()).isEqualTo(expected.getEventCounts());
+        assertThat(owner.getEventCount(1)).isEqualTo(reference.owner.getEventCount(1));
+    }
+
+    private RowBatch readRows(ShardTable table, List<Key> keys) {
+        RowBatch rows = TestShard.readRows(table, keys);
+        DormantTier tier = table.getDormantTier();
+        for (int index = 0; index < keys.size(); index++) {
+            Key key = keys.get(index);
+            DormantRead read =
+                    tier.findRow(KeyBatch.hashKey(key.feature(), key.id()), key.feature(), table.getMinVersion());
+            if (read.needsDisk()) {
+                var finished = new CompletableFuture<Boolean>();
+                tier.getDisk().readRows(List.of(read), () -> finished.complete(true));
+                awaitResult(finished);
+            }
+            if (read.getResult().getCount() > 0) {
+                assertThat(rows.getPresence()[index])
+                        .as("in memory and dormant")
+                        .isFalse();
+                rows.getPresence()[index] = true;
+                rows.getEventCounts()[index] = read.getResult().getEventCount(0);
+                read.getResult().readWeights(0, rows.getWeights(), index * rows.getRowLength());
+            }
+        }
+        return rows;
+    }
+
+    private <T> T awaitResult(CompletableFuture<T> future) {
+        while (!future.isDone()) {
+            simulator.runFor(Duration.ofNanos(10_000));
+        }
+        return future.join();
+    }
+}
