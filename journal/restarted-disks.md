@@ -23,7 +23,8 @@ Only the chosen one was built. The others were rejected by reasoning.
 | After any start, ask everyone who is reachable, and give an absent node 15 s | **Chosen.** No stored format changes. |
 
 Without the 15 s, the order in which machines boot would decide. The value is a judgement: it is added to an outage once for the
-coordinators and once for the storage nodes, and only if one of them stays down.
+coordinators and once for the storage nodes, and only if one of them stays down. In one run on a busy 32-core machine, a local cluster whose
+processes were all killed acknowledged again 46 s after its restart without one coordinator and one storage node.
 
 ## Storage nodes
 
