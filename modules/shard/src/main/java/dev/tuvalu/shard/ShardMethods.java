@@ -11,6 +11,8 @@ import dev.tuvalu.shard.proto.GetShardHeadsResponse;
 import dev.tuvalu.shard.proto.LagReport;
 import dev.tuvalu.shard.proto.ReadBatchRequest;
 import dev.tuvalu.shard.proto.ReadBatchResponse;
+import dev.tuvalu.shard.proto.ReadKeysRequest;
+import dev.tuvalu.shard.proto.ReadKeysResponse;
 import dev.tuvalu.shard.proto.ReadRowsRequest;
 import dev.tuvalu.shard.proto.ReadRowsResponse;
 import dev.tuvalu.shard.proto.ReadStepsRequest;
@@ -52,6 +54,9 @@ public final class ShardMethods {
 
     public static final RpcMethod<ReadBatchRequest, ReadBatchResponse> READ_BATCH =
             new RpcMethod<>("ReadBatch", ReadBatchRequest.parser(), ReadBatchResponse.parser(), TrafficClass.CONTROL);
+
+    public static final RpcMethod<ReadKeysRequest, ReadKeysResponse> READ_KEYS =
+            new RpcMethod<>("ReadKeys", ReadKeysRequest.parser(), ReadKeysResponse.parser(), TrafficClass.CONTROL);
 
     private ShardMethods() {}
 }

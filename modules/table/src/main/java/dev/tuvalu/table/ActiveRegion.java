@@ -1,5 +1,6 @@
 package dev.tuvalu.table;
 
+import java.lang.invoke.VarHandle;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
@@ -31,6 +32,8 @@ final class ActiveRegion {
     /** Records that a row outside the region has changed, or that a row has left the region. */
     void recordChange(long positionOrHash, long version) {
         changeVersions.setRelease(selectSegment(positionOrHash), version);
+        // A reader that misses a row which the caller moves next must see this version.
+        VarHandle.storeStoreFence();
     }
 
     /** Safe on any thread. */

@@ -1,6 +1,7 @@
 package dev.tuvalu.table;
 
 import static dev.tuvalu.table.dormant.DormantSegment.MAX_HASH;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tuvalu.api.ErrorCode;
@@ -34,6 +35,9 @@ public final class DormantLoader {
     /** Bounds the delay that scans add to one step, apart from its first. */
     private static final int MAX_SCANNED_ROWS = 1 << 17;
 
+    /** About a tenth of a second of a disk, so that traffic without locality does not look like a failed owner. */
+    private static final int MAX_READS_PER_STEP = 2048;
+
     private static final int EXPIRY_CHECKS_PER_STEP = 256;
 
     /** An evicted row is among about the oldest 1 / ROWS_PER_IDLE_ROW of its segment. */
@@ -42,6 +46,7 @@ public final class DormantLoader {
     private final long[] ttlMillisByFeature;
     private final KeyLookup lookup = new KeyLookup();
     private final SequencedMap<Key, StoredRows> idleRows = new LinkedHashMap<>();
+    private double readsPerKey;
     private int nextExpirySegment;
     private int nextEvictionSegment;
 
@@ -87,6 +92,13 @@ public final class DormantLoader {
         }
         var load = new Load();
         int missCount = findRows(table, tier, keys, load);
+        if (keys.getSize() > 0) {
+            readsPerKey = (double) load.reads.stream()
+                            .filter(read -> read.needsDisk()
+                                    || requireNonNull(read.getResult()).getCount() > 0)
+                            .count()
+                    / keys.getSize();
+        }
         scanExpiredRows(table, tier, clockMillis, load);
         scanIdleRows(
                 table, tier, TombstoneSelector.limitEvictions(limit.countExcessRows(missCount, 0, 0), missCount), load);
@@ -114,6 +126,11 @@ public final class DormantLoader {
                     load);
         }
         return startReads(tier, load);
+    }
+
+    /** Returns the number of keys at which a step should take no more, if as many are dormant as in the previous step. */
+    public double getMaxKeyCount() {
+        return MAX_READS_PER_STEP / readsPerKey;
     }
 
     /** Must follow the last step of each operation. */

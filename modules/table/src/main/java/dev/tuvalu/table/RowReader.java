@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RowReader {
     private static final int NO_KEY = -1;
-    private static final long[] NO_MAX_VERSIONS = {};
+
     /** Keeps the chains sparse, so that the branch for an undo entry of another key is predictable. */
     private static final int MIN_CHAIN_COUNT = 2048;
 
@@ -30,7 +30,7 @@ public final class RowReader {
     private @Nullable RowStore[] stores = new RowStore[0];
     private @Nullable ReadView[] views = new ReadView[0];
     private boolean[] shardsRead = new boolean[0];
-    private long[] maxVersions = NO_MAX_VERSIONS;
+
     private int[] chainHeads = new int[0];
 
     /**
@@ -49,21 +49,7 @@ public final class RowReader {
             RowBatch rows,
             long[] versions,
             boolean withEventCounts) {
-        readRows(tablesByShard, NO_MAX_VERSIONS, keys, rows, versions, withEventCounts);
-    }
 
-    /**
-     * Reads a table that is past its element of {@code maxVersionsByShard} at that version, from its undo log. The version
-     * is {@link ShardTable#NO_VERSION} if the log no longer reaches back to it.
-     */
-    public void readRows(
-            @Nullable ShardTable[] tablesByShard,
-            long[] maxVersionsByShard,
-            KeyBatch keys,
-            RowBatch rows,
-            long[] versions,
-            boolean withEventCounts) {
-        maxVersions = maxVersionsByShard;
         reserveBuffers(tablesByShard.length);
         RowFormat format = loadReadViews(tablesByShard, rows);
         if (format == null) {
@@ -87,6 +73,45 @@ public final class RowReader {
         Arrays.fill(views, null);
     }
 
+    /**
+     * Reads one key from memory at the table's latest version up to {@code maxVersion}, without the setup of a batch. Returns that
+     * version, or {@link ShardTable#NO_VERSION} if it cannot be read.
+     */
+    public static long readRow(ShardTable table, long maxVersion, KeyBatch keys, RowBatch rows, int index) {
+        ReadView latest = table.getReadView();
+        if (latest == null) {
+            return ShardTable.NO_VERSION;
+        }
+        long version = Math.min(maxVersion, latest.version());
+        RowStore store = table.getStore();
+        int feature = keys.getFeature(index);
+        long id = keys.getId(index);
+        long row = store.findRowConcurrently(keys.getHash(index), feature, id);
+        copyRow(store.getFormat(), row, rows, index, /* withEventCounts= */ false);
+        VarHandle.loadLoadFence();
+        if (row == RowFormat.ABSENT_ROW && table.findUnchangedSince(keys.getHash(index), Long.MAX_VALUE) <= version) {
+            // No row has left the segment since that version, unless the table was closed.
+            return table.getReadView() == null ? ShardTable.NO_VERSION : version;
+        }
+        ReadView view = version == latest.version() ? latest : table.getReadView(version);
+        if (view == null) {
+            return ShardTable.NO_VERSION;
+        }
+        UndoLog log = view.undoLog();
+        long end = log.getEndSequence();
+        if (!log.retainsEntries(view.startSequence())) {
+            return ShardTable.NO_VERSION;
+        }
+        for (long sequence = view.startSequence(); sequence < end; sequence++) {
+            if (log.getId(sequence) == id && log.getFeature(sequence) == feature) {
+                log.restoreRow(sequence, rows, index, /* withEventCounts= */ false);
+                break;
+            }
+        }
+        VarHandle.loadLoadFence();
+        return log.retainsEntries(view.startSequence()) && !table.isMemoryClosed() ? version : ShardTable.NO_VERSION;
+    }
+
     private void reserveBuffers(int shardCount) {
         if (stores.length != shardCount) {
             stores = new RowStore[shardCount];
@@ -103,7 +128,7 @@ public final class RowReader {
             shardsRead[shard] = false;
             stores[shard] = table == null ? null : table.getStore();
             if (table != null) {
-                views[shard] = findReadView(table, shard);
+                views[shard] = table.getReadView();
                 firstStore = firstStore == null ? table.getStore() : firstStore;
                 checkArgument(
                         table.getLayout().equals(firstStore.getLayout()),
@@ -122,10 +147,6 @@ public final class RowReader {
                 rows.getRowLength(),
                 format.weightCount());
         return format;
-    }
-
-    private @Nullable ReadView findReadView(ShardTable table, int shard) {
-        return table.getReadView(shard < maxVersions.length ? maxVersions[shard] : Long.MAX_VALUE);
     }
 
     private void copyBlock(RowFormat format, RowBatch rows, int start, int count, boolean withEventCounts) {
@@ -153,7 +174,7 @@ public final class RowReader {
             return view.version();
         }
         for (int attempt = 0; ; attempt++) {
-            view = findReadView(table, shard);
+            view = table.getReadView();
             if (view == null) {
                 return ShardTable.NO_VERSION;
             }

@@ -198,7 +198,6 @@ final class StepApplier {
         return columns.isResident(keyedIndex) || store.selectSegment(hash).getRowCount() == activeRegion.getRowLimit();
     }
 
-    /** A row leaves the region only for a dormant row of its segment, whose update has recorded a change already. */
     private void applyActivations(UndoLog undoLog, int start, int count) {
         // Only prefetches: an earlier activation of the block may change a position.
         lookup.findRows(singleStore, format, columns.getActivatedKeys(), start, count);
@@ -218,6 +217,7 @@ final class StepApplier {
     private void activateRow(UndoLog undoLog, int index, int target) {
         KeyBatch keys = columns.getActivatedKeys();
         int source = store.findPosition(keys.getHash(index), keys.getFeature(index), keys.getId(index));
+        recordDormantChange(target);
         long targetRow = store.getAddress(target);
         boolean isOccupied = format.getFeature(targetRow) != RowFormat.NO_FEATURE;
         if (isOccupied) {

@@ -165,23 +165,22 @@ class ActiveRegionTest {
 
             for (int version = 30; version <= 60; version++) {
                 assertThat(readVersion(shard.replica, version, rows)).isEqualTo(version);
-                assertThat(rows).usingRecursiveComparison().isEqualTo(history.get(version - 1));
+                assertThat(rows)
+                        .usingRecursiveComparison()
+                        .ignoringFields("eventCounts")
+                        .isEqualTo(history.get(version - 1));
             }
             assertThat(readVersion(shard.replica, 29, rows)).isEqualTo(ShardTable.NO_VERSION);
         }
     }
 
     private static long readVersion(ShardTable table, long maxVersion, RowBatch rows) {
-        long[] versions = new long[1];
-        new RowReader()
-                .readRows(
-                        new ShardTable[] {table},
-                        new long[] {maxVersion},
-                        Key.createBatch(ALL_KEYS),
-                        rows,
-                        versions,
-                        true);
-        return versions[0];
+        KeyBatch keys = Key.createBatch(ALL_KEYS);
+        long version = Long.MAX_VALUE;
+        for (int index = 0; index < keys.getSize(); index++) {
+            version = Math.min(version, RowReader.readRow(table, maxVersion, keys, rows, index));
+        }
+        return version;
     }
 
     private static void verifyRows(ShardTable scorer, List<RowBatch> history) {

@@ -75,12 +75,15 @@ public final class TrafficGenerator {
         }
     }
 
-    /** Appends one event for each active clip in a range. The events of all of them touch every row of the active set. */
-    public void addActivationEvents(EventBatch batch, long fromIndex, long toIndex) {
+    /**
+     * Appends one event for each clip in a range, with the user and the author at the same fraction of their indexes. The events of
+     * a row are therefore consecutive, and those of the active clips touch exactly the active set.
+     */
+    public void addOrderedEvents(EventBatch batch, long fromIndex, long toIndex) {
         for (long index = fromIndex; index < toIndex; index++) {
-            double fraction = (double) index / population.getActiveSetCount(CLIP);
-            setClipIds(index, population.getId(CLIP, index), (long) (fraction * population.getActiveSetCount(AUTHOR)));
-            addEvent(batch, (long) (fraction * population.getActiveSetCount(USER)));
+            double fraction = (double) index / population.getCount(CLIP);
+            setClipIds(index, population.getId(CLIP, index), (long) (fraction * population.getCount(AUTHOR)));
+            addEvent(batch, (long) (fraction * population.getCount(USER)));
         }
     }
 

@@ -76,7 +76,7 @@ class TrafficGeneratorTest {
     void drawsAllButTheUniformShareFromTheRowsOfTheActivationEvents() {
         var generator = new TrafficGenerator(population, new TrafficMix(Popularity.ACTIVE_SET, 0, 0, 0.05), 7);
         var activation = new EventBatch(Population.FEATURES.size());
-        generator.addActivationEvents(activation, 0, population.getActiveSetCount(CLIP));
+        generator.addOrderedEvents(activation, 0, population.getActiveSetCount(CLIP));
         EventBatch events = generateEvents(generator);
 
         for (int feature = 0; feature < Population.CATEGORY; feature++) {

@@ -2,6 +2,7 @@ package dev.tuvalu.loadgen.load;
 
 import com.google.common.util.concurrent.RateLimiter;
 import dev.tuvalu.api.v1.RowsResponse;
+import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.core.data.EventBatch;
 import dev.tuvalu.loadgen.BenchSettings;
 import dev.tuvalu.loadgen.connection.BatchSender;
@@ -9,6 +10,7 @@ import dev.tuvalu.loadgen.connection.Calls;
 import dev.tuvalu.loadgen.connection.ClusterConnection;
 import dev.tuvalu.workload.Population;
 import dev.tuvalu.workload.TrafficGenerator;
+import dev.tuvalu.workload.TrafficMix;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -59,22 +61,37 @@ public final class Preloader {
     /** Returns when all events are acknowledged, which may be long before they are trained. */
     public void sendEvents(Consumer<String> progress) {
         var generator = new TrafficGenerator(population, settings.mix(), settings.seed() + fromIndex);
-        sendRange("Preloading", fromIndex, toIndex, generator::addPreloadEvents, progress);
+        if (settings.mix().popularity() != TrafficMix.Popularity.ACTIVE_SET) {
+            sendRange("Preloading", fromIndex, toIndex, generator::addPreloadEvents, progress);
+            return;
+        }
+        // The active set comes last, so that it is in memory while the other rows are dormant.
+        long activeCount = population.getActiveSetCount(Population.CLIP);
+        sendShare("Preloading", activeCount, population.getPreloadEventCount(), generator::addOrderedEvents, progress);
+        sendShare("Preloading the active set", 0, activeCount, generator::addOrderedEvents, progress);
     }
 
-    /** Trains each row of the active set once. The traffic would take many minutes to reach its least popular rows. */
+    /** Trains each row of the active set once, if the cluster has scorers. The traffic would take many minutes to reach its least popular rows. */
     public void activateRows(Consumer<String> progress) {
+        if (connection.getTopology().getNodesList().stream().noneMatch(Topology.Node::getScorer)) {
+            return;
+        }
         var generator = new TrafficGenerator(population, settings.mix(), settings.seed() + fromIndex);
         RateLimiter limiter = RateLimiter.create(ACTIVATION_EVENTS_PER_SECOND / settings.generatorCount());
         EventSource source = (events, startIndex, endIndex) -> {
             limiter.acquire(BATCH_SIZE);
-            generator.addActivationEvents(events, startIndex, endIndex);
+            generator.addOrderedEvents(events, startIndex, endIndex);
         };
-        long eventCount = population.getActiveSetCount(Population.CLIP);
+        sendShare("Activating", 0, population.getActiveSetCount(Population.CLIP), source, progress);
+    }
+
+    private void sendShare(
+            String phase, long startIndex, long endIndex, EventSource source, Consumer<String> progress) {
+        long eventCount = endIndex - startIndex;
         sendRange(
-                "Activating",
-                findShareStart(eventCount, generatorIndex),
-                findShareStart(eventCount, generatorIndex + 1),
+                phase,
+                startIndex + findShareStart(eventCount, generatorIndex),
+                startIndex + findShareStart(eventCount, generatorIndex + 1),
                 source,
                 progress);
     }

@@ -27,15 +27,13 @@ final class DiskReads {
     }
 
     /** Copies the result of a complete lookup to a row that is absent so far. Returns false if the lookup has failed. */
-    static boolean copyRow(DormantRead lookup, RowRead read, int keyIndex) {
+    static boolean copyRow(DormantRead lookup, RowBatch rows, int keyIndex) {
         StoredRows row = lookup.getResult();
         if (row != null && row.getCount() > 0) {
-            RowBatch rows = read.getRows();
+
             rows.getPresence()[keyIndex] = true;
             row.readWeights(0, rows.getWeights(), keyIndex * rows.getRowLength());
-            if (read.getOptions().withEventCounts()) {
-                rows.getEventCounts()[keyIndex] = row.getEventCount(0);
-            }
+            rows.getEventCounts()[keyIndex] = row.getEventCount(0);
         }
         return row != null;
     }
@@ -74,7 +72,7 @@ final class DiskReads {
     /** Resolves each shard whose reads have all succeeded. */
     void resolveShards() {
         for (int index = 0; index < reads.size(); index++) {
-            if (!copyRow(reads.get(index), read, keyIndexes.get(index))) {
+            if (!copyRow(reads.get(index), read.getRows(), keyIndexes.get(index))) {
                 resolutionsByShard.remove(read.getKeyShard(keyIndexes.get(index)));
             }
         }

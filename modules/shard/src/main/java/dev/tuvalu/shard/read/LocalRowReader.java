@@ -26,7 +26,7 @@ public final class LocalRowReader {
     /**
      * A fresh copy that is just below a minimum version is about to reach it; waiting is cheaper than calling a peer.
      */
-    private static final Duration MAX_VERSION_WAIT = Duration.ofMillis(15);
+    static final Duration MAX_VERSION_WAIT = Duration.ofMillis(15);
 
     private static final int MAX_WAITING_READS = 4096;
 
@@ -97,13 +97,11 @@ public final class LocalRowReader {
             ShardSnapshot snapshot = store.findSnapshot(shard);
             if (snapshot == null
                     || snapshot.version() < Math.max(proof.version(), read.getMinVersion(shard))
-                    || (!allowLag && !read.isPinned(shard) && isLagging(proof, nowNanos))) {
+                    || (!allowLag && isLagging(proof, nowNanos))) {
                 continue;
             }
-            // A shard that is pinned already is read for a scorer, which has its own proofs.
-            long ageNanos = read.isPinned(shard) ? 0 : nowNanos - proof.ageProvedNanos();
-            boolean reflectsToken =
-                    read.isPinned(shard) || read.getOptions().minToken().isCoveredBy(snapshot.watermarks());
+            long ageNanos = nowNanos - proof.ageProvedNanos();
+            boolean reflectsToken = read.getOptions().minToken().isCoveredBy(snapshot.watermarks());
             if (snapshot.table() == null) {
                 read.setNetwork(snapshot.network(), snapshot.encodedNetwork());
                 read.resolveShard(shard, snapshot.version(), ageNanos, reflectsToken);
@@ -122,6 +120,10 @@ public final class LocalRowReader {
         return store.findSnapshot(shard) != null && isLagging(proofs.apply(shard), context.getNanos());
     }
 
+    ShardStore getStore() {
+        return store;
+    }
+
     DormantRowCache getDormantRows() {
         return dormantRows;
     }
@@ -129,7 +131,6 @@ public final class LocalRowReader {
     private @Nullable DiskReads readTables(RowRead read, Scratch scratch) {
         scratch.reader.readRows(
                 scratch.tables,
-                read.getMaxVersions(),
                 read.getKeys(),
                 read.getRows(),
                 scratch.versions,
@@ -138,7 +139,7 @@ public final class LocalRowReader {
         boolean hasDormantRows = false;
         for (int shard = 0; shard < scratch.tables.length; shard++) {
             ShardTable table = scratch.tables[shard];
-            // A negative version means that the table was closed, or has not retained a pinned version.
+            // A negative version means that the table was closed, or has replaced the dormant rows of that version.
             if (table == null || scratch.versions[shard] < 0) {
                 scratch.tables[shard] = null;
             } else if (table.hasDormantRows()) {
@@ -175,7 +176,7 @@ public final class LocalRowReader {
             if (lookup.needsDisk()) {
                 diskReads = diskReads == null ? new DiskReads(read, tier.getDisk()) : diskReads;
                 diskReads.addKey(index, lookup);
-            } else if (!DiskReads.copyRow(lookup, read, index)) {
+            } else if (!DiskReads.copyRow(lookup, read.getRows(), index)) {
                 scratch.versions[shard] = ShardTable.NO_VERSION;
             }
         }
@@ -246,7 +247,7 @@ public final class LocalRowReader {
                 continue;
             }
             long minVersion = read.getMinVersion(shard);
-            boolean reflectsToken = read.isPinned(shard) || token.isCoveredBy(snapshot.watermarks());
+            boolean reflectsToken = token.isCoveredBy(snapshot.watermarks());
             if ((reflectsToken && snapshot.version() >= minVersion) || isLagging(proofs.apply(shard), nowNanos)) {
                 continue;
             }

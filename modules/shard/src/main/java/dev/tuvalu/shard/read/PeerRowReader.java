@@ -67,7 +67,11 @@ public final class PeerRowReader {
         this.hedgeDelay = hedgeDelay;
         this.batcher = new ReadBatcher(loop, cluster, callTimeout, intervalPerCall);
         this.penalties = new PeerPenalties(loop::getNanos, Duration.ofSeconds(1));
-        this.hedgeBudget = new RetryBudget(MAX_HEDGE_BURST, MIN_HEDGES_PER_SECOND, loop::getNanos);
+        this.hedgeBudget = createHedgeBudget(loop);
+    }
+
+    static RetryBudget createHedgeBudget(EventLoop loop) {
+        return new RetryBudget(MAX_HEDGE_BURST, MIN_HEDGES_PER_SECOND, loop::getNanos);
     }
 
     /**
@@ -75,14 +79,7 @@ public final class PeerRowReader {
      * peer refused because its copy lags. The read is not touched afterwards.
      */
     public void readShards(RowRead read, Mode mode, Consumer<Boolean> onFinished) {
-        var operation = new Operation(read, mode, sawLaggingCopy -> {
-            if (!read.isComplete() && read.unpinShards()) {
-                // No holder has the dormant rows at the scorer's version, so one of them must supply the whole shard.
-                readShards(read, mode, onFinished);
-            } else {
-                onFinished.accept(sawLaggingCopy);
-            }
-        });
+        var operation = new Operation(read, mode, onFinished);
         operation.requestShards(read.getPendingShards(), List.of());
         operation.finishIfDone();
     }
@@ -154,9 +151,7 @@ public final class PeerRowReader {
 
             void sendRequest() {
                 Duration maxWait = read.getOptions().maxWait();
-                Duration wait = maxWait.isZero() || shards.stream().allMatch(read::isPinned)
-                        ? Duration.ZERO
-                        : read.getRemainingWait(maxWait, loop.getNanos());
+                Duration wait = read.getRemainingWait(maxWait, loop.getNanos());
                 int[] keyIndexes = ReadRowsCodec.selectKeys(read, shards);
                 Duration sendDelay = batcher.sendRead(
                         peer,

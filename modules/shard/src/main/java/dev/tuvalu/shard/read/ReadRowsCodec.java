@@ -16,17 +16,16 @@ import java.util.BitSet;
 /** Converts between a {@link RowRead} and the messages of {@link ShardMethods#READ_ROWS}. */
 final class ReadRowsCodec {
     static final long NOT_SUPPLIED = 0;
-    static final long NOT_PINNED = 0;
 
     private ReadRowsCodec() {}
 
-    /** Returns the indexes of the read's pending keys that belong to {@code shards}. */
+    /** Returns the indexes of the read's keys that belong to {@code shards}. */
     static int[] selectKeys(RowRead read, BitSet shards) {
         var indexes = new int[read.getKeys().getSize()];
         int count = 0;
         for (int index = 0; index < indexes.length; index++) {
             indexes[count] = index;
-            count += shards.get(read.getKeyShard(index)) && read.isKeyPending(index) ? 1 : 0;
+            count += shards.get(read.getKeyShard(index)) ? 1 : 0;
         }
         return Arrays.copyOf(indexes, count);
     }
@@ -48,9 +47,7 @@ final class ReadRowsCodec {
                 .setAllowStale(allowLag)
                 .setWithEventCounts(read.getOptions().withEventCounts());
         for (int shard = shards.nextSetBit(0); shard >= 0; shard = shards.nextSetBit(shard + 1)) {
-            request.addShards(shard)
-                    .addMinVersions(read.getMinPeerVersion(shard))
-                    .addPinnedVersions(read.isPinned(shard) ? read.getMaxVersions()[shard] : NOT_PINNED);
+            request.addShards(shard).addMinVersions(read.getMinVersion(shard));
         }
         return request.build();
     }
@@ -70,9 +67,6 @@ final class ReadRowsCodec {
         read.begin(options, request.getShards(request.getShardsCount() - 1) == denseShard, nowNanos);
         for (int index = 0; index < request.getShardsCount(); index++) {
             read.setMinVersion(request.getShards(index), request.getMinVersions(index));
-            if (request.getPinnedVersions(index) != NOT_PINNED) {
-                read.pinShard(request.getShards(index), request.getPinnedVersions(index), 0, true);
-            }
         }
     }
 

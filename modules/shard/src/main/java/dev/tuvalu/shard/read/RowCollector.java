@@ -27,7 +27,7 @@ import java.util.function.Supplier;
  * peer. A read that is entirely local and does not wait finishes on the calling thread. Thread-safe.
  */
 final class RowCollector {
-    private static final Duration PEER_TIMEOUT = Duration.ofMillis(500);
+    static final Duration PEER_TIMEOUT = Duration.ofMillis(500);
 
     /** Allows a loop 8,000 calls per second. See journal/active-set.md. */
     private static final Duration INTERVAL_PER_CALL = Duration.ofNanos(125_000);
@@ -52,6 +52,7 @@ final class RowCollector {
     private final Supplier<Duration> maxLag;
     private final Duration hedgeDelay;
     private final List<PeerLoop> peerLoops;
+    private final KeyFetcher keyFetcher;
     private final Counter peerReads;
     private final Counter dormantKeys;
     private final Semaphore peerReadPermits;
@@ -74,6 +75,7 @@ final class RowCollector {
                         new PeerRowReader(loop, cluster, peersByShard, hedgeDelay, PEER_TIMEOUT, INTERVAL_PER_CALL),
                         new AtomicInteger()))
                 .toList();
+        this.keyFetcher = new KeyFetcher(context.getModelLoops().getLast(), cluster, peersByShard, hedgeDelay);
         this.peerReadPermits = new Semaphore(MAX_PEER_READS_PER_LOOP * peerLoops.size());
         this.dormantKeys = Counter.builder("tuvalu.serving.dormant.keys")
                 .description("Keys that a scorer had neither among its active rows nor cached, and read from holders")
@@ -165,17 +167,16 @@ final class RowCollector {
         dormantKeys.increment(read.getDormantKeys().cardinality());
         PeerLoop peers = selectPeerLoop();
         peers.readCount().incrementAndGet();
-        peers.loop()
-                .execute(() -> readFromPeers(peers, read, sawLaggingCopy -> {
-                    peers.readCount().decrementAndGet();
-                    permits.release();
-                    if (read.isComplete()) {
-                        localReader.getDormantRows().addRows(read);
-                        respond.run();
-                    } else {
-                        result.completeExceptionally(createFailure(read, sawLaggingCopy));
-                    }
-                }));
+        readFromPeers(peers, read, cause -> {
+            peers.readCount().decrementAndGet();
+            permits.release();
+            if (read.isComplete()) {
+                localReader.getDormantRows().addRows(read);
+                respond.run();
+            } else {
+                result.completeExceptionally(createFailure(read, cause));
+            }
+        });
     }
 
     private PeerLoop selectPeerLoop() {
@@ -191,29 +192,52 @@ final class RowCollector {
     }
 
     /** After the fresh peers, the local copies get a second attempt: with more time for their disk, or despite their lag. */
-    private void readFromPeers(PeerLoop peers, RowRead read, Consumer<Boolean> finishRead) {
+    private void readFromPeers(PeerLoop peers, RowRead read, Consumer<ErrorCode> finishRead) {
         boolean allowStale = read.getOptions().allowStale();
-        peers.reader().readShards(read, allowStale ? Mode.FRESH_IF_HEALTHY : Mode.FRESH, sawLaggingCopy -> {
-            if (read.isComplete()) {
-                finishRead.accept(sawLaggingCopy);
+        callPeers(peers, read, allowStale ? Mode.FRESH_IF_HEALTHY : Mode.FRESH, cause -> {
+            if (read.isComplete() || cause == ErrorCode.OVERLOADED) {
+                finishRead.accept(cause);
                 return;
             }
-            Runnable continuation = () -> peers.loop().execute(() -> {
-                if (allowStale) {
-                    peers.reader().readShards(read, Mode.ANY, finishRead);
-                } else {
-                    finishRead.accept(sawLaggingCopy);
-                }
-            });
+            Runnable continuation =
+                    allowStale ? () -> callPeers(peers, read, Mode.ANY, finishRead) : () -> finishRead.accept(cause);
             if (!tryReadLocally(read, allowStale, peers.loop(), PEER_TIMEOUT, continuation)) {
                 continuation.run();
             }
         });
     }
 
-    private TuvaluException createFailure(RowRead read, boolean sawLaggingCopy) {
+    /** Calls {@code onFinished} on the peer loop, with the error that the peers have given if the read is incomplete. */
+    private void callPeers(PeerLoop peers, RowRead read, Mode mode, Consumer<ErrorCode> onFinished) {
+        Consumer<Boolean> readWholeShards = isRefused -> peers.loop().execute(() -> {
+            if (isRefused || read.isComplete()) {
+                onFinished.accept(ErrorCode.OVERLOADED);
+                return;
+            }
+            // No holder has the remaining dormant rows at the scorer's version, so one of them must supply the whole
+            // shard.
+            read.unpinShards();
+            peers.reader()
+                    .readShards(
+                            read,
+                            mode,
+                            sawLaggingCopy ->
+                                    onFinished.accept(sawLaggingCopy ? ErrorCode.STALE : ErrorCode.UNAVAILABLE));
+        });
+        if (read.hasPendingDormantKeys()) {
+            keyFetcher.fetchKeys(read, readWholeShards);
+        } else {
+            readWholeShards.accept(false);
+        }
+    }
+
+    private TuvaluException createFailure(RowRead read, ErrorCode cause) {
+        if (cause == ErrorCode.OVERLOADED) {
+            return new TuvaluException(
+                    cause, "The holders have too many reads of dormant rows waiting for their disks");
+        }
         int shard = read.getPendingShards().nextSetBit(0);
-        if (!read.getOptions().allowStale() && (sawLaggingCopy || localReader.hasLaggingCopy(shard))) {
+        if (!read.getOptions().allowStale() && (cause == ErrorCode.STALE || localReader.hasLaggingCopy(shard))) {
             return new TuvaluException(
                     ErrorCode.STALE,
                     "No reachable copy of shard %d is proved to be within serving.max_lag (%d ms); set allow_stale to read a lagging one"

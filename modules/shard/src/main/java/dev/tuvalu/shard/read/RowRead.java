@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * the scorer's copy, and only its <em>dormant</em> keys remain to be read.
  */
 public final class RowRead {
-    private static final long NO_MAX_VERSION = Long.MAX_VALUE;
+    private static final long NOT_PINNED = Long.MAX_VALUE;
 
     private final Schema schema;
     private final int shardCount;
@@ -31,7 +31,7 @@ public final class RowRead {
     private final BitSet pendingShards = new BitSet();
     private final long[] minVersions;
     private final long[] versions;
-    private final long[] maxVersions;
+    private final long[] pinnedVersions;
 
     /** For each pinned shard, the lowest version at which its dormant keys have the values of the pinned version. */
     private final long[] unchangedSinceVersions;
@@ -56,7 +56,7 @@ public final class RowRead {
         this.rows = rows;
         this.minVersions = new long[shardCount + 1];
         this.versions = new long[shardCount + 1];
-        this.maxVersions = new long[shardCount + 1];
+        this.pinnedVersions = new long[shardCount + 1];
         this.unchangedSinceVersions = new long[shardCount + 1];
     }
 
@@ -69,7 +69,7 @@ public final class RowRead {
         }
         Arrays.fill(minVersions, 0);
         Arrays.fill(versions, 0);
-        Arrays.fill(maxVersions, NO_MAX_VERSION);
+        Arrays.fill(pinnedVersions, NOT_PINNED);
         dormantKeys.clear();
         for (int index = 0; index < keyCount; index++) {
             int shard = keys.getShard(index, shardCount);
@@ -161,27 +161,29 @@ public final class RowRead {
         return minVersions[shard];
     }
 
-    /** Returns the lowest version at which a peer may supply the shard's remaining keys. */
-    long getMinPeerVersion(int shard) {
-        return isPinned(shard) ? unchangedSinceVersions[shard] : minVersions[shard];
+    long getUnchangedSinceVersion(int shard) {
+        return unchangedSinceVersions[shard];
     }
 
-    /** Returns the pinned version of each shard, or {@code Long.MAX_VALUE}. The caller must not modify the array. */
-    long[] getMaxVersions() {
-        return maxVersions;
+    long getPinnedVersion(int shard) {
+        return pinnedVersions[shard];
     }
 
     boolean isPinned(int shard) {
-        return maxVersions[shard] != NO_MAX_VERSION;
+        return pinnedVersions[shard] != NOT_PINNED;
     }
 
-    /** Returns whether the key has yet to be read, provided that its shard is pending. */
-    boolean isKeyPending(int index) {
-        return !isPinned(keyShards[index]) || dormantKeys.get(index);
+    boolean hasPendingDormantKeys() {
+        for (int index = dormantKeys.nextSetBit(0); index >= 0; index = dormantKeys.nextSetBit(index + 1)) {
+            if (pendingShards.get(keyShards[index])) {
+                return true;
+            }
+        }
+        return false;
     }
 
     void pinShard(int shard, long version, long shardAgeNanos, boolean reflectsToken) {
-        maxVersions[shard] = version;
+        pinnedVersions[shard] = version;
         unchangedSinceVersions[shard] = 0;
         addFreshness(shardAgeNanos, reflectsToken);
     }
@@ -198,21 +200,18 @@ public final class RowRead {
         return dormantKeys;
     }
 
-    /** Makes all keys of the pending shards pending again, and returns whether one of those shards was pinned. */
-    boolean unpinShards() {
-        boolean wasPinned = false;
+    /** Makes all keys of the pending shards pending again. */
+    void unpinShards() {
         for (int index = dormantKeys.nextSetBit(0); index >= 0; index = dormantKeys.nextSetBit(index + 1)) {
             if (pendingShards.get(keyShards[index])) {
                 dormantKeys.clear(index);
-                maxVersions[keyShards[index]] = NO_MAX_VERSION;
-                wasPinned = true;
+                pinnedVersions[keyShards[index]] = NOT_PINNED;
             }
         }
-        return wasPinned;
     }
 
     void resolvePinnedShard(int shard) {
-        resolveShard(shard, maxVersions[shard], 0, true);
+        resolveShard(shard, pinnedVersions[shard], 0, true);
     }
 
     /** Returns what is left of {@code limit}, counted from the start of the read. */

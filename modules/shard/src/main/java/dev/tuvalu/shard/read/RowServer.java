@@ -30,6 +30,7 @@ public final class RowServer {
         var server = new RowServer(context, reader, loop);
         context.transport().register(ShardMethods.READ_ROWS, server::readRows);
         context.transport().register(ShardMethods.READ_BATCH, server::readBatch);
+        context.transport().register(ShardMethods.READ_KEYS, new KeyServer(context, reader.getStore())::readKeys);
     }
 
     private CompletableFuture<ReadBatchResponse> readBatch(ReadBatchRequest request) {

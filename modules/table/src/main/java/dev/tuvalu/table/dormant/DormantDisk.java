@@ -30,7 +30,7 @@ public final class DormantDisk {
     /** About 20 ms of work for a solid-state disk. */
     private static final int MAX_QUEUED_READS = 1024;
 
-    private static final int CACHE_SLOT_COUNT = 1 << 15;
+    private static final int CACHE_SLOT_COUNT = 1 << 16;
 
     /**
      * The executors of a disk.

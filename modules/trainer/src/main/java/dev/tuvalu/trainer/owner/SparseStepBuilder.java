@@ -71,7 +71,7 @@ final class SparseStepBuilder implements StepBuilder {
 
     @Override
     public boolean isFull() {
-        return accumulator.getRowCount() >= maxRowCount;
+        return accumulator.getRowCount() >= Math.min((double) maxRowCount, loader.getMaxKeyCount());
     }
 
     @Override
