@@ -24,6 +24,9 @@ A full cluster refused its own snapshot for two reasons. Parts are read at diffe
 limit. And a table that is above a fallen memory capacity may stay there, but could not return there after deletions. A snapshot now stores
 each shard's limit, and a restore its starting row count.
 
+With `table.max_rows=200000`, 240,000 new IDs, a snapshot 30 s later and 240,000 other IDs, one run of each on a busy machine: the old restore
+left 198,743 rows after 4.7 s, and the new one 200,000 after 10.4 s, which includes the second pass and the waits for the verdict.
+
 ## Where the restore's state lives
 
 ZooKeeper would need an order against the logs, and replicas never read it. The state is in every step instead, like the watermarks, so

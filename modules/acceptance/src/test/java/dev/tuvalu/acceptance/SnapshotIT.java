@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import dev.tuvalu.api.v1.Column;
 import dev.tuvalu.api.v1.RowsResponse;
 import dev.tuvalu.api.v1.ScoreRequest;
+import dev.tuvalu.api.v1.ShardStatus;
 import dev.tuvalu.client.EventBatchBuilder;
 import dev.tuvalu.client.NodeClient;
 import dev.tuvalu.client.TuvaluClient;
@@ -85,6 +86,11 @@ class SnapshotIT {
 
         assertThat(scoreWithoutToken(cluster)).isEqualTo(savedModel.scores());
         assertThat(readModel(cluster)).isEqualTo(savedModel);
+        try (NodeClient replica = cluster.connectNode("replica-0")) {
+            assertThat(replica.getStatus().join().getShardsList())
+                    .extracting(ShardStatus::getRowCount)
+                    .containsExactly(MAX_ROWS / 2L, MAX_ROWS / 2L);
+        }
         cluster.runCommand("verify").assertFailure("trainer-1");
         cluster.runCommand("up").assertSuccess();
         cluster.runCommand("verify").assertSuccess();
@@ -121,7 +127,7 @@ class SnapshotIT {
         cluster.runCommand("snapshot", damaged).assertSuccess();
         cluster.runCommand("snapshot", damaged).assertFailure("is not empty");
         Files.write(damaged.resolve("shard-1.bin"), new byte[1], StandardOpenOption.APPEND);
-        sendEvents(cluster, "skip", IDS.size());
+        sendEvents(cluster, "skip", TRAINED_ID_COUNT);
         Model expected = readModel(cluster);
 
         cluster.runCommand("restore", damaged).assertFailure("damaged", "shard-1.bin");
