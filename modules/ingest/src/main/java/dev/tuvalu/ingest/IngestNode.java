@@ -193,9 +193,11 @@ public final class IngestNode implements IngestService {
                 .thenApply(appended -> refuseGap(batch, appended))
                 .thenCompose(appended -> tokenMerger
                         .mergeToken(index, appended.getOffset(), previousToken)
-                        .thenApply(token -> createResponse(token, appended.getSourceOffset()).toBuilder()
-                                .setDuplicate(appended.getDuplicate() && !request.hasSource())
-                                .build()));
+                        .thenApply(token -> appended.getDuplicate() && !request.hasSource()
+                                ? createResponse(token).toBuilder()
+                                        .setDuplicate(true)
+                                        .build()
+                                : createResponse(token, appended.getSourceOffset())));
     }
 
     @Override
