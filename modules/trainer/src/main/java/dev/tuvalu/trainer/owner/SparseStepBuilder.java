@@ -40,6 +40,7 @@ final class SparseStepBuilder implements StepBuilder {
     private final DormantLoader loader;
     private final long maxShardRows;
     private final MeterProvider<Counter> changedRows;
+    private final Counter promotedRows;
     private final Counter rowBytes;
     private CompletableFuture<DormantInput> dormantInput = new CompletableFuture<>();
 
@@ -58,6 +59,9 @@ final class SparseStepBuilder implements StepBuilder {
         this.changedRows = Counter.builder(CapacityReporter.STEP_ROWS_METER)
                 .description("Row changes in the steps that this node built")
                 .withRegistry(context.getMetrics());
+        this.promotedRows = Counter.builder("tuvalu.step.promoted.rows")
+                .description("Dormant rows that this node's steps moved back into memory")
+                .register(context.getMetrics());
         this.rowBytes = Counter.builder("tuvalu.step.row")
                 .description("Encoded size of the row changes that each replica receives")
                 .baseUnit("bytes")
@@ -142,6 +146,7 @@ final class SparseStepBuilder implements StepBuilder {
         step.setRows(encoded.rows()).setOptimizer(encoded.optimizer());
         if (encoded.dormant().getSerializedSize() > 0) {
             step.setDormant(encoded.dormant());
+            promotedRows.increment(encoded.dormant().getPromotedCount());
         }
         countRows("inserted", encoded.insertedCount());
         countRows("updated", encoded.updatedCount());
