@@ -2,19 +2,25 @@ package dev.tuvalu.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import com.typesafe.config.ConfigFactory;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.Fingerprint;
 import dev.tuvalu.api.RoutingHash;
+import dev.tuvalu.api.SourceNames;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.Source;
 import dev.tuvalu.api.v1.SourceRange;
 import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.api.v1.UpdateSourcesRequest;
+import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.runtime.LoopFutures;
 import dev.tuvalu.core.storage.EventEntryCodec;
 import dev.tuvalu.ingest.IngestCluster.Node;
 import dev.tuvalu.ingest.proto.PartitionHeader;
+import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -88,17 +94,30 @@ final class SourceOffsetsTest {
     }
 
     @Test
-    void offsetOfOlderFormatIsRestorableAndGetsItsNameFromTheNextBatch() {
-        Fingerprint fingerprint = Fingerprint.computeForSource("a");
-        var header = PartitionHeader.newBuilder().setFormatVersion(2);
-        header.addSourceOffsetsBuilder()
-                .setFingerprintHigh(fingerprint.high())
-                .setFingerprintLow(fingerprint.low())
-                .setOffset(5);
-        Source unnamed = new SourceOffsets(
-                        FingerprintCheckpointCodec.decodeHeader(header.build().toByteString()))
-                .listSources()
-                .getSources(0);
+    void offsetsOfOlderFormatsDecideAndGetTheirNamesFromTheNextBatch() {
+        // The 0.2.0 preview wrote both: a header of version 2 with a=5 and b=3, and an entry of version 3 with b's
+        // offsets 7 and 8.
+        ByteString header = ByteString.copyFrom(
+                Base64.getDecoder().decode("CAIyFAlGJthhfKAP+BE/q02YRDpqghgFMhQJu120I5EKeIARFAIbzFk57EYYAw=="));
+        ByteString entry = ByteString.copyFrom(Base64.getDecoder()
+                .decode("CAMSPRogAQAAAAAAAAABAAAAAAAAAAEAAAAAAAAAAQAAAAAAAAAiAQEpu120I5EKeIAxFAIbzFk57EaQAQmYAQc="));
+        var offsets = new SourceOffsets(FingerprintCheckpointCodec.decodeHeader(header));
+        offsets.addBatches(EventEntryCodec.decodeEntry(entry));
+        var currentHeader = PartitionHeader.newBuilder();
+        offsets.writeHeader(currentHeader);
+        var reloaded = new SourceOffsets(currentHeader.build());
+        Map<Fingerprint, Source> listed =
+                SourceNames.indexSources(reloaded.listSources().getSourcesList());
+
+        Map.of("a", 5L, "b", 9L).forEach((name, expectedOffset) -> {
+            Fingerprint fingerprint = BatchEncoder.getFingerprint(
+                    BatchEncoder.encodeBatch(Schema.fromConfig(ConfigFactory.load()), createBatch(name, 0, 1)));
+            assertThat(reloaded.getOffset(fingerprint)).isEqualTo(expectedOffset);
+            assertThat(listed.get(Fingerprint.computeForSource(name)).getOffset())
+                    .isEqualTo(expectedOffset);
+        });
+
+        Source unnamed = reloaded.listSources().getSources(0);
         cluster = new IngestCluster(1, 2, "cluster.partitions = 4");
         Node node = cluster.nodes.getLast();
 
@@ -106,6 +125,7 @@ final class SourceOffsetsTest {
 
         assertThat(cluster.awaitValue(node.ingest.listSources()).getSourcesList())
                 .containsExactly(unnamed);
+        assertThat(sendRange(node, "a", 0, 1)).isEqualTo(5);
         assertThat(sendRange(node, "a", 5, 6)).isEqualTo(6);
         assertThat(cluster.awaitValue(node.ingest.listSources()).getSourcesList())
                 .containsExactly(createSource("a", 6).build());
