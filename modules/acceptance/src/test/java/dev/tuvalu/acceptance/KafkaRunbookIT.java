@@ -3,6 +3,7 @@ package dev.tuvalu.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -74,6 +75,24 @@ class KafkaRunbookIT {
         consumeRecords("--stop-at=0=2001,1=2003");
         consumeRecords("--skip-to=0=4001,1=4003", "--stop-at=end");
         assertTrainedEvents(REPLAYED_COUNT + 1, 1);
+
+        convertToFormatVersion1(snapshot);
+        cluster.runCommand("restore", snapshot).assertSuccess();
+        try (var consumers = new ConsumerProcesses(cluster, broker, directory)) {
+            CommandResult refused = consumers.awaitExit(consumers.startConsumer(TOPIC, "unknown", "--stop-at=end"));
+            refused.assertFailure("snapshot without offsets", "--skip-to");
+            consumers
+                    .awaitExit(consumers.startConsumer(TOPIC, "unknown", "--skip-to=end", "--stop-at=end"))
+                    .assertSuccess();
+        }
+    }
+
+    private static void convertToFormatVersion1(Path snapshot) throws IOException {
+        Path manifest = snapshot.resolve("manifest.json");
+        Files.writeString(manifest, Files.readString(manifest).replaceFirst("(format_version\\D+)\\d+", "$1 1"));
+        CommandResult.runProcess(new ProcessBuilder("sh", "-c", "sha256sum manifest.json >> SHA256SUMS")
+                        .directory(snapshot.toFile()))
+                .assertSuccess();
     }
 
     private void startCluster(String name, int partitionCount) throws IOException {

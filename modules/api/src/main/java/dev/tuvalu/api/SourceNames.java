@@ -1,9 +1,14 @@
 package dev.tuvalu.api;
 
 import dev.tuvalu.api.v1.Source;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
@@ -11,7 +16,25 @@ import java.util.stream.Collectors;
 public final class SourceNames {
     private static final Pattern PLACEHOLDER = Pattern.compile("#[0-9a-f]{32}");
 
+    private static final Pattern UNKNOWN_OFFSETS_MARKER = Pattern.compile("#offsets-unknown-before/(\\d{1,12})");
+
     private SourceNames() {}
+
+    /** Returns the pseudo-source that records the restore of a snapshot without offsets. */
+    public static Source createUnknownOffsetsMarker(Instant snapshotTime) {
+        return Source.newBuilder()
+                .setName("#offsets-unknown-before/" + (snapshotTime.getEpochSecond() + 1))
+                .build();
+    }
+
+    /** Returns a time before which the model may have trained records of sources that have no offset. */
+    public static Optional<Instant> findUnknownOffsetsTime(Collection<Source> sources) {
+        return sources.stream()
+                .map(source -> UNKNOWN_OFFSETS_MARKER.matcher(source.getName()))
+                .filter(Matcher::matches)
+                .map(marker -> Instant.ofEpochSecond(Long.parseLong(marker.group(1))))
+                .max(Comparator.naturalOrder());
+    }
 
     public static String formatPlaceholder(Fingerprint fingerprint) {
         return "#%016x%016x".formatted(fingerprint.high(), fingerprint.low());

@@ -77,6 +77,11 @@ final class ConsumeCommand extends Subcommand {
     private boolean skipInvalid;
 
     @Option(
+            names = "--allow-unrecorded-deletions",
+            description = "Trains records that are older than the record of deletions; deleted rows can return.")
+    private boolean allowUnrecordedDeletions;
+
+    @Option(
             names = "--metrics-address",
             paramLabel = "HOST:PORT",
             description = "Serves /metrics. Default: a free port of 127.0.0.1.")
@@ -130,7 +135,8 @@ final class ConsumeCommand extends Subcommand {
                 Maps.fromProperties(properties),
                 skipPosition == null ? null : TopicPosition.parsePosition(skipPosition),
                 stopPosition == null ? null : TopicPosition.parsePosition(stopPosition),
-                skipInvalid);
+                skipInvalid,
+                allowUnrecordedDeletions);
     }
 
     private String getDeadLetterTopic() {

@@ -62,7 +62,11 @@ final class RestoreCommand extends Subcommand {
         try (var model = new RemoteModel(cluster.resolveEndpoint(), timeout.getTimeout(), OPERATIONS_PER_ROUND)) {
             printResult(new ModelRestorer(model, snapshot, options, new SecureRandom()).restoreModel());
             snapshot.getSources()
-                    .ifPresent(sources -> printUndoneOffsets(sources.countLaterOffsets(model.listSources())));
+                    .ifPresentOrElse(
+                            sources -> printUndoneOffsets(sources.countLaterOffsets(model.listSources())),
+                            () -> getOutput()
+                                    .println(
+                                            "The snapshot has format version 1, whose release recorded no deletions. Repeat those between the snapshot and the upgrade."));
         }
         return ExitCode.OK;
     }

@@ -2,8 +2,10 @@ package dev.tuvalu.kafka;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.tuvalu.api.SourceNames;
 import dev.tuvalu.api.v1.Source;
 import dev.tuvalu.client.TuvaluClient;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -68,7 +70,7 @@ final class ConsumedRanges {
     PartitionPipeline createPipeline(TopicPartition partition, ClusterOffsets offsets) {
         String name = topic.formatSourceName(partition);
         Source source = offsets.getSource(name);
-        long offset = source.getName().isEmpty() ? selectFirstOffset(partition) : source.getOffset();
+        long offset = source.getName().isEmpty() ? selectFirstOffset(partition, offsets) : source.getOffset();
         long skipOffset = skipOffsets.getOrDefault(partition, 0L);
         if (skipOffset > offset) {
             LOGGER.warn("Skipping offsets {} to {} of {}", offset, skipOffset - 1, partition);
@@ -91,11 +93,21 @@ final class ConsumedRanges {
         return pipeline;
     }
 
-    private long selectFirstOffset(TopicPartition partition) {
+    private long selectFirstOffset(TopicPartition partition, ClusterOffsets offsets) {
         long startOffset = topic.fetchStartOffset(partition);
+        if (skipOffsets.containsKey(partition)) {
+            return startOffset;
+        }
+        Optional<Instant> snapshotTime =
+                SourceNames.findUnknownOffsetsTime(offsets.sources().values());
+        if (snapshotTime.isPresent() && topic.hasRecordsBefore(partition, snapshotTime.get())) {
+            throw new KafkaException(
+                    "The cluster was restored from a snapshot without offsets, which may have trained the records of %s before %s; pass --skip-to with that time, with offsets, or with start"
+                            .formatted(partition, snapshotTime.get()));
+        }
         OffsetAndMetadata committed =
                 topic.consumer().committed(Set.of(partition)).get(partition);
-        if (committed != null && committed.offset() > startOffset && !skipOffsets.containsKey(partition)) {
+        if (committed != null && committed.offset() > startOffset) {
             if (committed.metadata().equals(commitMetadata)) {
                 throw new KafkaException(
                         "The cluster had consumed %s up to offset %d, but that offset was removed or lost; pass --skip-to with the offsets at which to continue, or with start"

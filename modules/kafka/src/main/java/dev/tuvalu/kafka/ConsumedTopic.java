@@ -53,6 +53,12 @@ record ConsumedTopic(ConsumerSettings settings, Uuid id, Consumer<byte[], byte[]
         return requireNonNull(consumer.beginningOffsets(List.of(partition)).get(partition));
     }
 
+    boolean hasRecordsBefore(TopicPartition partition, Instant time) {
+        return requireNonNull(resolveTime(time, consumer.endOffsets(List.of(partition)))
+                        .get(partition))
+                > fetchStartOffset(partition);
+    }
+
     Map<TopicPartition, Long> resolvePosition(TopicPosition position) {
         Map<TopicPartition, Long> endOffsets = consumer.endOffsets(consumer.partitionsFor(settings.topic()).stream()
                 .map(info -> new TopicPartition(info.topic(), info.partition()))

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param skipPosition the records below it are skipped
  * @param stopPosition null to consume until a stop is requested
  * @param skipsInvalidRecords whether to continue when most records are invalid
+ * @param allowsUnrecordedDeletions whether to train records that are older than the record of deletions
  */
 public record ConsumerSettings(
         String bootstrapServers,
@@ -26,7 +27,8 @@ public record ConsumerSettings(
         ImmutableMap<String, String> properties,
         @Nullable TopicPosition skipPosition,
         @Nullable TopicPosition stopPosition,
-        boolean skipsInvalidRecords) {
+        boolean skipsInvalidRecords,
+        boolean allowsUnrecordedDeletions) {
     /** The length limit of a topic's name, which keeps a source's name within the limit of the API. */
     private static final int MAX_GROUP_LENGTH = 249;
 

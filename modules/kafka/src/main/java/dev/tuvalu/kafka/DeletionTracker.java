@@ -10,6 +10,7 @@ import dev.tuvalu.client.NodeClient;
 import dev.tuvalu.client.TuvaluClient;
 import dev.tuvalu.core.data.DeletionSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -40,7 +41,7 @@ final class DeletionTracker implements AutoCloseable {
         this.client = client;
         this.settings = settings;
         latestTimestamps = new long[client.getTopology().getShardCount()];
-        refreshDeletions(ClusterCalls.retryCall(client::createBarrier).getToken());
+        reloadDeletions();
         refreshes = Executors.newSingleThreadScheduledExecutor(
                         Thread.ofPlatform().daemon().name("deletions").factory())
                 .scheduleWithFixedDelay(
@@ -48,6 +49,12 @@ final class DeletionTracker implements AutoCloseable {
                         REFRESH_INTERVAL_SECONDS,
                         REFRESH_INTERVAL_SECONDS,
                         TimeUnit.SECONDS);
+    }
+
+    /** Reads the whole record. Blocks until the copy has every acknowledged deletion. */
+    synchronized void reloadDeletions() {
+        Arrays.fill(latestTimestamps, 0);
+        refreshDeletions(ClusterCalls.retryCall(client::createBarrier).getToken());
     }
 
     /** Thread-safe. Throws a permanent failure of a refresh. */
@@ -64,7 +71,7 @@ final class DeletionTracker implements AutoCloseable {
         trainersByUrl.values().forEach(NodeClient::close);
     }
 
-    private void refreshDeletions(String minToken) {
+    private synchronized void refreshDeletions(String minToken) {
         var records = new ArrayList<DeletionRecord>();
         for (int shard = 0; shard < latestTimestamps.length; shard++) {
             var request = ListDeletionsRequest.newBuilder()
@@ -76,7 +83,9 @@ final class DeletionTracker implements AutoCloseable {
             latestTimestamps[shard] = records.getLast().getLatestTimestamp();
         }
         DeletionSet added = DeletionSet.fromRecords(records);
-        if (added.getSize() > 0) {
+        if (added.getSize() > 0
+                || added.getTruncatedTimestamp()
+                        > Objects.requireNonNull(deletions.get()).getTruncatedTimestamp()) {
             deletions.updateAndGet(added::mergeWith);
         }
     }

@@ -35,6 +35,7 @@ final class PollLoop implements ConsumerRebalanceListener {
     private final Consumer<byte[], byte[]> consumer;
     private final ConsumedRanges ranges;
     private final TuvaluClient client;
+    private final DeletionTracker deletions;
     private final ConsumerMetrics metrics;
     private final Map<TopicPartition, PartitionPipeline> pipelines = new HashMap<>();
     private final RateLimiter synchronizations = RateLimiter.create(SYNCHRONIZATIONS_PER_SECOND);
@@ -43,11 +44,17 @@ final class PollLoop implements ConsumerRebalanceListener {
     /** Kafka logs a stack trace for an exception that a listener throws, so this one is thrown after the poll. */
     private @Nullable RuntimeException assignmentFailure;
 
-    PollLoop(ConsumedTopic topic, ConsumedRanges ranges, TuvaluClient client, ConsumerMetrics metrics) {
+    PollLoop(
+            ConsumedTopic topic,
+            ConsumedRanges ranges,
+            TuvaluClient client,
+            DeletionTracker deletions,
+            ConsumerMetrics metrics) {
         this.topic = topic;
         this.consumer = topic.consumer();
         this.ranges = ranges;
         this.client = client;
+        this.deletions = deletions;
         this.metrics = metrics;
     }
 
@@ -130,17 +137,23 @@ final class PollLoop implements ConsumerRebalanceListener {
 
     private void synchronizeOffsets() {
         ClusterOffsets offsets = ClusterOffsets.fetchOffsets(client);
-        Map.copyOf(pipelines).forEach((partition, pipeline) -> {
-            if (pipeline.isIdle()
-                    && (pipeline.isRefused() || ranges.getOffset(offsets, partition) != pipeline.getSavedOffset())) {
-                startPipeline(partition, offsets);
-            }
-        });
+        var moved =
+                Map.copyOf(Maps.filterEntries(pipelines, entry -> hasMoved(entry.getKey(), entry.getValue(), offsets)));
+        if (!moved.isEmpty()) {
+            // A restore moves offsets after it has added older deletions, which an incremental refresh omits.
+            deletions.reloadDeletions();
+        }
+        moved.keySet().forEach(partition -> startPipeline(partition, offsets));
         isFinished = ranges.isFinished(offsets);
         consumer.commitAsync(listSavedOffsets(), (_, _) -> {});
         metrics.recordLag(pipelines.entrySet().stream()
                 .mapToLong(entry -> computeLag(entry.getKey(), entry.getValue()))
                 .sum());
+    }
+
+    private boolean hasMoved(TopicPartition partition, PartitionPipeline pipeline, ClusterOffsets offsets) {
+        return pipeline.isIdle()
+                && (pipeline.isRefused() || ranges.getOffset(offsets, partition) != pipeline.getSavedOffset());
     }
 
     private void startPipeline(TopicPartition partition, ClusterOffsets offsets) {

@@ -57,11 +57,12 @@ public final class TopicConsumer {
                         metrics);
                 var executor = new BatchExecutor(
                         (range, records) -> DecodedRecords.decodeRecords(
-                                client.getTopology(), deletions.getDeletions(), range, records),
+                                client.getTopology(), deletions.getDeletions(), settings, range, records),
                         sink,
                         Executors.newCachedThreadPool(
                                 Thread.ofPlatform().daemon().name("batch-", 0).factory()));
-                var loop = new PollLoop(topic, new ConsumedRanges(topic, client, executor, metrics), client, metrics);
+                var loop = new PollLoop(
+                        topic, new ConsumedRanges(topic, client, executor, metrics), client, deletions, metrics);
                 consumer.subscribe(List.of(settings.topic()), loop);
                 while (!loop.isFinished() && !isStopRequested.getAsBoolean()) {
                     loop.pollRecords();

@@ -185,7 +185,7 @@ class PartitionPipelineTest {
 
     private PartitionPipeline createPipeline(long stopOffset, boolean skipsInvalidRecords, Executor executor) {
         var settings = new ConsumerSettings(
-                "", "events", "feed", "invalid", ImmutableMap.of(), null, null, skipsInvalidRecords);
+                "", "events", "feed", "invalid", ImmutableMap.of(), null, null, skipsInvalidRecords, false);
         var sink = new RecordSink(
                 this::sendEvents, this::fetchOffsets, new DeadLetterWriter(producer, settings), settings, metrics);
         return new PartitionPipeline(
@@ -193,7 +193,7 @@ class PartitionPipelineTest {
                 new OffsetAndMetadata(0),
                 stopOffset,
                 new BatchExecutor(
-                        (range, records) -> DecodedRecords.decodeRecords(TOPOLOGY, deletions, range, records),
+                        (range, records) -> DecodedRecords.decodeRecords(TOPOLOGY, deletions, settings, range, records),
                         sink,
                         executor));
     }

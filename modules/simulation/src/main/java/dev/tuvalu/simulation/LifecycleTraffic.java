@@ -90,7 +90,7 @@ public final class LifecycleTraffic {
     private RowOperation drawImport() {
         Schema schema = cluster.getHistory().getSchema();
         RowsRequest.Builder keys = traffic.getRequests().drawRowsRequest();
-        int table = schema.getFeature(schema.findFeature(keys.getFeature())).table();
+        int table = schema.findTable(keys.getFeature());
         var weights = new short[schema.getTableDimension() + 1];
         var rows = new RowValuesBuilder(weights.length);
         for (long id : keys.getIdsList()) {

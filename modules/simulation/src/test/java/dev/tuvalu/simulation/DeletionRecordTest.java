@@ -4,13 +4,17 @@ import static dev.tuvalu.simulation.LifecycleFixture.DEFAULT_OPTIONS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Lists;
+import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.dataset.snapshot.ModelRestorer;
 import dev.tuvalu.dataset.snapshot.SnapshotFiles;
+import dev.tuvalu.simulation.history.RowKey;
 import dev.tuvalu.testkit.SimulatedProcess;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -110,5 +114,24 @@ class DeletionRecordTest {
 
         fixture.restoreSnapshot(older, fixture.createModel(), new ModelRestorer.Options(false, true, false, List.of()));
         assertThat(fixture.listUsers()).containsExactly(0L);
+    }
+
+    @Test
+    void newClusterRestoresASnapshotThatFollowsATruncationInOneShard() throws IOException {
+        var source = new LifecycleFixture(directory, "cluster.shards=2");
+        Schema schema = source.scenario.cluster.getHistory().getSchema();
+        List<Long> ids = LongStream.range(0, 160_000)
+                .filter(id -> new RowKey(schema.findTable("user"), id).selectShard(schema) == 0)
+                .boxed()
+                .toList();
+        for (List<Long> part : Lists.partition(ids, 50_000)) {
+            source.scenario.cluster.awaitResult(source.scenario.traffic.deleteRows("user", part), Scenario.TIMEOUT);
+        }
+        source.scenario.trainRange(0, 3);
+        var target = new LifecycleFixture(directory, "cluster.shards=2");
+
+        target.restoreSnapshot(source.takeSnapshot());
+
+        assertThat(target.listUsers()).containsExactly(0L, 1L, 2L);
     }
 }

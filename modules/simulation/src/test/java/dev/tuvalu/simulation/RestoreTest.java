@@ -136,9 +136,9 @@ class RestoreTest {
         assertThat(Snapshot.openSnapshot(fixture.takeSnapshot()).getRowCount()).isEqualTo(400);
     }
 
-    /** Operation 17 is the finish. */
+    /** Operation 17 has the dense network, and 18 is the finish. */
     @ParameterizedTest
-    @ValueSource(ints = {1, 8, 17})
+    @ValueSource(ints = {1, 8, 17, 18})
     void laterRestoreSupersedesAnUnfinishedOne(int operationIndex) throws IOException {
         var fixture = new LifecycleFixture(directory);
         fixture.scenario.trainRange(0, 100);

@@ -10,6 +10,7 @@ import dev.tuvalu.api.v1.SnapshotPartRequest;
 import dev.tuvalu.api.v1.Source;
 import dev.tuvalu.api.v1.SourceList;
 import dev.tuvalu.api.v1.Topology;
+import dev.tuvalu.api.v1.UpdateSourcesRequest;
 import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.dataset.snapshot.ClusterModel;
 import java.util.List;
@@ -30,6 +31,7 @@ final class SimulatedModel implements ClusterModel {
 
     Consumer<SnapshotPartRequest> beforeRead = _ -> {};
     Predicate<RowOperation> isLost = _ -> false;
+    Runnable afterSourceUpdate = () -> {};
 
     SimulatedModel(Scenario scenario) {
         this.scenario = scenario;
@@ -55,12 +57,17 @@ final class SimulatedModel implements ClusterModel {
 
     @Override
     public SourceList listSources() {
-        return SourceList.getDefaultInstance();
+        return retryCall(() -> cluster.drawNode(Role.INGEST)
+                .callService(services -> services.ingest().listSources()));
     }
 
     @Override
     public void setSources(List<Source> sources) {
-        throw new UnsupportedOperationException();
+        var request = UpdateSourcesRequest.newBuilder()
+                .setBatchId("update-" + scenario.simulator.getNanos())
+                .addAllSources(sources);
+        cluster.awaitResult(scenario.traffic.updateSources(request.build()), Scenario.TIMEOUT);
+        afterSourceUpdate.run();
     }
 
     @Override

@@ -19,7 +19,10 @@ public record ModelLifecycle(List<ShardLifecycle> shards) {
     /** Returns whether the records may lack a deletion that followed {@code earlier}. */
     boolean isTruncatedAfter(ModelLifecycle earlier) {
         long commonTimestamp = earlier.getCommonTimestamp();
+        // A restore of the earlier snapshot copies its truncation to every shard.
+        long earlierTruncation = earlier.collectDeletions().getTruncatedTimestamp();
         return IntStream.range(0, shards.size())
+                .filter(shard -> shards.get(shard).getDeletions().getTruncatedTimestamp() != earlierTruncation)
                 .anyMatch(shard -> shards.get(shard).getDeletions().getTruncatedTimestamp()
                         > (earlier.shards.size() == shards.size()
                                 ? earlier.shards.get(shard).getDeletions().getLatestTimestamp()

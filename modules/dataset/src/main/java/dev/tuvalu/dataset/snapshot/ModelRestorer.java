@@ -4,11 +4,14 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Lists;
 import dev.tuvalu.api.Limits;
+import dev.tuvalu.api.SourceNames;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.DeletionRecord;
 import dev.tuvalu.api.v1.OperationState;
 import dev.tuvalu.api.v1.RowOperation;
 import dev.tuvalu.api.v1.RowOperation.RestorePhase;
+import dev.tuvalu.api.v1.Source;
+import dev.tuvalu.api.v1.SourceList;
 import dev.tuvalu.core.data.DeletionSet;
 import dev.tuvalu.core.data.RowOperations;
 import java.io.IOException;
@@ -27,7 +30,8 @@ import java.util.random.RandomGenerator;
  *       those that later ranges delete;
  *   <li>writes the rows again if a full shard has omitted or evicted any. Only the rows of concurrent events now share
  *       the capacity with them;
- *   <li>sets the offsets of the sources, and finishes, with the dense network.
+ *   <li>replaces the dense network, and only then sets the offsets of the sources, which a consumer follows at once;
+ *   <li>finishes.
  * </ol>
  */
 public final class ModelRestorer {
@@ -84,17 +88,21 @@ public final class ModelRestorer {
     /** The message of a failure says whether the model has changed. */
     public Result restoreModel() throws IOException {
         RowOperation denseOperation = plan.convertDenseModel(snapshot.getDenseModel());
+        SourceList initialSources;
         try {
             cluster.waitUntilVisible();
             var _ = countExcessRows(cluster.readLifecycle());
+            initialSources = cluster.listSources();
         } catch (TuvaluException error) {
             throw new IOException(error.getMessage() + ". The model is unchanged", error);
         }
         try {
             beginRestore();
             Result result = restoreRows();
-            snapshot.getSources().ifPresent(this::restoreSources);
-            finishRestore(denseOperation);
+            sendOperation(denseOperation.toBuilder());
+            cluster.waitUntilVisible();
+            restoreSources(initialSources);
+            finishRestore();
             return result;
         } catch (TuvaluException | IllegalArgumentException | IOException error) {
             throw new IOException(
@@ -165,13 +173,18 @@ public final class ModelRestorer {
                 after.countSince(before, OperationState::getEvictedRowCount));
     }
 
-    private void restoreSources(SnapshotSources sources) {
-        Lists.partition(sources.listChanges(cluster.listSources(), rewindSources), Limits.MAX_UPDATED_SOURCES)
-                .forEach(cluster::setSources);
+    private void restoreSources(SourceList initialSources) {
+        if (isSuperseded()) {
+            throw createSupersessionError();
+        }
+        List<Source> changes = snapshot.getSources()
+                .map(sources -> sources.listChangesOfIdleSources(initialSources, cluster.listSources(), rewindSources))
+                .orElseGet(() -> List.of(SourceNames.createUnknownOffsetsMarker(snapshot.getCreationTime())));
+        Lists.partition(changes, Limits.MAX_UPDATED_SOURCES).forEach(cluster::setSources);
     }
 
-    private void finishRestore(RowOperation denseOperation) throws IOException {
-        sendOperation(denseOperation.toBuilder().setRestorePhase(RestorePhase.RESTORE_PHASE_FINISH));
+    private void finishRestore() throws IOException {
+        sendOperation(RowOperation.newBuilder().setRestorePhase(RestorePhase.RESTORE_PHASE_FINISH));
         cluster.waitUntilVisible();
         readOwnLifecycle().checkNoIncompleteRestore();
         cluster.waitForVerdict(

@@ -26,7 +26,7 @@ record RestoreDeletions(ModelLifecycle snapshot, List<ModelLifecycle> otherClust
                 allowTruncation
                         || Stream.concat(Stream.of(cluster), otherClusters.stream())
                                 .noneMatch(later -> later.isTruncatedAfter(snapshot)),
-                "More rows were deleted since the snapshot than the record of deletions holds, so some could return."
+                "The record of deletions has overflowed or was lost since the snapshot, so deleted rows could return."
                         + " Restore a later snapshot, or pass --allow-unrecorded-deletions and repeat those deletions");
     }
 

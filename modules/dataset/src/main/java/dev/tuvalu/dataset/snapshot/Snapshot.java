@@ -16,6 +16,7 @@ import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
@@ -68,6 +69,10 @@ public final class Snapshot {
 
     public long getRowCount() {
         return manifest.getLong("row_count");
+    }
+
+    Instant getCreationTime() {
+        return Instant.parse(manifest.getString("created_at"));
     }
 
     ModelLifecycle getLifecycle() {

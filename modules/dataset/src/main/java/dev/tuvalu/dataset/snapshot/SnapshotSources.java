@@ -1,5 +1,7 @@
 package dev.tuvalu.dataset.snapshot;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.math.LongMath;
 import com.google.protobuf.TextFormat;
 import dev.tuvalu.api.Fingerprint;
@@ -56,6 +58,24 @@ public record SnapshotSources(SourceList before, SourceList after) {
             }
         });
         return List.copyOf(changes.values());
+    }
+
+    /** Like {@link #listChanges}, but refuses a source whose records have trained restored rows that already had them, or will get them again. */
+    List<Source> listChangesOfIdleSources(SourceList initial, SourceList current, boolean rewinds) {
+        Map<Fingerprint, Source> initialSources = SourceNames.indexSources(initial.getSourcesList());
+        Map<Fingerprint, Source> initialChanges = SourceNames.indexSources(listChanges(initial, rewinds));
+        SourceNames.indexSources(current.getSourcesList()).forEach((fingerprint, source) -> {
+            long initialOffset = initialSources
+                    .getOrDefault(fingerprint, Source.getDefaultInstance())
+                    .getOffset();
+            checkArgument(
+                    source.getOffset() == initialOffset || !(rewinds || initialChanges.containsKey(fingerprint)),
+                    "The source \"%s\" moved from offset %s to %s during the restore, so records would be trained twice. Stop its consumers, and pass --rewind-sources",
+                    TextFormat.escapeBytes(source.getNameBytes()),
+                    initialOffset,
+                    source.getOffset());
+        });
+        return listChanges(current, rewinds);
     }
 
     private static SourceList readList(SnapshotFiles files, String name) throws IOException {

@@ -1,0 +1,95 @@
+package dev.tuvalu.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.ImmutableMap;
+import com.typesafe.config.ConfigFactory;
+import dev.tuvalu.api.v1.DeleteRowsRequest;
+import dev.tuvalu.api.v1.SourceRange;
+import dev.tuvalu.core.data.DeletionSet;
+import dev.tuvalu.core.data.RowOperations;
+import dev.tuvalu.core.data.Schema;
+import java.util.List;
+import java.util.Optional;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.header.internals.RecordHeaders;
+import org.apache.kafka.common.record.TimestampType;
+import org.junit.jupiter.api.Test;
+
+/** The clip "gone" was deleted at time 100. */
+class DecodedRecordsTest {
+    private static final Schema SCHEMA =
+            Schema.fromConfig(ConfigFactory.parseString("""
+            model.features = [history, clip]
+            features { history { side = request, table = clip, max_ids = 4 }, clip.id_type = string }
+            """).withFallback(ConfigFactory.load()));
+
+    private DeletionSet deletions = DeletionSet.fromKeys(
+            SCHEMA,
+            RowOperations.createDeletion(
+                            SCHEMA,
+                            DeleteRowsRequest.newBuilder()
+                                    .setFeature("clip")
+                                    .addStringIds("gone")
+                                    .build())
+                    .getDeletedKeys(),
+            100);
+
+    @Test
+    void removesADeletedIdFromEarlierListsAndKeepsTheirEvents() {
+        DecodedRecords decoded = decodeRecords(
+                false,
+                List.of(
+                        createRecord(99, "['gone', 'a', 'gone']", "b"), createRecord(99, "['a']", "gone"),
+                        createRecord(101, "['gone']", "c"), createRecord(100, "['gone']", "d")));
+
+        deletions = DeletionSet.EMPTY;
+        DecodedRecords expected = decodeRecords(
+                false,
+                List.of(
+                        createRecord(99, "['a']", "b"),
+                        createRecord(101, "['gone']", "c"),
+                        createRecord(100, "[]", "d")));
+        assertThat(decoded).isEqualTo(new DecodedRecords(expected.request(), List.of(), 1));
+    }
+
+    @Test
+    void refusesARecordThatIsOlderThanTheTruncatedDeletions() {
+        deletions = DeletionSet.fromRecord(
+                deletions.toRecord().toBuilder().setTruncatedTimestamp(50).build());
+
+        assertThatThrownBy(() -> decodeRecords(false, List.of(createRecord(50, "[]", "a"))))
+                .hasMessageContaining("--allow-unrecorded-deletions");
+        assertThat(decodeRecords(true, List.of(createRecord(50, "[]", "a"))))
+                .isEqualTo(decodeRecords(false, List.of(createRecord(51, "[]", "a"))));
+    }
+
+    private DecodedRecords decodeRecords(
+            boolean allowsUnrecordedDeletions, List<ConsumerRecord<byte[], byte[]>> records) {
+        var settings = new ConsumerSettings(
+                "", "events", "feed", "invalid", ImmutableMap.of(), null, null, false, allowsUnrecordedDeletions);
+        return DecodedRecords.decodeRecords(
+                SCHEMA.buildTopology().build(), deletions, settings, SourceRange.getDefaultInstance(), records);
+    }
+
+    private static ConsumerRecord<byte[], byte[]> createRecord(long timestamp, String history, String clip) {
+        byte[] value = "{'history': %s, 'clip': '%s', 'action': 'like'}"
+                .formatted(history, clip)
+                .replace('\'', '"')
+                .getBytes(UTF_8);
+        return new ConsumerRecord<>(
+                "events",
+                0,
+                0,
+                timestamp,
+                TimestampType.CREATE_TIME,
+                0,
+                value.length,
+                null,
+                value,
+                new RecordHeaders(),
+                Optional.empty());
+    }
+}

@@ -1,0 +1,79 @@
+package dev.tuvalu.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tuvalu.dataset.snapshot.ModelRestorer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Restores while a connector runs. Each record of its source is one event, whose IDs equal its offset. */
+class RestoredSourcesTest {
+    private static final ModelRestorer.Options REWIND = new ModelRestorer.Options(false, false, true, List.of());
+
+    @TempDir
+    Path directory;
+
+    private LifecycleFixture fixture;
+    private Path snapshot;
+
+    @BeforeEach
+    void takeSnapshotAtOffset10() throws IOException {
+        fixture = new LifecycleFixture(directory);
+        sendRecords(0, 10);
+        snapshot = fixture.takeSnapshot();
+        sendRecords(10, 20);
+    }
+
+    @Test
+    void recordsThatAreReadImmediatelyAfterTheRewindTrainTheRestoredNetwork() throws IOException {
+        SimulatedModel model = fixture.createModel();
+        model.afterSourceUpdate = () -> sendRecords(10, 20);
+
+        fixture.restoreSnapshot(snapshot, model, REWIND);
+
+        assertThat(fixture.scenario.cluster.getHistory().getDenseEventCount()).isEqualTo(20);
+        assertThat(fixture.readRows().values()).hasSize(80).allMatch(row -> row.eventCount() == 1);
+    }
+
+    @Test
+    void onlyARewindFailsIfASourceAheadOfTheSnapshotAdvances() throws IOException {
+        fixture.restoreSnapshot(
+                snapshot, fixture.createModel(16, () -> sendRecords(20, 30)), LifecycleFixture.DEFAULT_OPTIONS);
+        SimulatedModel model = fixture.createModel(16, () -> sendRecords(30, 40));
+
+        assertThatThrownBy(() -> fixture.restoreSnapshot(snapshot, model, REWIND))
+                .hasMessageContaining("Stop its consumers");
+        assertThat(model.reportsIncompleteRestore()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {5, 15})
+    void failsIfANewClusterTrainsRecordsOfTheSnapshotMeanwhile(long endOffset) {
+        fixture = new LifecycleFixture(directory);
+        SimulatedModel model = fixture.createModel(16, () -> sendRecords(0, endOffset));
+
+        assertThatThrownBy(() -> fixture.restoreSnapshot(snapshot, model, LifecycleFixture.DEFAULT_OPTIONS))
+                .hasMessageContaining("Stop its consumers");
+    }
+
+    private void sendRecords(long startOffset, long endOffset) {
+        SimulatedCluster cluster = fixture.scenario.cluster;
+        var request = fixture.scenario
+                .requests
+                .createBatch(LongStream.range(startOffset, endOffset).toArray())
+                .clearBatchId();
+        request.getSourceBuilder().setName("source").setStartOffset(startOffset).setEndOffset(endOffset);
+        assertThat(cluster.awaitResult(
+                        cluster.getClient().sendSourceBatch(cluster.getNode("ingest-0"), request.build()),
+                        Scenario.TIMEOUT))
+                .contains(endOffset);
+    }
+}
