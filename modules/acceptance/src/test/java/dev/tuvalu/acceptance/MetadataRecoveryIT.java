@@ -14,6 +14,7 @@ import dev.tuvalu.shard.proto.Step;
 import dev.tuvalu.storage.StorageClient;
 import dev.tuvalu.transport.ThreadEventLoop;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -23,7 +24,11 @@ import org.junit.jupiter.api.Test;
 /** Lost and old coordinators' disks, lost ledgers, and {@code tuvalu recover}. Only its repairs write checkpoints. */
 class MetadataRecoveryIT extends RecoveryFixture {
     MetadataRecoveryIT() {
-        super(/* checkpointInterval= */ "1000d");
+        super(
+                /* checkpointInterval= */ "1000d",
+                "--replicas=2",
+                "--set=serving.scorers=replica-0",
+                "--set=serving.active_rows=0");
     }
 
     @Test
@@ -74,6 +79,12 @@ class MetadataRecoveryIT extends RecoveryFixture {
     @Test
     @Order(4)
     void lostCheckpointsTakeOnlyTheirOwnShards() throws Exception {
+        Path snapshot = directory.resolveSibling("snapshot");
+        cluster.runCommand("snapshot", snapshot).assertSuccess();
+        // Each read adds eight dormant rows to the scorer's cache.
+        for (int read = 0; read < USER_IDS.size() / 8; read++) {
+            assertThat(readRows("replica-0").getPresentList()).containsOnly(true);
+        }
         killWriters();
         deleteLastLedger("/checkpoints/shard-1");
         deleteLastLedger("/checkpoints/shard-4");
@@ -84,6 +95,9 @@ class MetadataRecoveryIT extends RecoveryFixture {
                 .doesNotContain("Shard 0");
 
         startAllNodes();
+        assertThat(readRows("replica-0").getBiasesList())
+                .isEqualTo(readRows("trainer-0").getBiasesList());
+        cluster.runCommand("restore", snapshot).assertFailure("--allow-unrecorded-deletions");
         sendBatch();
         RowsResponse rows = readRows("trainer-0");
         for (int index = 0; index < USER_IDS.size(); index++) {
@@ -143,9 +157,11 @@ class MetadataRecoveryIT extends RecoveryFixture {
 
     /** Appends to shard 0 a step without rows that claims the first {@code eventCount} events of a batch, and then a ledger. */
     private void appendStepInsideEntry(Token token, int eventCount) throws Exception {
-        ByteString lastEntry = changeLog(
-                        "deltas-0",
-                        (log, epoch) -> log.seal(epoch).thenCompose(head -> log.readEntries(head - 1, head, 1)))
+        // A coordinator seals the log once no trainer is alive, which would conflict with these writes.
+        long head = await().atMost(TIMEOUT)
+                .ignoreExceptions()
+                .until(() -> changeLog("deltas-0", (log, _) -> log.readSealedHead()), _ -> true);
+        ByteString lastEntry = changeLog("deltas-0", (log, _) -> log.readEntries(head - 1, head, 1))
                 .getFirst();
         Step.Builder step = Step.parseFrom(lastEntry).toBuilder().clearRows().clearOptimizer();
         step.setVersion(step.getVersion() + 1);

@@ -3,10 +3,14 @@ package dev.tuvalu.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.ObjectArrays;
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.api.Token;
+import dev.tuvalu.api.v1.Column;
+import dev.tuvalu.api.v1.DeleteRowsRequest;
 import dev.tuvalu.api.v1.RowsResponse;
+import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.cli.local.LocalNode;
 import dev.tuvalu.client.EventBatchBuilder;
 import dev.tuvalu.client.TuvaluClient;
@@ -35,6 +39,7 @@ import org.junit.jupiter.api.io.TempDir;
 abstract class RecoveryFixture {
     static final List<Long> USER_IDS = LongStream.range(0, 200).boxed().toList();
     static final Duration TIMEOUT = Duration.ofMinutes(3);
+    private static final long HISTORY_CLIP = 5000;
 
     Path directory;
 
@@ -45,21 +50,28 @@ abstract class RecoveryFixture {
     long expectedEventCount;
 
     private final String checkpointInterval;
+    private final Object[] options;
 
-    RecoveryFixture(String checkpointInterval) {
+    RecoveryFixture(String checkpointInterval, Object... options) {
+        this.options = options;
         this.checkpointInterval = checkpointInterval;
     }
 
     @BeforeAll
     void startCluster(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path parent) throws IOException {
         directory = parent.resolve("cluster");
-        Path config = Files.writeString(
-                parent.resolve("test.conf"),
-                "cluster { shards = 4, partitions = 2 }, checkpoint.interval = %1$s, ingest.checkpoint_interval = %1$s"
-                        .formatted(checkpointInterval));
-        cluster = TestCluster.startCluster(directory, "--replicas", 1, "--config", config);
+        Path config = Files.writeString(parent.resolve("test.conf"), """
+                cluster { shards = 4, partitions = 2 }, checkpoint.interval = %1$s, ingest.checkpoint_interval = %1$s
+                model { features = [user, clip, author, category, history], objectives = [like, share] }
+                features.history { side = request, table = clip, max_ids = 2 }
+                """.formatted(checkpointInterval));
+        cluster = TestCluster.startCluster(directory, ObjectArrays.concat("--config=" + config, options));
+        prepareModel();
         sendBatchAndCheckCounts();
     }
+
+    /** Runs before the first batch. */
+    void prepareModel() throws IOException {}
 
     /** Returns the output of the repair, after a run without {@code --accept-loss} has changed nothing. */
     String recoverCluster() throws IOException {
@@ -75,11 +87,23 @@ abstract class RecoveryFixture {
         return result.output();
     }
 
-    Token sendBatch() throws IOException {
+    static SendEventsRequest.Builder createBatch(List<Long> userIds) {
         var batch = new EventBatchBuilder(List.of("user", "clip", "author", "category"));
-        USER_IDS.forEach(user -> batch.addEvent("like", user, user, 1, 2));
-        var request = batch.build("batch-" + expectedEventCount);
-        expectedEventCount++;
+        var history = Column.newBuilder().setFeature("history");
+        for (long user : userIds) {
+            batch.addEvent("like", user, user, 1, 2);
+            history.addIds(user).addIds(HISTORY_CLIP).addIdCounts(2);
+        }
+        return batch.build("").toBuilder().addColumns(history);
+    }
+
+    Token sendBatch() {
+        return sendBatch(createBatch(USER_IDS)
+                .setBatchId("batch-" + expectedEventCount++)
+                .build());
+    }
+
+    Token sendBatch(SendEventsRequest request) {
         return await().atMost(TIMEOUT)
                 .ignoreExceptions()
                 .until(
@@ -95,6 +119,7 @@ abstract class RecoveryFixture {
     void sendBatchAndCheckCounts() throws IOException {
         sendBatch();
         assertThat(readEventCounts()).hasSameSizeAs(USER_IDS).containsOnly(expectedEventCount);
+        assertThat(readRows("trainer-0", "history").getEventCountsList()).containsOnly(expectedEventCount);
         await().atMost(TIMEOUT).untilAsserted(() -> cluster.runCommand("verify").assertSuccess());
     }
 
@@ -103,9 +128,24 @@ abstract class RecoveryFixture {
     }
 
     RowsResponse readRows(String nodeName) {
+        return readRows(nodeName, "user");
+    }
+
+    private RowsResponse readRows(String nodeName, String feature) {
         return await().atMost(TIMEOUT)
                 .ignoreExceptionsInstanceOf(Throwable.class)
-                .until(() -> cluster.readRows(nodeName, "user", USER_IDS), _ -> true);
+                .until(() -> cluster.readRows(nodeName, feature, USER_IDS), _ -> true);
+    }
+
+    void deleteUser(long id) throws IOException {
+        try (TuvaluClient client = cluster.connectClient()) {
+            client.deleteRows(DeleteRowsRequest.newBuilder()
+                            .setBatchId("deletion")
+                            .setFeature("user")
+                            .addIds(id)
+                            .build())
+                    .join();
+        }
     }
 
     String readLogs(String... names) throws IOException {

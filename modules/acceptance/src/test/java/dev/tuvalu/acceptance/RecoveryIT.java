@@ -3,17 +3,35 @@ package dev.tuvalu.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.tuvalu.api.v1.RowOperation;
+import dev.tuvalu.api.v1.SendOperationRequest;
+import dev.tuvalu.api.v1.SourceRange;
+import dev.tuvalu.client.TuvaluClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 
-/** Copied and lost storage disks, and {@code tuvalu recover}. */
+/** Copied and lost storage disks, and {@code tuvalu recover}, with a full table. */
 class RecoveryIT extends RecoveryFixture {
+    private static final int MAX_ROWS = 1000;
+    private static final List<Long> BULK_USER_IDS =
+            LongStream.range(10_000, 10_000 + MAX_ROWS).boxed().toList();
+
     RecoveryIT() {
-        super(/* checkpointInterval= */ "1s");
+        super(/* checkpointInterval= */ "1s", "--replicas=1", "--set=table.max_rows=" + MAX_ROWS);
+    }
+
+    @Override
+    void prepareModel() {
+        sendBatch(createBatch(BULK_USER_IDS)
+                .setSource(SourceRange.newBuilder().setName("bulk").setEndOffset(MAX_ROWS))
+                .build());
+        var _ = readEventCounts();
     }
 
     @Test
@@ -45,6 +63,11 @@ class RecoveryIT extends RecoveryFixture {
     @Test
     @Order(3)
     void trainersKeepTheModelWhenEveryStorageDiskIsLost() throws IOException {
+        Path snapshot = directory.resolveSibling("snapshot");
+        assertThat(cluster.runCommand("snapshot", snapshot).output()).startsWith(MAX_ROWS + " rows");
+        long deletedUser = findBulkUser();
+        deleteUser(deletedUser);
+        beginRestore();
         long versionBefore = readRows("replica-0").getVersions().getVersions(0);
         replaceDisks("storage-0", "storage-1", "storage-2", "storage-3");
 
@@ -52,6 +75,13 @@ class RecoveryIT extends RecoveryFixture {
 
         assertThat(report)
                 .contains("in the memory of trainer-", "but every shard has trained them", "LOST: the fingerprints");
+        assertThat(readEventCounts()).containsOnly(expectedEventCount);
+        assertThat(cluster.runCommand("sources").output()).doesNotContain("bulk");
+        cluster.runCommand("snapshot", directory.resolveSibling("incomplete")).assertFailure("restore_incomplete");
+        assertThat(cluster.runCommand("restore", snapshot).output())
+                .contains((MAX_ROWS - 1) + " rows and", "1 rows were left out");
+        assertThat(cluster.readRows("trainer-0", "user", List.of(deletedUser)).getPresent(0))
+                .isFalse();
         sendBatchAndCheckCounts();
         assertThat(readRows("replica-0").getVersions().getVersions(0)).isGreaterThan(versionBefore);
     }
@@ -79,5 +109,20 @@ class RecoveryIT extends RecoveryFixture {
 
         assertThat(report).contains("POSSIBLY LOST", "are not running").doesNotContain(". LOST", ": LOST");
         sendBatchAndCheckCounts();
+        assertThat(cluster.runCommand("sources").output()).containsPattern("bulk\\W+" + MAX_ROWS);
+    }
+
+    private long findBulkUser() throws IOException {
+        return BULK_USER_IDS.get(cluster.readRows("trainer-0", "user", BULK_USER_IDS)
+                .getPresentList()
+                .indexOf(true));
+    }
+
+    private void beginRestore() throws IOException {
+        var request = SendOperationRequest.newBuilder().setBatchId("beginning");
+        request.getOperationBuilder().setRestoreId(1).setRestorePhase(RowOperation.RestorePhase.RESTORE_PHASE_BEGIN);
+        try (TuvaluClient client = cluster.connectClient()) {
+            client.sendOperation(request.build()).join();
+        }
     }
 }

@@ -28,7 +28,7 @@ public final class SparseState implements ShardState {
         return deletions;
     }
 
-    void addDeletions(DeletionRecord record) {
+    public void addDeletions(DeletionRecord record) {
         deletions = deletions.mergeWith(DeletionSet.fromRecord(record)).truncateTo(deletionCapacity);
     }
 

@@ -96,8 +96,10 @@ final class ClusterRepair {
             for (ShardDiagnosis shard : replacedShards) {
                 long clockMillis = shard.getBaseStep().map(Step::getClockMillis).orElse(latestClockMillis);
                 ShardCopy copy = store.addCopy(shard.getShard());
-                String result =
-                        new ShardRepair(context, shard, copy).replaceShard(listResumePositions(shard), clockMillis);
+                boolean mayLackDeletions = shard.getSource() == ShardDiagnosis.Source.REMAINS
+                        || !listTruncations(shard).isEmpty();
+                String result = new ShardRepair(context, shard, copy)
+                        .replaceShard(listResumePositions(shard), clockMillis, mayLackDeletions);
                 copy.discardState();
                 output.accept("Shard %d: %s".formatted(shard.getShard(), result));
             }

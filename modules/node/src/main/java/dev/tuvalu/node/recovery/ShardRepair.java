@@ -3,6 +3,7 @@ package dev.tuvalu.node.recovery;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.api.v1.DeletionRecord;
 import dev.tuvalu.log.CheckpointWriter;
 import dev.tuvalu.log.LogEditor;
 import dev.tuvalu.log.StoredNames;
@@ -14,6 +15,7 @@ import dev.tuvalu.shard.LogPosition;
 import dev.tuvalu.shard.ShardCopy;
 import dev.tuvalu.shard.ShardFormat;
 import dev.tuvalu.shard.ShardState;
+import dev.tuvalu.shard.SparseState;
 import dev.tuvalu.shard.proto.SegmentChunk;
 import dev.tuvalu.shard.proto.Step;
 import java.util.List;
@@ -39,7 +41,7 @@ final class ShardRepair {
     }
 
     /** Requires that the log is locked. Returns a sentence about the result. */
-    String replaceShard(List<LogPosition> watermarks, long clockMillis) throws Exception {
+    String replaceShard(List<LogPosition> watermarks, long clockMillis, boolean mayLackDeletions) throws Exception {
         long highestVersion = Math.max(
                 Math.max(
                         diagnosis.getLog().getEndOffset(),
@@ -56,6 +58,16 @@ final class ShardRepair {
         LogPosition.writeWatermarks(builder, watermarks);
         Step step = builder.build();
         loadState();
+        if (mayLackDeletions && copy.getState() instanceof SparseState sparse) {
+            // Restores and Kafka replays of older data then fail, instead of bringing deleted rows back.
+            long timestamp = Math.max(
+                    context.node().controlLoop().getUnixMillis(),
+                    sparse.getDeletions().getLatestTimestamp() + 1);
+            sparse.addDeletions(DeletionRecord.newBuilder()
+                    .setLatestTimestamp(timestamp)
+                    .setTruncatedTimestamp(timestamp)
+                    .build());
+        }
         copy.getState().skipToVersion(step.getVersion());
         LogEditor log = context.openLog(StoredNames.getDeltaLogName(copy.getShard()));
         // Without it, an interruption after the checkpoint's commit would leave rows whose watermarks are unknown.
