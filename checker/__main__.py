@@ -1,8 +1,10 @@
-"""The command line: python3 -m checker record|flood|check|run. See docs/history-checker.md."""
+"""The command line: python3 -m checker record|flood|damage|restore|check|run. See docs/history-checker.md."""
 
 import argparse
+import functools
 import json
 import math
+import random
 import shutil
 import signal
 import sys
@@ -10,13 +12,17 @@ import tempfile
 import time
 from pathlib import Path
 
+from checker.checks.index import HistoryIndex
+from checker.checks.timing import FAILOVER_LIMIT_S, LIMIT_NAMES
+from checker.file_damage import DAMAGES, damage_row_files
 from checker.flood import DEFAULT_CLIENT_COUNT, Flood
 from checker.history import CheckerError, Header, HistoryWriter, read_faults, read_history
-from checker.local.cluster import LocalCluster, read_cluster_access, reserve_base_port
+from checker.local.cluster import LocalCluster, read_cluster_access, reserve_base_port, run_tuvalu
 from checker.local.schedule import TOPOLOGIES, ScheduleSettings, run_schedule
 from checker.recording.connection import ClusterAccess
 from checker.recording.recorder import RecordingSettings, record_history
-from checker.report import report_history
+from checker.report import Criteria, report_history
+from checker.restore import RestoreCheck
 
 
 def record_cluster(arguments: argparse.Namespace) -> bool:
@@ -38,12 +44,32 @@ def flood_cluster(arguments: argparse.Namespace) -> bool:
     return True
 
 
+def damage_files(arguments: argparse.Namespace) -> bool:
+    file_count = damage_row_files(arguments.data_directory, arguments.damage, random.Random())
+    if not file_count:
+        raise CheckerError(f"{arguments.data_directory} has no file of dormant rows")
+    print(f"Damaged {file_count} files at Unix time {time.time():.3f}")
+    return True
+
+
+def check_restore(arguments: argparse.Namespace) -> bool:
+    access = _read_access(arguments)
+    options = [f"--dir={arguments.dir}"]
+    if not arguments.dir:
+        options = [f"--url={','.join(arguments.url)}", f"--api-token-file={arguments.api_token_file}"]
+        options += [f"--ca-certificate={access.ca_certificate}"] if access.ca_certificate else []
+    run_command = functools.partial(run_tuvalu, arguments.tuvalu, options)
+    RestoreCheck(access, HistoryIndex(read_history(arguments.history)), run_command, arguments.timeout).check_restore()
+    print("PASSED: the exports and the restored rows equal the final read")
+    return True
+
+
 def check_history(arguments: argparse.Namespace) -> bool:
     records = read_history(arguments.history)
     if arguments.faults:
         assert isinstance(records[0], Header)
         records += read_faults(arguments.faults, records[0])
-    return report_history(records, arguments.enforce_timing, arguments.require_coverage)
+    return report_history(records, _get_criteria(arguments))
 
 
 def run_local_faults(arguments: argparse.Namespace) -> bool:
@@ -63,8 +89,8 @@ def run_local_faults(arguments: argparse.Namespace) -> bool:
     print(f"Seed {schedule.seed}, {schedule.topology} topology; the history and logs are in {directory}", flush=True)
     history_path = directory / "history.jsonl.gz"
     cluster = LocalCluster(arguments.tuvalu, directory / "cluster")
-    run_schedule(cluster, schedule, _get_recording_settings(arguments), history_path)
-    has_passed = report_history(read_history(history_path), arguments.enforce_timing, arguments.require_coverage)
+    records = run_schedule(cluster, schedule, _get_recording_settings(arguments), history_path)
+    has_passed = report_history(records, _get_criteria(arguments))
     if has_passed and not arguments.dir:
         shutil.rmtree(directory)
     return has_passed
@@ -78,9 +104,19 @@ def _read_access(arguments: argparse.Namespace) -> ClusterAccess:
     return ClusterAccess(arguments.url, arguments.api_token_file.read_text().strip(), arguments.ca_certificate)
 
 
+def _get_criteria(arguments: argparse.Namespace) -> Criteria:
+    enforced_limits = LIMIT_NAMES if arguments.enforce_timing else arguments.enforce_limit
+    return Criteria(enforced_limits, arguments.require_coverage, arguments.failover_limit)
+
+
 def _get_recording_settings(arguments: argparse.Namespace) -> RecordingSettings:
     return RecordingSettings(
-        arguments.batch_rate, arguments.read_rate, arguments.max_lag, arguments.ttl, arguments.timeout
+        arguments.batch_rate,
+        arguments.read_rate,
+        arguments.max_lag,
+        arguments.ttl,
+        arguments.timeout,
+        arguments.dormant_rows,
     )
 
 
@@ -110,6 +146,7 @@ def _add_recording_options(
         ("--ttl", ttl_s, "the cluster's features.category.ttl, in seconds, if rows expire during the run"),
         ("--timeout", 120, "seconds for each step of the final read"),
     )
+    parser.add_argument("--dormant-rows", action="store_true", help="keep most rows only on the nodes' disks")
 
 
 def _add_number_options(parser: argparse.ArgumentParser, *options: tuple[str, float | None, str]) -> None:
@@ -143,6 +180,17 @@ def _create_parser() -> argparse.ArgumentParser:
         ("--timeout", 120, "seconds for the last acknowledgement, and for training the backlog"),
     )
 
+    damage = commands.add_parser("damage", help="damage the files of dormant rows of one node on this machine")
+    damage.set_defaults(run_command=damage_files)
+    damage.add_argument("damage", choices=DAMAGES)
+    damage.add_argument("data_directory", type=Path, help="the node's node.data_directory")
+
+    restore = commands.add_parser("restore", help="compare an export and a restore with a history's final read")
+    restore.set_defaults(run_command=check_restore)
+    restore.add_argument("history", type=Path)
+    _add_access_options(restore)
+    _add_number_options(restore, ("--timeout", 120, "seconds for each call"))
+
     check = commands.add_parser("check", help="check a history against each promise")
     check.set_defaults(run_command=check_history)
     check.add_argument("history", type=Path)
@@ -156,13 +204,26 @@ def _create_parser() -> argparse.ArgumentParser:
     run.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="passed to tuvalu up")
     run.add_argument("--dir", type=Path, help="an empty directory (default: temporary, kept after a failure)")
     run.add_argument("--base-port", type=int, help="default: a free range")
-    run.add_argument("--tuvalu", type=Path, default=Path(__file__).resolve().parents[1] / "tuvalu", metavar="PATH")
     _add_number_options(run, ("--interval", 4, "seconds before, between and after the faults"))
     _add_recording_options(run, duration_s=math.inf, max_lag_s=5, ttl_s=10)
 
+    for command in (restore, run):
+        command.add_argument(
+            "--tuvalu", type=Path, default=Path(__file__).resolve().parents[1] / "tuvalu", metavar="PATH"
+        )
     for command in (check, run):
-        command.add_argument("--enforce-timing", action="store_true", help="also fail on a missed time limit")
-        command.add_argument("--require-coverage", action="store_true", help="also fail if a check compared nothing")
+        command.add_argument("--enforce-timing", action="store_true", help="also fail on any missed time limit")
+        command.add_argument(
+            "--enforce-limit",
+            action="append",
+            default=[],
+            choices=LIMIT_NAMES,
+            help="also fail on this one; repeatable",
+        )
+        _add_number_options(command, ("--failover-limit", FAILOVER_LIMIT_S, "seconds to resume after a single failure"))
+        command.add_argument(
+            "--require-coverage", action="store_true", help="also fail if a check or limit has no samples"
+        )
     return parser
 
 

@@ -13,7 +13,7 @@ from pathlib import Path
 
 from checker.history import CheckerError
 from checker.local.cluster import LocalCluster, read_cluster_access, reserve_base_port
-from checker.local.counted_load import RECOVERY_TIMEOUT_S, CountedLoad, call_node
+from checker.local.counted_load import RECOVERY_TIMEOUT_S, CountedLoad
 from checker.local.disk_images import DiskImage, persist_random_blocks
 from checker.recording.connection import ConnectionPool
 from checker.recording.final_read import retry_until_success
@@ -87,15 +87,15 @@ def measure_scoring_delay(cluster: LocalCluster) -> float:
 
     def are_shards_owned() -> bool:
         urls = [cluster.get_url(name) for name in cluster.get_node_names("trainer")]
-        topology = call_node(pool, urls[0], "/v1/topology", None)
-        statuses = filter(None, (call_node(pool, url, "/v1/status", None) for url in urls))
+        topology = pool.call_node(urls[0], "/v1/topology", None)
+        statuses = filter(None, (pool.call_node(url, "/v1/status", None) for url in urls))
         copies = [copy for status in statuses for copy in [*status["shards"], status.get("dense") or {}]]
         return bool(topology) and sum(copy.get("state") == "owner" for copy in copies) > topology["shard_count"]
 
     def do_replicas_score() -> bool:
         request = {"user": 0, "candidates": [{"clip": clip, "author": clip, "category": 1} for clip in range(200)]}
         urls = [cluster.get_url(name) for name in cluster.get_node_names("replica")]
-        return all(call_node(pool, url, "/v1/score", request) for url in urls)
+        return all(pool.call_node(url, "/v1/score", request) for url in urls)
 
     retry_until_success(are_shards_owned, RECOVERY_TIMEOUT_S, "loading the shards")
     loaded_at_s = time.monotonic()

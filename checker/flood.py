@@ -6,13 +6,13 @@ import threading
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from typing import Any
 
 from checker import workload
 from checker.history import NO_RESPONSE, CheckerError
 from checker.recording.connection import TRANSPORT_ERRORS, ClusterAccess, ConnectionPool
 from checker.recording.final_read import retry_until_success
 from checker.recording.membership import Membership
+from checker.recording.retrying_client import RetryingClient
 
 # Their bodies of 2.8 MB together exceed the default frontend.max_in_flight_size of two ingest nodes.
 DEFAULT_CLIENT_COUNT = 128
@@ -28,7 +28,7 @@ class Flood:
         self._access = access
         self._timeout_s = timeout_s
         self._membership = Membership(access)
-        self._connections = ConnectionPool(access)
+        self._client = RetryingClient(access, self._membership, timeout_s)
         self._cancelled = threading.Event()
         # The recorder's IDs start at 2^40.
         self._user = random.SystemRandom().randrange(1 << 38, 1 << 39)
@@ -73,19 +73,8 @@ class Flood:
         return statuses
 
     def _read_event_count(self) -> int:
-        token = self._wait_for_response("ingest", "/v1/barrier", {}, "token")["token"]
+        token = self._client.wait_for_response("ingest", "/v1/barrier", {}, "token")["token"]
         body = {"feature": "user", "ids": [self._user], "min_token": token, "max_wait_ms": _MAX_WAIT_MS}
-        return int(self._wait_for_response("trainer", "/v1/rows", body, "token_reflected")["rows"][0]["event_count"])
-
-    def _wait_for_response(self, role: str, path: str, body: dict[str, Any], required_field: str) -> Any:
-        """Returns the first response of a node of role in which required_field is true."""
-
-        def send_request() -> Any:
-            url = random.choice(self._membership.get_known_nodes(role)).url
-            try:
-                status, content = self._connections.send_request(url, path, body, _RESPONSE_TIMEOUT_S)
-            except TRANSPORT_ERRORS:
-                return None
-            return response if status == 200 and (response := json.loads(content))[required_field] else None
-
-        return retry_until_success(send_request, self._timeout_s, f"{path} after the flood")
+        return int(
+            self._client.wait_for_response("trainer", "/v1/rows", body, "token_reflected")["rows"][0]["event_count"]
+        )

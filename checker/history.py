@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, Literal
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 SECOND_US = 1_000_000
 NO_RESPONSE = 0
 DENSE_SHARD = "dense"
@@ -29,6 +29,7 @@ class Header:
     id_base: int
     max_lag_s: float
     ttl_s: float | None
+    has_dormant_rows: bool = False
 
 
 @dataclass(kw_only=True)
@@ -58,16 +59,24 @@ class Barrier(Call):
 
 
 @dataclass(kw_only=True)
+class Deletion(Call):
+    """One attempt to delete the users at indexes."""
+
+    indexes: list[int]
+
+
+@dataclass(kw_only=True)
 class Read(Call):
     """A request for the rows of one feature at indexes.
 
-    Its min_token covers token_batches, or is from a barrier that was invoked at barrier_us.
+    Its min_token covers token_batches, or is from a barrier that was invoked at barrier_us. With the purpose
+    "deletion", it is from the deletion of these rows.
     """
 
     role: str
     feature: str
     indexes: list[int]
-    purpose: Literal["sample", "probe", "final"] = "sample"
+    purpose: Literal["sample", "probe", "deletion", "final"] = "sample"
     token_batches: list[int] = field(default_factory=list)
     barrier_us: int | None = None
     max_wait_ms: int = 0
@@ -110,6 +119,17 @@ class Fault:
 
 
 @dataclass(kw_only=True)
+class DiskSample:
+    """A node's row counts, and its disk reads and promotions during an interval with only recorded calls."""
+
+    node: str
+    row_count: int
+    dormant_row_count: int
+    read_count: int
+    promoted_count: int
+
+
+@dataclass(kw_only=True)
 class Footer:
     """Lists the nodes that answered the whole final read, and what did not succeed within its timeout."""
 
@@ -117,9 +137,10 @@ class Footer:
     failures: list[str]
 
 
-Record = Header | Call | Fault | Footer
+Record = Header | Call | Fault | DiskSample | Footer
 _RECORD_TYPES: dict[str, Any] = {
-    record_type.__name__: record_type for record_type in (Header, Send, Barrier, RowsRead, ScoreRead, Fault, Footer)
+    record_type.__name__: record_type
+    for record_type in (Header, Send, Barrier, Deletion, RowsRead, ScoreRead, Fault, DiskSample, Footer)
 }
 
 

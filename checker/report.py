@@ -3,8 +3,11 @@
 import itertools
 import math
 from collections import Counter
+from collections.abc import Collection
+from dataclasses import dataclass
 from datetime import UTC, datetime
 
+from checker.checks.disk import summarize_disk_usage
 from checker.checks.index import HistoryIndex
 from checker.checks.safety import CheckResult, run_checks
 from checker.checks.timing import FAILOVER_LIMIT_S, Timing, measure_timings
@@ -13,21 +16,40 @@ from checker.history import SECOND_US, Read, Record, RowsRead
 _MAX_EVIDENCE_COUNT = 5
 
 
-def report_history(records: list[Record], enforce_timing: bool, require_coverage: bool) -> bool:
+@dataclass(frozen=True)
+class Criteria:
+    """What fails a history besides a safety violation. enforced_limits has some of timing.LIMIT_NAMES."""
+
+    enforced_limits: Collection[str] = ()
+    require_coverage: bool = False
+    failover_limit_s: float = FAILOVER_LIMIT_S
+
+
+def report_history(records: list[Record], criteria: Criteria) -> bool:
     """Checks records, prints the report, and returns whether the history passed."""
     index = HistoryIndex(records)
     results = run_checks(index)
     timings = measure_timings(index)
     violation_count = sum(len(result.violations) for result in results)
-    missed_count = sum(len(timing.get_missed_limits()) for timing in timings)
+    missed_limits = [name for timing in timings for name in timing.get_missed_limits(criteria.failover_limit_s)]
+    enforced_count = sum(name in criteria.enforced_limits for name in missed_limits)
+    unmeasured_limits = [name for timing in timings for name in timing.get_unmeasured_limits()]
     unused_count = sum(result.comparison_count == 0 for result in results)
-    has_passed = not (violation_count or (enforce_timing and missed_count) or (require_coverage and unused_count))
+    has_passed = not (
+        violation_count
+        or enforced_count
+        or any(name in criteria.enforced_limits for name in unmeasured_limits)
+        or (criteria.require_coverage and (unused_count or unmeasured_limits))
+    )
     verdict = (
         f"{'PASSED' if has_passed else 'FAILED'}: {violation_count} safety violations, "
-        f"{unused_count} checks without a comparison{'' if require_coverage else ' (not enforced)'}, "
-        f"{missed_count} missed time limits{'' if enforce_timing else ' (not enforced)'}"
+        f"{unused_count} checks without a comparison and {len(unmeasured_limits)} time limits without samples"
+        f"{'' if criteria.require_coverage else ' (coverage not required)'}, "
+        f"{len(missed_limits)} missed time limits ({enforced_count} enforced)"
     )
-    sections = [_format_summary(index), _format_results(results), _format_timings(timings)]
+    sections = [_format_summary(index), _format_results(results), _format_timings(timings, criteria.failover_limit_s)]
+    if index.disk_samples:
+        sections.append(_format_disk_samples(index))
     if any(timing.slowdowns for timing in timings):
         sections.append(_format_slowdowns(timings))
     sections += [_format_evidence(result) for result in results if result.violations]
@@ -61,7 +83,7 @@ def _format_results(results: list[CheckResult]) -> str:
     return _format_table(["Promise", "Check", "Comparisons", "Violations"], rows)
 
 
-def _format_timings(timings: list[Timing]) -> str:
+def _format_timings(timings: list[Timing], failover_limit_s: float) -> str:
     rows = [
         [
             f"{timing.fault.start_us / SECOND_US:.1f}-{timing.fault.end_us / SECOND_US:.1f}" if timing.fault else "",
@@ -76,7 +98,10 @@ def _format_timings(timings: list[Timing]) -> str:
                 )
             ),
             str(timing.failed_score_count),
-            ", ".join(timing.get_missed_limits()),
+            ", ".join(
+                timing.get_missed_limits(failover_limit_s)
+                + [f"{name} (no samples)" for name in timing.get_unmeasured_limits()]
+            ),
         ]
         for timing in timings
     ]
@@ -92,6 +117,14 @@ def _format_slowdowns(timings: list[Timing]) -> str:
         for name, normal_p99_s, p99_s in timing.slowdowns
     ]
     return _format_table(["Slow node", "Latency", "Normal p99, ms", f"p99 after {FAILOVER_LIMIT_S:g} s, ms"], rows)
+
+
+def _format_disk_samples(index: HistoryIndex) -> str:
+    rows = [
+        [node, f"{usage.dormant_share:.1%}", str(usage.read_count), str(usage.promoted_count)]
+        for node, usage in summarize_disk_usage(index).items()
+    ]
+    return _format_table(["Node", "Dormant rows, median", "Disk reads of recorded rows", "Promotions"], rows)
 
 
 def _format_milliseconds(value_s: float) -> str:

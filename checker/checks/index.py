@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterable, Iterator
 from typing import Generic, NamedTuple, TypeVar
 
 from checker import workload
-from checker.history import SECOND_US, Call, Fault, Footer, Header, Read, Record, RowsRead, Send
+from checker.history import SECOND_US, Call, Deletion, DiskSample, Fault, Footer, Header, Read, Record, RowsRead, Send
 
 Value = TypeVar("Value")
 Outcomes = Iterator[str | None]
@@ -61,8 +61,10 @@ class HistoryIndex:
         self.header = next(record for record in records if isinstance(record, Header))
         self.footer = next((record for record in records if isinstance(record, Footer)), None)
         self.faults = [record for record in records if isinstance(record, Fault)]
+        self.disk_samples = [record for record in records if isinstance(record, DiskSample)]
         self.calls = sorted((record for record in records if isinstance(record, Call)), key=lambda c: c.completed_us)
         self.sends = [call for call in self.calls if isinstance(call, Send)]
+        self.deletions = [call for call in self.calls if isinstance(call, Deletion)]
         self.reads = [call for call in self.calls if isinstance(call, Read) and call.has_succeeded()]
         self.replica_reads = [read for read in self.reads if read.role == "replica"]
         self.trainer_reads = [read for read in self.reads if read.role == "trainer"]
@@ -80,7 +82,19 @@ class HistoryIndex:
             if isinstance(read, RowsRead):
                 for number, shard in zip(read.indexes, read.shards, strict=True):
                     self.row_shards.setdefault(Row(read.feature, number), str(shard))
-        self.observations = self._collect_observations()
+
+        self.first_deletion_us: dict[Row, int] = {}
+        for deletion in self.deletions:
+            for number in deletion.indexes:
+                self.first_deletion_us.setdefault(Row("user", number), deletion.invoked_us)
+        self.all_observations = self._collect_observations()
+        # Omits the absences that a deletion explains.
+        self.observations = self.all_observations | {
+            row: [
+                item for item in self.all_observations.get(row, ()) if item.present or item.read.completed_us < time_us
+            ]
+            for row, time_us in self.first_deletion_us.items()
+        }
 
     def can_expire(self, row: Row) -> bool:
         return row.feature == workload.EXPIRING_FEATURE and self.header.ttl_s is not None

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from typing import NamedTuple
 
-from checker.checks import availability, durability, expiry, freshness, versions
+from checker.checks import availability, deletion, disk, durability, expiry, freshness, versions
 from checker.checks.index import HistoryIndex, Outcomes
 
 
@@ -44,14 +44,21 @@ CHECKS = (
     Check("P8", "No row expires early", expiry.check_no_early_expiry),
     Check("P8", "A returning ID starts without its old events", expiry.check_expired_events_forgotten),
     Check("F3", "Idle rows expire on every node", expiry.check_idle_rows_expire),
+    Check("Deletion", "A deleted row is absent", deletion.check_deleted_rows_absent),
+    Check("Deletion", "A deleted row never returns", deletion.check_deleted_rows_never_return),
     Check("Errors", "Refusals are explicit and documented", availability.check_explicit_refusals),
     Check("F2", "Every node recovers after the faults", availability.check_recovery),
+)
+DISK_CHECKS = (
+    Check("Disk", "Most rows were dormant", disk.check_most_rows_dormant),
+    Check("Disk", "Recorded rows were read from each disk", disk.check_rows_read_from_disk),
+    Check("Disk", "Recorded rows were promoted", disk.check_rows_promoted),
 )
 
 
 def run_checks(index: HistoryIndex) -> list[CheckResult]:
     results = []
-    for check in CHECKS:
+    for check in CHECKS + (DISK_CHECKS if index.header.has_dormant_rows else ()):
         outcomes = list(check.get_outcomes(index))
         results.append(CheckResult(check, len(outcomes), [outcome for outcome in outcomes if outcome]))
     return results

@@ -8,6 +8,7 @@ from checker.checks.durations import Duration, measure_acknowledgements, measure
 from checker.checks.index import HistoryIndex
 from checker.history import SECOND_US, Fault
 
+LIMIT_NAMES = ("acknowledgement", "visibility", "scoring", "acknowledgement ratio", "visibility ratio")
 FAILOVER_LIMIT_S = 3.0
 FRESHNESS_LIMIT_S = 5.0
 SCORING_LIMIT_S = 0.05
@@ -40,18 +41,25 @@ class Timing(NamedTuple):
     failed_score_count: int
     slowdowns: list[Slowdown]
 
-    def get_missed_limits(self) -> list[str]:
+    def get_missed_limits(self, failover_limit_s: float = FAILOVER_LIMIT_S) -> list[str]:
+        return [name for name, value_s, limit_s in self._get_limits(failover_limit_s) if value_s > limit_s]
+
+    def get_unmeasured_limits(self) -> list[str]:
+        return [name for name, *figures_s in self._get_limits(FAILOVER_LIMIT_S) if any(map(math.isnan, figures_s))]
+
+    def _get_limits(self, failover_limit_s: float) -> list[tuple[str, float, float]]:
+        """Returns the name, the measured value and the limit of each time limit that applies."""
         limits = [("scoring", self.p99_scoring_s, SCORING_LIMIT_S)]
         if self.fault is None or self.fault.is_slowdown:
             limits.append(("visibility", self.p99_visibility_s, FRESHNESS_LIMIT_S))
         elif self.fault.is_single_failure:
-            limits.append(("acknowledgement", self.max_acknowledgement_s, FAILOVER_LIMIT_S))
-            limits.append(("visibility", self.max_visibility_s, FAILOVER_LIMIT_S))
+            limits.append(("acknowledgement", self.max_acknowledgement_s, failover_limit_s))
+            limits.append(("visibility", self.max_visibility_s, failover_limit_s))
         elif not self.fault.is_overload:
             return []
         for slowdown in self.slowdowns:
             limits.append((f"{slowdown.name} ratio", slowdown.p99_s, MAX_SLOWDOWN_FACTOR * slowdown.normal_p99_s))
-        return [name for name, value_s, limit_s in limits if value_s > limit_s]
+        return limits
 
 
 def measure_timings(index: HistoryIndex) -> list[Timing]:

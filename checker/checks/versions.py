@@ -10,7 +10,7 @@ from checker.history import DENSE_SHARD, Read, RowsRead, ScoreRead
 
 
 def check_equal_rows_at_equal_versions(index: HistoryIndex) -> Outcomes:
-    for row, observations in index.observations.items():
+    for row, observations in index.all_observations.items():
         for _, group in itertools.groupby(observations, lambda observation: observation.version):
             reference, *others = sorted(group, key=lambda item: (item.event_count is None, item.value is None))
             for other in others:

@@ -41,6 +41,17 @@ def reserve_base_port() -> int:
     raise CheckerError(f"no {_PORT_COUNT} consecutive ports are free from {base_ports.start} to {base_ports.stop}")
 
 
+def run_tuvalu(executable: Path, cluster_options: list[str], name: str, *arguments: str) -> None:
+    command = [str(executable), name, *cluster_options, *arguments]
+    description = " ".join(["tuvalu", name, *arguments])
+    try:
+        result = subprocess.run(command, capture_output=True, text=True, timeout=_COMMAND_TIMEOUT_S, check=False)
+    except subprocess.TimeoutExpired as error:
+        raise CheckerError(f"{description} did not end within {_COMMAND_TIMEOUT_S} s") from error
+    if result.returncode != 0:
+        raise CheckerError(f"{description} exited with {result.returncode}: {result.stdout}{result.stderr}".strip())
+
+
 class LocalCluster:
     def __init__(self, executable: Path, directory: Path) -> None:
         self._executable = executable
@@ -49,14 +60,7 @@ class LocalCluster:
         self.unexpected_exits: list[str] = []
 
     def run_command(self, name: str, *arguments: str) -> None:
-        command = [str(self._executable), name, "--dir", str(self.directory), *arguments]
-        description = " ".join(["tuvalu", name, *arguments])
-        try:
-            result = subprocess.run(command, capture_output=True, text=True, timeout=_COMMAND_TIMEOUT_S, check=False)
-        except subprocess.TimeoutExpired as error:
-            raise CheckerError(f"{description} did not end within {_COMMAND_TIMEOUT_S} s") from error
-        if result.returncode != 0:
-            raise CheckerError(f"{description} exited with {result.returncode}: {result.stdout}{result.stderr}".strip())
+        run_tuvalu(self._executable, ["--dir", str(self.directory)], name, *arguments)
 
     def start_stopped_nodes(self) -> None:
         """Returns when every node is ready. A node that was neither terminated nor drained is an unexpected exit."""
@@ -78,6 +82,11 @@ class LocalCluster:
 
     def get_url(self, name: str) -> str:
         return str(self._read_node(name)["url"])
+
+    def get_pid(self, name: str) -> int:
+        if not self.is_running(name):
+            raise CheckerError(f"{name} is not running")
+        return int(self._read_node(name)["pid"])
 
     def get_data_directory(self, name: str) -> Path:
         return Path(self._read_node(name)["data_directory"])

@@ -1,7 +1,6 @@
 """A load whose only check is the event count of every user, which permits a higher rate than a recorded history."""
 
 import contextlib
-import json
 import random
 import threading
 import time
@@ -11,21 +10,12 @@ from typing import Any
 
 from checker.history import CheckerError
 from checker.local.cluster import LocalCluster, read_cluster_access
-from checker.recording.connection import TRANSPORT_ERRORS, ConnectionPool
+from checker.recording.connection import ConnectionPool
 from checker.recording.final_read import retry_until_success
 
 RECOVERY_TIMEOUT_S = 180
 _USER_COUNT = 2000
 _SENDER_COUNT = 16
-
-
-def call_node(pool: ConnectionPool, url: str, path: str, request: dict[str, Any] | None) -> Any:
-    """Returns the parsed response, or None after any failure."""
-    try:
-        status, content = pool.send_request(url, path, request, timeout_s=15)
-    except TRANSPORT_ERRORS:
-        return None
-    return json.loads(content) if status == 200 else None
 
 
 class CountedLoad:
@@ -113,4 +103,4 @@ class CountedLoad:
         return is_acknowledged
 
     def _call_random_node(self, pool: ConnectionPool, role: str, path: str, request: dict[str, Any]) -> Any:
-        return call_node(pool, self._cluster.get_url(random.choice(self._cluster.get_node_names(role))), path, request)
+        return pool.call_node(self._cluster.get_url(random.choice(self._cluster.get_node_names(role))), path, request)

@@ -1,17 +1,23 @@
 """A seeded sequence of faults on a new local cluster, under recorded traffic."""
 
 import random
-import re
+import shutil
 import time
 from dataclasses import dataclass
 from pathlib import Path
 
-from checker.history import SECOND_US, CheckerError, Fault, HistoryWriter
+from checker.checks.index import HistoryIndex
+from checker.history import SECOND_US, CheckerError, Fault, HistoryWriter, Record, read_history
 from checker.local.cluster import SCORER_NAMES, LocalCluster, read_cluster_access
+from checker.local.dormant_faults import DormantFaultInjector
+from checker.local.erasure import check_deleted_users_erased
 from checker.local.faults import FaultInjector
-from checker.recording.connection import TRANSPORT_ERRORS, ConnectionPool
+from checker.recording.connection import ConnectionPool
+from checker.recording.filler_traffic import FillerTraffic
 from checker.recording.final_read import retry_until_success
+from checker.recording.membership import Membership
 from checker.recording.recorder import RecordingSettings, record_history
+from checker.restore import RestoreCheck
 from checker.workload import EXPIRING_FEATURE
 
 TOPOLOGIES = {
@@ -27,6 +33,10 @@ TOPOLOGIES = {
         "--set=table.segments=1",
     ],
 }
+# The memory holds about 17,000 rows, and the disks 450,000, which a run reaches after about 15 minutes.
+_DORMANT_OVERRIDES = ["cluster.shards=4", "table.segments=4", "table.max_memory=2M", "table.max_disk=1G"]
+# Gives the normal latencies of a slowdown's ratios enough samples.
+_STEADY_STATE_S = 6
 
 
 @dataclass(frozen=True)
@@ -42,11 +52,16 @@ class ScheduleSettings:
     interval_s: float
 
 
-def run_schedule(cluster: LocalCluster, schedule: ScheduleSettings, recording: RecordingSettings, path: Path) -> None:
-    """Starts cluster, records its history under faults into path, and stops it."""
+def run_schedule(
+    cluster: LocalCluster, schedule: ScheduleSettings, recording: RecordingSettings, path: Path
+) -> list[Record]:
+    """Starts cluster, records its history under faults into path, stops it, and returns the records."""
     generator = random.Random(schedule.seed)
     has_scorers = schedule.topology == "scorers"
     faults = FaultInjector(cluster, generator, recording.max_lag_s, recording.timeout_s).get_faults(has_scorers)
+    disks = DormantFaultInjector(cluster, generator, "holder" if has_scorers else "replica", recording.max_lag_s)
+    if recording.has_dormant_rows:
+        faults |= disks.get_faults()
     if unknown_names := set(schedule.fault_names) - faults.keys():
         raise CheckerError(f"unknown faults {sorted(unknown_names)}; expected some of {', '.join(faults)}")
     fault_names = schedule.fault_names or generator.sample(list(faults), len(faults))
@@ -73,7 +88,7 @@ def run_schedule(cluster: LocalCluster, schedule: ScheduleSettings, recording: R
                     if fault.is_single_failure:
                         fault.description += f" ({fault.nodes[0]})"
                     history.append_record(fault)
-            time.sleep(schedule.interval_s)
+            time.sleep(schedule.interval_s + _STEADY_STATE_S)
             cluster.start_stopped_nodes()
             cluster.run_command("verify")
         except CheckerError as error:
@@ -85,22 +100,59 @@ def run_schedule(cluster: LocalCluster, schedule: ScheduleSettings, recording: R
         "serving.relay_fanout=2",
         "checkpoint.interval=10s",
         *([f"features.{EXPIRING_FEATURE}.ttl={recording.ttl_s}s"] if recording.ttl_s else []),
+        *(_DORMANT_OVERRIDES if recording.has_dormant_rows else []),
         *schedule.overrides,
     ]
-    options = [*TOPOLOGIES[schedule.topology], *(f"--set={override}" for override in overrides)]
+    options = [
+        f"--base-port={schedule.base_port}",
+        *TOPOLOGIES[schedule.topology],
+        *(f"--set={override}" for override in overrides),
+    ]
     try:
-        cluster.run_command("up", "--base-port", str(schedule.base_port), *options)
+        if any("foreign" in name for name in fault_names):
+            cluster.run_command("up", *options)
+            _preload_rows(cluster, recording.timeout_s)
+            disks.foreign_files = disks.read_files()
+            cluster.terminate_nodes(cluster.get_node_names())
+            shutil.rmtree(cluster.directory)
+        cluster.run_command("up", *options)
         record_history(read_cluster_access(cluster.directory), recording, path, inject_faults)
+        records = read_history(path)
+        if recording.has_dormant_rows:
+            _check_idle_cluster(cluster, disks, HistoryIndex(records), recording.timeout_s)
+        return records
     finally:
         if (cluster.directory / "cluster.json").exists():
             cluster.run_command("down")
 
 
-def _has_read_dormant_keys(cluster: LocalCluster, name: str) -> bool:
-    pool = ConnectionPool(read_cluster_access(cluster.directory))
+def _preload_rows(cluster: LocalCluster, timeout_s: float) -> None:
+    access = read_cluster_access(cluster.directory)
+    membership = Membership(access)
+    retry_until_success(membership.refresh_nodes, timeout_s, "discovery of the other cluster's nodes")
+    FillerTraffic(access, membership, timeout_s).preload_rows()
+
+
+def _check_idle_cluster(
+    cluster: LocalCluster, disks: DormantFaultInjector, index: HistoryIndex, timeout_s: float
+) -> None:
+    """Adds a failure of the erasure or the restore to the footer of index. Each command finds every file corrupt."""
+
+    def run_command(*arguments: str) -> None:
+        disks.corrupt_all_files()
+        cluster.run_command(*arguments)
+
+    assert index.footer
+    cluster.unexpected_exits.clear()
     try:
-        _, metrics = pool.send_request(cluster.get_url(name), "/metrics", None, timeout_s=5)
-    except TRANSPORT_ERRORS:
-        return False
-    match = re.search(rb"^tuvalu_serving_dormant_keys_total\S* (\S+)", metrics, re.MULTILINE)
-    return match is not None and float(match[1]) > 0
+        check_deleted_users_erased(cluster, disks.get_node_names(), index, timeout_s)
+        RestoreCheck(read_cluster_access(cluster.directory), index, run_command, timeout_s).check_restore()
+        cluster.start_stopped_nodes()
+    except CheckerError as error:
+        index.footer.failures.append(f"after the final read, {error}")
+    index.footer.failures += cluster.unexpected_exits
+
+
+def _has_read_dormant_keys(cluster: LocalCluster, name: str) -> bool:
+    metrics = ConnectionPool(read_cluster_access(cluster.directory)).read_metrics(cluster.get_url(name))
+    return metrics["tuvalu_serving_dormant_keys_total"] > 0

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from typing import Any, NamedTuple
 
 from checker import workload
-from checker.history import DENSE_SHARD, Barrier, Call, HistoryWriter, Read, RowsRead, ScoreRead, Send
+from checker.history import DENSE_SHARD, Barrier, Call, Deletion, HistoryWriter, Read, RowsRead, ScoreRead, Send
 from checker.recording.connection import TRANSPORT_ERRORS, ClusterAccess, ConnectionPool
 from checker.recording.membership import Node
 
@@ -50,6 +50,13 @@ class RecordingClient:
         text = self._record_call(node, "/v1/barrier", {}, barrier, _RESPONSE_TIMEOUT_S, _parse_token)
         return Token(text, barrier_us=barrier.invoked_us) if text else None
 
+    def delete_users(self, node: Node, indexes: list[int]) -> Token | None:
+        ids = [self._id_base + index for index in indexes]
+        body = {"batch_id": f"deletion-{ids[0]}", "feature": "user", "ids": ids}
+        deletion = Deletion(node=node.name, indexes=indexes)
+        text = self._record_call(node, "/v1/rows/delete", body, deletion, _RESPONSE_TIMEOUT_S, _parse_token)
+        return Token(text) if text else None
+
     def read_rows(self, node: Node, read: RowsRead, token: Token | None) -> bool:
         """Completes read from the response, and returns whether the call succeeded and reflects token."""
         ids = [self._id_base + index for index in read.indexes]
@@ -60,7 +67,7 @@ class RecordingClient:
                 raise ValueError("the response's IDs differ from the request's")
             read.shards = [row["shard"] for row in rows]
             read.present = [row["present"] for row in rows]
-            read.values = [_hash_numbers([*row["embedding"], row["bias"]]) for row in rows]
+            read.values = [hash_numbers([*row["embedding"], row["bias"]]) for row in rows]
             if node.role == "trainer":
                 read.event_counts = [row["event_count"] for row in rows]
 
@@ -88,7 +95,7 @@ class RecordingClient:
             control, *clip_scores = zip(scores[::2], scores[1::2], strict=True)
             if read.context == "hot":
                 read.present = [pair != control for pair in clip_scores]
-            read.scores_hash = _hash_numbers(scores)
+            read.scores_hash = hash_numbers(scores)
             read.age_ms = response["age_ms"]
             read.versions[DENSE_SHARD] = response["dense_version"]
 
@@ -152,5 +159,5 @@ def _parse_token(response: Any) -> str:
     return str(response["token"])
 
 
-def _hash_numbers(numbers: list[float]) -> str:
+def hash_numbers(numbers: list[float]) -> str:
     return f"{zlib.crc32(repr(numbers).encode()):x}"

@@ -2,7 +2,9 @@
 
 import http.client
 import json
+import re
 import ssl
+from collections import Counter
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -49,6 +51,23 @@ class ConnectionPool:
             raise
         self._connections[url] = connection
         return response.status, content
+
+    def call_node(self, url: str, path: str, body: dict[str, Any] | None, timeout_s: float = 15) -> Any:
+        """Returns the parsed response, or None after any failure."""
+        try:
+            status, content = self.send_request(url, path, body, timeout_s)
+        except TRANSPORT_ERRORS:
+            return None
+        return json.loads(content) if status == 200 else None
+
+    def read_metrics(self, url: str) -> Counter[str]:
+        """Returns the integer parts of the metrics that have no labels, or no metrics after any failure."""
+        try:
+            _, content = self.send_request(url, "/metrics", None, timeout_s=1)
+        except TRANSPORT_ERRORS:
+            return Counter()
+        matches = re.findall(r"^(tuvalu_\w+) (\d\S*)$", content.decode(), re.MULTILINE)
+        return Counter({name: int(float(value)) for name, value in matches})
 
     def _create_connection(self, url: str) -> http.client.HTTPConnection:
         address = urlsplit(url)

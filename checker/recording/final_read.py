@@ -84,8 +84,8 @@ class FinalRead:
         client = self._create_client()
         batches = range(self._last_batch + 1)
         self._read_rows(client, node, barrier, "clip", workload.get_clip_indexes(batches))
-        for feature in ("user", "author"):
-            self._read_rows(client, node, barrier, feature, list(range(workload.HOT_ROW_COUNT)))
+        self._read_rows(client, node, barrier, "user", list(range(workload.get_deletable_users(self._last_batch).stop)))
+        self._read_rows(client, node, barrier, "author", list(range(workload.COLD_AUTHORS.stop)))
         categories = sorted({index for batch in batches for index in workload.get_category_indexes(batch)})
         deadline_s = time.monotonic() + (self._ttl_s + self._timeout_s if self._ttl_s else 0)
         while categories := self._read_rows(client, node, barrier, workload.EXPIRING_FEATURE, categories):

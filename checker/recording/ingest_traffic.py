@@ -29,6 +29,7 @@ class IngestTraffic:
         self._stopped = stopped
         self._batch_numbers = itertools.count()
         self.newest_batch = 0
+        self.acknowledged_batches: set[int] = set()
         self.batch_tokens: deque[Token] = deque(maxlen=1)
         self.writer_tokens: deque[Token] = deque(maxlen=1)
         self.barrier_tokens: deque[Token] = deque(maxlen=1)
@@ -76,6 +77,7 @@ class IngestTraffic:
 
     def _publish_outcome(self, send: Send, token: Token | None) -> None:
         if token:
+            self.acknowledged_batches.add(send.batch)
             self.batch_tokens.append(token)
             if not send.is_duplicate:
                 self.writer_tokens.append(token)

@@ -13,6 +13,7 @@ class Node(NamedTuple):
     name: str
     role: str
     url: str
+    is_scorer: bool
 
 
 class Membership:
@@ -37,7 +38,10 @@ class Membership:
                 continue
             entries = [entry for entry in json.loads(content)["nodes"] if entry["url"]] if status == 200 else []
             if entries:
-                nodes = {entry["name"]: Node(entry["name"], entry["role"], entry["url"]) for entry in entries}
+                nodes = {
+                    entry["name"]: Node(entry["name"], entry["role"], entry["url"], entry["scorer"])
+                    for entry in entries
+                }
                 self._known_nodes = self._known_nodes | nodes
                 self._live_nodes = [nodes[entry["name"]] for entry in entries if not entry["draining"]]
                 return True

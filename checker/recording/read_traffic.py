@@ -15,6 +15,7 @@ AnyRead = TypeVar("AnyRead", RowsRead, ScoreRead)
 _PROBE_INTERVAL_S = 0.1
 _PROBE_WAIT_MS = 1000
 _SAMPLED_BATCH_COUNT = 3
+_SAMPLED_COLD_ROW_COUNT = 12
 
 
 class ReadTraffic:
@@ -77,7 +78,9 @@ class ReadTraffic:
             batches += [random.randint(max(0, batches[0] - 1000), batches[0]) for _ in range(4)]
             indexes = sorted({index for batch in batches for index in workload.get_category_indexes(batch)})
         else:
+            cold_rows = workload.COLD_AUTHORS if feature == "author" else workload.get_deletable_users(batches[0])
             indexes = list(range(workload.UNWRITTEN_INDEX, workload.HOT_ROW_COUNT))
+            indexes += random.sample(cold_rows[-4 * workload.COLD_ROW_COUNT :], _SAMPLED_COLD_ROW_COUNT)
         read = RowsRead(node=node.name, role=node.role, feature=feature, indexes=indexes)
         client.read_rows(node, _choose_options(read, token), token)
 

@@ -10,9 +10,11 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from checker import workload
-from checker.history import Header, HistoryWriter
+from checker.history import CheckerError, Header, HistoryWriter
 from checker.recording.client import RecordingClient
 from checker.recording.connection import ClusterAccess
+from checker.recording.deletion_traffic import delete_users
+from checker.recording.filler_traffic import FillerTraffic
 from checker.recording.final_read import FinalRead, retry_until_success, send_until_acknowledged
 from checker.recording.ingest_traffic import IngestTraffic
 from checker.recording.membership import Membership
@@ -34,6 +36,7 @@ class RecordingSettings:
     max_lag_s: float
     ttl_s: float | None
     timeout_s: float
+    has_dormant_rows: bool
 
 
 def record_history(
@@ -45,6 +48,7 @@ def record_history(
         id_base=random.SystemRandom().randrange(1 << 40, (1 << 64) - (1 << 40)),
         max_lag_s=settings.max_lag_s,
         ttl_s=settings.ttl_s,
+        has_dormant_rows=settings.has_dormant_rows,
     )
     with closing(HistoryWriter(path, header)) as history:
         _Recorder(access, settings, history).record_scenario(run_scenario)
@@ -60,6 +64,7 @@ class _Recorder:
         self._ingest = IngestTraffic(self._membership, self._stopped)
         self._executor = ThreadPoolExecutor(_MAX_THREAD_COUNT)
         self._futures: list[Future[None]] = []
+        self._filler_failures: list[str] = []
 
     def record_scenario(self, run_scenario: Callable[[HistoryWriter], list[str]]) -> None:
         try:
@@ -77,7 +82,7 @@ class _Recorder:
         settings = self._settings
         final_read = FinalRead(self._create_client, self._membership, last_batch, settings.ttl_s, settings.timeout_s)
         footer = final_read.read_cluster()
-        footer.failures += failures
+        footer.failures += failures + self._filler_failures
         self._history.append_record(footer)
 
     def _start_traffic(self) -> None:
@@ -87,6 +92,10 @@ class _Recorder:
             settings.timeout_s,
             f"discovery of an ingest node through {self._access.seed_urls} with the given API token",
         )
+        if settings.has_dormant_rows:
+            filler = FillerTraffic(self._access, membership, settings.timeout_s)
+            filler.preload_rows()
+            self._futures.append(self._executor.submit(self._run_filler, filler))
         token = send_until_acknowledged(self._create_client(), membership, ingest.allocate_batch(), settings.timeout_s)
         ingest.writer_tokens.append(token)
         for _ in range(_WRITER_COUNT):
@@ -94,8 +103,16 @@ class _Recorder:
         for _ in range(2):
             self._start_client(ingest.send_duplicates, 6 / settings.batch_rate)
             self._start_client(ingest.create_barriers, 0.1)
+        self._start_client(delete_users, membership, ingest, self._stopped)
         reads = ReadTraffic(membership, ingest, token, self._stopped)
         self._futures.append(self._executor.submit(self._follow_membership, reads))
+
+    def _run_filler(self, filler: FillerTraffic) -> None:
+        try:
+            filler.send_bursts(self._history, self._stopped)
+            filler.check_event_counts()
+        except CheckerError as error:
+            self._filler_failures.append(str(error))
 
     def _follow_membership(self, reads: ReadTraffic) -> None:
         """Starts readers for every trainer and replica, including those that join later."""

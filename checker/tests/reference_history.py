@@ -5,7 +5,7 @@ from typing import Any, Literal
 
 from checker import workload
 from checker.checks.index import Row
-from checker.history import DENSE_SHARD, SECOND_US, Footer, Header, Read, Record, RowsRead, ScoreRead, Send
+from checker.history import DENSE_SHARD, SECOND_US, Deletion, Footer, Header, Read, Record, RowsRead, ScoreRead, Send
 
 BATCH_COUNT = 10
 TTL_S = 5
@@ -79,6 +79,19 @@ class ReferenceHistory:
         read.versions[DENSE_SHARD] = version
         self.records.append(read)
         return read
+
+    def add_deletion(self) -> list[RowsRead]:
+        """Deletes a user after all other reads, removes it from the final read, and returns two later reads."""
+        user = workload.get_deletable_user(0)
+        for read in (self.get_final_read(node, "user") for node in NODES):
+            position = read.indexes.index(user)
+            for column in (read.indexes, read.shards, read.present, read.values, read.event_counts):
+                del column[position : position + 1]
+        self.records.append(Deletion(node="ingest-0", indexes=[user], status=200, **_get_interval(FINAL_VERSION)))
+        reads = [self.add_rows_read("replica-3", "user", [user], 0, FINAL_VERSION + delay_s) for delay_s in (1, 2)]
+        for read in reads:
+            read.purpose, read.versions = "deletion", dict.fromkeys(read.versions, FINAL_VERSION + 1)
+        return reads
 
     def get_final_read(self, node: str, feature: str) -> RowsRead:
         reads = (record for record in self.records if isinstance(record, RowsRead) and record.purpose == "final")

@@ -6,11 +6,11 @@ import unittest
 from collections.abc import Callable
 
 from checker import workload
-from checker.checks import availability, durability, expiry, freshness, versions
+from checker.checks import availability, deletion, disk, durability, expiry, freshness, versions
 from checker.checks.index import HistoryIndex, Outcomes
 from checker.checks.safety import run_checks
-from checker.history import SECOND_US, Fault, RowsRead
-from checker.report import report_history
+from checker.history import SECOND_US, DiskSample, Fault, RowsRead
+from checker.report import Criteria, report_history
 from checker.tests.reference_history import FINAL_VERSION, MAX_LAG_S, TTL_S, UNACKNOWLEDGED_BATCH, ReferenceHistory
 
 FIRST_OWN_CATEGORY = workload.get_category_indexes(0)[2]
@@ -19,6 +19,7 @@ FIRST_OWN_CATEGORY = workload.get_category_indexes(0)[2]
 class SafetyTest(unittest.TestCase):
     def setUp(self) -> None:
         self.history = ReferenceHistory()
+        self.deletion_reads = self.history.add_deletion()
         self.history.records.append(
             Fault(description="pause-trainer", start_us=0, end_us=4 * SECOND_US, nodes=["trainer-0"])
         )
@@ -192,11 +193,44 @@ class SafetyTest(unittest.TestCase):
         self.assert_violates(availability.check_explicit_refusals, "has status 200")
 
     def test_requires_comparisons_only_on_request(self) -> None:
+        probe = self.history.add_rows_read("replica-2", "clip", workload.get_clip_indexes([9]), 10, 9.1)
+        probe.purpose, probe.token_batches = "probe", [9]
         with contextlib.redirect_stdout(io.StringIO()):
-            self.assertTrue(report_history(self.history.records, enforce_timing=False, require_coverage=True))
+            self.assertTrue(report_history(self.history.records, Criteria(require_coverage=True)))
             records_without_fault = self.history.records[:-1]
-            self.assertTrue(report_history(records_without_fault, enforce_timing=False, require_coverage=False))
-            self.assertFalse(report_history(records_without_fault, enforce_timing=False, require_coverage=True))
+            self.assertTrue(report_history(records_without_fault, Criteria()))
+            self.assertFalse(report_history(records_without_fault, Criteria(require_coverage=True)))
+
+    def test_time_limit_without_samples_fails_coverage_and_enforcement(self) -> None:
+        with contextlib.redirect_stdout(io.StringIO()):
+            self.assertTrue(report_history(self.history.records, Criteria(["scoring"])))
+            self.assertFalse(report_history(self.history.records, Criteria(["visibility"])))
+            self.assertFalse(report_history(self.history.records, Criteria(require_coverage=True)))
+
+    def test_detects_deleted_row_in_read_that_reflects_deletion(self) -> None:
+        self.deletion_reads[0].present[0] = True
+        self.assert_violates(deletion.check_deleted_rows_absent, "was deleted, but is present")
+
+    def test_detects_return_of_deleted_row(self) -> None:
+        self.deletion_reads[1].present[0] = True
+        self.assert_violates(deletion.check_deleted_rows_never_return, "but returned")
+
+    def test_deletion_explains_no_earlier_absence(self) -> None:
+        indexes = self.deletion_reads[0].indexes
+        read = self.history.add_rows_read("replica-2", "user", indexes, FINAL_VERSION, FINAL_VERSION - 0.1)
+        read.present[0] = False
+        self.assert_violates(versions.check_steps_in_order, "regressed")
+
+    def test_requires_use_of_disks(self) -> None:
+        sample = DiskSample(node="trainer-0", row_count=100, dormant_row_count=85, read_count=1, promoted_count=1)
+        HistoryIndex(self.history.records).header.has_dormant_rows = True
+        self.assertRaises(AssertionError, self.assert_passes)
+        self.history.records.append(sample)
+        self.assert_passes()
+        sample.dormant_row_count, sample.read_count, sample.promoted_count = 84, 0, 0
+        self.assert_violates(disk.check_most_rows_dormant, "84.0% of trainer-0's rows")
+        self.assert_violates(disk.check_rows_read_from_disk, "trainer-0 read no recorded row")
+        self.assert_violates(disk.check_rows_promoted, "no recorded row was promoted")
 
     def test_detects_refusal_despite_allow_stale(self) -> None:
         read = self.add_delayed_read(1)

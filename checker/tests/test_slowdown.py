@@ -87,6 +87,7 @@ class SlowdownTest(unittest.TestCase):
     def test_has_no_normal_latency_without_enough_samples(self) -> None:
         self.fault.start_us = 55 * SECOND_US
         self.assertEqual([math.isnan(item.normal_p99_s) for item in self.get_timing().slowdowns], [True, True])
+        self.assertEqual(self.get_timing().get_unmeasured_limits()[-2:], ["acknowledgement ratio", "visibility ratio"])
 
     def test_limits_only_scoring_during_overload(self) -> None:
         self.fault.is_slowdown, self.fault.is_overload = False, True

@@ -8,7 +8,7 @@ import unittest
 from checker.checks.index import HistoryIndex
 from checker.checks.timing import Timing, measure_timings
 from checker.history import NO_RESPONSE, SECOND_US, Fault, RowsRead
-from checker.report import report_history
+from checker.report import Criteria, report_history
 from checker.tests.reference_history import UNACKNOWLEDGED_BATCH, ReferenceHistory
 
 
@@ -60,7 +60,8 @@ class TimingTest(unittest.TestCase):
         self.assertEqual(self.get_fault_timing().p99_scoring_s, math.inf)
 
     def test_missed_limit_fails_only_when_enforced(self) -> None:
-        self.add_slow_probes("replica-2")
+        self.history.add_send(UNACKNOWLEDGED_BATCH, time_s=7.5, status=200)
         with contextlib.redirect_stdout(io.StringIO()):
-            self.assertTrue(report_history(self.history.records, enforce_timing=False, require_coverage=False))
-            self.assertFalse(report_history(self.history.records, enforce_timing=True, require_coverage=False))
+            self.assertTrue(report_history(self.history.records, Criteria()))
+            self.assertFalse(report_history(self.history.records, Criteria(["acknowledgement"])))
+            self.assertTrue(report_history(self.history.records, Criteria(["acknowledgement"], failover_limit_s=4)))
