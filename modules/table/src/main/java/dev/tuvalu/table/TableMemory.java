@@ -102,9 +102,12 @@ public final class TableMemory implements AutoCloseable {
                 : new DormantTier(shard, layout.segmentCount(), layout.getRowShape(), disk, new Filters());
     }
 
-    /** Returns the size of the blocks that open tables hold: their rows, indexes and the summaries of their files. */
+    /**
+     * Returns the size of the blocks that open tables hold: their rows, indexes and the summaries of their current files. The
+     * summary of a replaced file is about to be freed, so no copy should be discarded for it.
+     */
     public long getUsedBytes() {
-        return usedBytes;
+        return disk == null ? usedBytes : Math.max(0, usedBytes - disk.getRetiredSummaryBytes());
     }
 
     /** Returns the memory that the kernel has confirmed to be in huge pages. The small first slabs are not counted. */

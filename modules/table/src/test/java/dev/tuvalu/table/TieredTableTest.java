@@ -50,8 +50,9 @@ class TieredTableTest {
             .getContext()
             .controlLoop();
     private final SimulatedRowFiles ownerFiles = new SimulatedRowFiles();
-    private final ShardTable owner = createTable(ownerFiles, true);
-    private final ShardTable replica = createTable(new SimulatedRowFiles(), false);
+    private final TableMemory ownerMemory = createMemory(ownerFiles);
+    private final ShardTable owner = createTable(ownerMemory, true);
+    private final ShardTable replica = createTable(createMemory(new SimulatedRowFiles()), false);
     private final StepEncoder encoder = new StepEncoder(reference.schema, reference.settings);
     private final OperationEncoder operations = new OperationEncoder(reference.schema, reference.settings);
     private final DormantLoader loader = new DormantLoader(reference.schema, loop.getRandom());
@@ -99,6 +100,19 @@ class TieredTableTest {
         simulator.runFor(Duration.ofSeconds(5));
 
         assertThat(ownerFiles.getContents()).isEmpty();
+    }
+
+    @Test
+    void countsNoMemoryForTheSummariesOfReplacedFiles() {
+        Lists.partition(ALL_KEYS, 100).forEach(this::trainKeys);
+        simulator.runFor(Duration.ofSeconds(3));
+        assertThat(ownerFiles.getContents()).hasSizeGreaterThan(40);
+        long usedBytes = ownerMemory.getUsedBytes();
+
+        simulator.runFor(Duration.ofSeconds(5));
+
+        assertThat(ownerFiles.getContents()).hasSize(4);
+        assertThat(ownerMemory.getUsedBytes()).isEqualTo(usedBytes);
     }
 
     @Test
@@ -154,9 +168,12 @@ class TieredTableTest {
                 .noneMatch(content -> com.google.common.primitives.Bytes.indexOf(content, idBytes) >= 0);
     }
 
-    private ShardTable createTable(SimulatedRowFiles files, boolean hasOptimizerState) throws IOException {
+    private TableMemory createMemory(SimulatedRowFiles files) throws IOException {
         var threads = new Threads(loop, task -> loop.schedule(Duration.ofMillis(40), task), loop);
-        var memory = new TableMemory(new DormantDisk(files, threads, new Limits(Long.MAX_VALUE, Long.MAX_VALUE)));
+        return new TableMemory(new DormantDisk(files, threads, new Limits(Long.MAX_VALUE, Long.MAX_VALUE)));
+    }
+
+    private ShardTable createTable(TableMemory memory, boolean hasOptimizerState) {
         TableLayout layout = reference.settings.createLayout(reference.schema, hasOptimizerState);
         return ShardTable.createEmpty(layout, memory, memory.createTier(0, layout));
     }

@@ -53,6 +53,7 @@ public final class DormantDisk {
     private final Threads threads;
     private final Limits limits;
     private final AtomicLong pendingBytes = new AtomicLong();
+    private final AtomicLong retiredSummaryBytes = new AtomicLong();
     private final AtomicInteger queuedReadCount = new AtomicInteger();
     private final LongAdder readCount = new LongAdder();
     private final LongAdder writtenBytes = new LongAdder();
@@ -76,6 +77,11 @@ public final class DormantDisk {
 
     public long getUsedBytes() {
         return catalog.getUsedBytes();
+    }
+
+    /** Returns the memory of the replaced files' summaries: about a 32nd of what is written in {@link #RELEASE_DELAY}. */
+    public long getRetiredSummaryBytes() {
+        return retiredSummaryBytes.get();
     }
 
     public long getReadCount() {
@@ -110,6 +116,10 @@ public final class DormantDisk {
 
     void addPendingBytes(long byteCount) {
         pendingBytes.addAndGet(byteCount);
+    }
+
+    void addRetiredSummaryBytes(long byteCount) {
+        retiredSummaryBytes.addAndGet(byteCount);
     }
 
     void addWrittenBytes(long byteCount) {

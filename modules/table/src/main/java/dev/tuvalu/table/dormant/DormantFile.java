@@ -35,6 +35,11 @@ final class DormantFile {
         return pages.generation();
     }
 
+    /** Includes the padding to a whole cache line. */
+    int getSummaryBytes() {
+        return Math.ceilDiv(pages.layout().getSummaryBytes(), FileLayout.BLOCK_BYTES) * FileLayout.BLOCK_BYTES;
+    }
+
     DormantDigest getDigest() {
         return digest;
     }

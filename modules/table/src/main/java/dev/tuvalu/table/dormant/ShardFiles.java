@@ -104,7 +104,11 @@ final class ShardFiles {
         var _ = generation.written.thenAccept(written -> {
             DormantFile file = written.file();
             if (file != null) {
-                disk.getThreads().timers().schedule(DormantDisk.RELEASE_DELAY, () -> deleteFile(file));
+                disk.addRetiredSummaryBytes(file.getSummaryBytes());
+                disk.getThreads().timers().schedule(DormantDisk.RELEASE_DELAY, () -> {
+                    deleteFile(file);
+                    disk.addRetiredSummaryBytes(-file.getSummaryBytes());
+                });
             }
         });
     }
