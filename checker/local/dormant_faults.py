@@ -31,7 +31,8 @@ class DormantFaultInjector:
                 for prefix in ("", "restart-"):
                     inject_fault = functools.partial(self._damage_files, damage, target, bool(prefix))
                     faults[f"{prefix}{damage}-files-{target}"] = inject_fault
-            faults[f"full-disk-{target}"] = functools.partial(self._fill_disks, target)
+            faults[f"full-disk-{target}"] = functools.partial(self._fill_disks, target, False)
+            faults[f"failed-disk-{target}"] = functools.partial(self._fill_disks, target, True)
             if target in self._roles and can_throttle_disk():
                 faults[f"slow-disk-{target}"] = functools.partial(self._slow_disk, target)
         return faults
@@ -65,8 +66,10 @@ class DormantFaultInjector:
             time.sleep(_DETECTION_TIME_S)
         self._cluster.start_stopped_nodes()
 
-    def _fill_disks(self, target: str, fault: Fault) -> None:
+    def _fill_disks(self, target: str, is_unreadable: bool, fault: Fault) -> None:
         with refuse_writes([self._cluster.get_pid(name) for name in self._choose_nodes(target, fault)]):
+            for name in fault.nodes if is_unreadable else ():
+                damage_row_files(self._cluster.get_data_directory(name), "empty", self._generator)
             time.sleep(self._max_lag_s + 7)
         self._cluster.start_stopped_nodes()
 
