@@ -38,6 +38,11 @@
     </dependency>
     <dependency>
       <groupId>dev.tuvalu</groupId>
+      <artifactId>tuvalu-node</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.tuvalu</groupId>
       <artifactId>tuvalu-transport</artifactId>
       <version>${project.version}</version>
     </dependency>

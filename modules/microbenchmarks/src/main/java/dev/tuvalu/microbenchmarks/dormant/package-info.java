@@ -1,0 +1,2 @@
+/** Compares the files of dormant rows with RocksDB. */
+package dev.tuvalu.microbenchmarks.dormant;
