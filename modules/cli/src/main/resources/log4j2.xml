@@ -38,6 +38,8 @@
           <StringMatchFilter text="Failed to perform posix_fadvise" onMatch="DENY" onMismatch="NEUTRAL"/>
           <!-- Every takeover and storage probe fences a ledger. -->
           <RegexFilter regex="Ledger fenced" onMatch="DENY" onMismatch="NEUTRAL"/>
+          <!-- An entry that exceeds the read cache is still read. -->
+          <RegexFilter regex="entrySize > segmentSize.*" onMatch="DENY" onMismatch="NEUTRAL"/>
           <!-- A restarted storage node reports a missing entry with this code, and Tuvalu then recovers the ledger. -->
           <RegexFilter regex="Unauthorized access to ledger.*|Failure while reading entries.*while recovering ledger"
                        onMatch="DENY" onMismatch="NEUTRAL"/>

@@ -7,7 +7,9 @@ import dev.tuvalu.workload.TrafficMix;
 import dev.tuvalu.workload.TrafficMix.Popularity;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -46,6 +48,13 @@ final class BenchOptions {
             description = "With active-set: the fraction of IDs that are uniform over all rows. Without it: "
                     + DEFAULT_UNIFORM_SHARE + ".")
     private @Nullable Double uniformShare;
+
+    @Option(
+            names = "--score-uniform-shares",
+            split = ",",
+            paramLabel = "SECOND=F",
+            description = "Changes that fraction for scoring requests, from a second after the start of the warm-up.")
+    private Map<Long, Double> scoreUniformShares = new TreeMap<>();
 
     @Option(
             names = "--viral-rate",
@@ -108,8 +117,8 @@ final class BenchOptions {
                 "--generator-count is %s, which requires --run-id",
                 generatorCount);
         checkArgument(
-                uniformShare == null || popularity == Popularity.ACTIVE_SET,
-                "--popularity is %s, but --uniform-share requires active-set",
+                (uniformShare == null && scoreUniformShares.isEmpty()) || popularity == Popularity.ACTIVE_SET,
+                "--popularity is %s, but --uniform-share and --score-uniform-shares require active-set",
                 popularity);
         var mix = new TrafficMix(
                 popularity,
@@ -133,7 +142,8 @@ final class BenchOptions {
                 aucRate,
                 failover,
                 List.copyOf(faultedNodes),
-                List.copyOf(expiringFeatures));
+                List.copyOf(expiringFeatures),
+                scoreUniformShares);
     }
 
     private double computeShare(String option, @Nullable Long rate, double defaultShare) {

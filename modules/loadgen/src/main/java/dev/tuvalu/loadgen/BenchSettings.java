@@ -9,6 +9,7 @@ import dev.tuvalu.loadgen.audit.AuditSample;
 import dev.tuvalu.workload.Population;
 import dev.tuvalu.workload.TrafficMix;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The parameters of one run, which are equal on all of its generators. Rates are per second and for the whole run.
@@ -20,6 +21,7 @@ import java.util.List;
  * @param failover whether scoring uses the routing client, instead of calling each replica in turn
  * @param faultedNodes the nodes that the test faults, which therefore do not count as healthy
  * @param expiringFeatures the features whose TTL is shorter than the run, and whose counts therefore cannot be audited
+ * @param scoreUniformShares by the second of the load at which it begins, the uniform share of the scoring requests
  */
 public record BenchSettings(
         String runId,
@@ -37,7 +39,8 @@ public record BenchSettings(
         int aucRate,
         boolean failover,
         List<String> faultedNodes,
-        List<String> expiringFeatures) {
+        List<String> expiringFeatures,
+        Map<Long, Double> scoreUniformShares) {
     private static final int MAX_SECONDS = 86_400;
     private static final long MAX_RATE = 100_000_000;
 
@@ -53,6 +56,10 @@ public record BenchSettings(
         checkRange("--freshness-rate", freshnessRate, 0, MAX_RATE);
         checkRange("--auc-rate", aucRate, 0, MAX_RATE);
         checkRange("The length of --run-id", runId.length(), 1, Limits.MAX_BATCH_ID_LENGTH / 2);
+        checkArgument(
+                scoreUniformShares.values().stream().allMatch(share -> share >= 0 && share <= 1),
+                "--score-uniform-shares is %s; expected fractions from 0 to 1",
+                scoreUniformShares);
         checkArgument(
                 Population.FEATURES.containsAll(expiringFeatures),
                 "--expiring is %s; expected names from %s",

@@ -77,9 +77,12 @@ public final class Benchmark {
             preloader.sendEvents(progress);
         }
         if (!skipPreload && settings.mix().popularity() == TrafficMix.Popularity.ACTIVE_SET) {
-            // A backlog of the preload would be trained, together with these events, faster than rows are activated.
+
             rendezvous.announcePhase(Phase.ALLOCATED);
             rendezvous.waitForPhase(Phase.ALLOCATED, settings.generatorCount(), PRELOAD_TIMEOUT);
+            new Visibility(connection).waitForAcknowledgedEvents(PRELOAD_TIMEOUT);
+            preloader.sendActiveSet(progress);
+            // A backlog would be trained, together with the next events, faster than rows are activated.
             new Visibility(connection).waitForAcknowledgedEvents(PRELOAD_TIMEOUT);
             preloader.activateRows(progress);
         }

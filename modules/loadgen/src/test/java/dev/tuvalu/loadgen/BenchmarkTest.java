@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -146,7 +147,8 @@ class BenchmarkTest {
                 100,
                 true,
                 List.of(),
-                List.of());
+                List.of(),
+                Map.of());
     }
 
     private JsonNode convertToJson(BenchReport report) throws IOException {

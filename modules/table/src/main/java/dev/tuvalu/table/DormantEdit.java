@@ -7,7 +7,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.proto.DormantChanges;
-import dev.tuvalu.table.DormantInput.Key;
+import dev.tuvalu.table.DormantInput.RowKey;
 import dev.tuvalu.table.dormant.DormantTier;
 import dev.tuvalu.table.dormant.StoredRows;
 import java.nio.ByteBuffer;
@@ -27,8 +27,8 @@ final class DormantEdit {
 
     private final DormantInput input;
     private final int segmentMask;
-    private final Map<Key, StoredRows> promotedRows = new LinkedHashMap<>();
-    private final Map<Key, StoredRows> removedRows = new LinkedHashMap<>();
+    private final Map<RowKey, StoredRows> promotedRows = new LinkedHashMap<>();
+    private final Map<RowKey, StoredRows> removedRows = new LinkedHashMap<>();
     private final List<AddedRow> addedRows = new ArrayList<>();
     private int droppedCount;
 
@@ -40,19 +40,19 @@ final class DormantEdit {
     /** Returns the row of one of the step's keys that is not in memory, or null. */
     @Nullable
     StoredRows findRow(long hash, int feature) {
-        return input.rowsByKey.isEmpty() ? null : input.rowsByKey.get(new Key(hash, feature));
+        return input.rowsByKey.isEmpty() ? null : input.rowsByKey.get(new RowKey(hash, feature));
     }
 
     /** Removes a row that the step trains and inserts into memory. */
     void promoteRow(StoredRows row) {
-        promotedRows.put(new Key(row), row);
-        input.idleRows.remove(new Key(row));
+        promotedRows.put(new RowKey(row), row);
+        input.idleRows.remove(new RowKey(row));
     }
 
     /** Removes a row whose key the step writes anew. */
     void replaceRow(StoredRows row) {
-        removedRows.put(new Key(row), row);
-        input.idleRows.remove(new Key(row));
+        removedRows.put(new RowKey(row), row);
+        input.idleRows.remove(new RowKey(row));
     }
 
     void addRow(StoredRows row) {
@@ -136,16 +136,16 @@ final class DormantEdit {
 
     private void dropRows(List<StoredRows> rows, KeyBatch retainedKeys) {
         if (!rows.isEmpty()) {
-            Set<Key> retained = IntStream.range(0, retainedKeys.getSize())
-                    .mapToObj(index -> new Key(retainedKeys.getHash(index), retainedKeys.getFeature(index)))
+            Set<RowKey> retained = IntStream.range(0, retainedKeys.getSize())
+                    .mapToObj(index -> new RowKey(retainedKeys.getHash(index), retainedKeys.getFeature(index)))
                     .collect(Collectors.toSet());
-            rows.stream().filter(row -> !retained.contains(new Key(row))).forEach(this::dropRow);
+            rows.stream().filter(row -> !retained.contains(new RowKey(row))).forEach(this::dropRow);
         }
     }
 
     private void dropRow(StoredRows row) {
-        input.idleRows.remove(new Key(row));
-        if (removedRows.put(new Key(row), row) == null) {
+        input.idleRows.remove(new RowKey(row));
+        if (removedRows.put(new RowKey(row), row) == null) {
             droppedCount++;
         }
     }

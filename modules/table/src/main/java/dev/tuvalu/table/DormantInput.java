@@ -15,20 +15,20 @@ import java.util.TreeSet;
  * row.
  */
 public final class DormantInput {
-    record Key(long hash, int feature) {
-        Key(StoredRows row) {
+    record RowKey(long hash, int feature) {
+        RowKey(StoredRows row) {
             this(row.getHash(0), row.getFeature(0));
         }
     }
 
     /** The rows of the step's keys. */
-    final Map<Key, StoredRows> rowsByKey = new HashMap<>();
+    final Map<RowKey, StoredRows> rowsByKey = new HashMap<>();
 
     /** The rows that have expired, or that are in the range that an operation replaces. */
     final List<StoredRows> obsoleteRows = new ArrayList<>();
 
     /** Idle rows in the order of their eviction. The loader keeps this map for later steps. */
-    final SequencedMap<Key, StoredRows> idleRows;
+    final SequencedMap<RowKey, StoredRows> idleRows;
 
     final Set<Integer> rewrittenSegments = new TreeSet<>();
 
@@ -40,7 +40,7 @@ public final class DormantInput {
         this(new LinkedHashMap<>());
     }
 
-    DormantInput(SequencedMap<Key, StoredRows> idleRows) {
+    DormantInput(SequencedMap<RowKey, StoredRows> idleRows) {
         this.idleRows = idleRows;
     }
 }

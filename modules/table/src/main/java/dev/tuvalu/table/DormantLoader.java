@@ -1,7 +1,6 @@
 package dev.tuvalu.table;
 
 import static dev.tuvalu.table.dormant.DormantSegment.MAX_HASH;
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tuvalu.api.ErrorCode;
@@ -12,7 +11,7 @@ import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.KeyRanges;
 import dev.tuvalu.core.data.RowOperations;
 import dev.tuvalu.core.data.Schema;
-import dev.tuvalu.table.DormantInput.Key;
+import dev.tuvalu.table.DormantInput.RowKey;
 import dev.tuvalu.table.dormant.DormantRead;
 import dev.tuvalu.table.dormant.DormantSegment;
 import dev.tuvalu.table.dormant.DormantTier;
@@ -38,6 +37,7 @@ public final class DormantLoader {
     /** About a tenth of a second of a disk, so that traffic without locality does not look like a failed owner. */
     private static final int MAX_READS_PER_STEP = 2048;
 
+    private static final int SAMPLED_KEY_COUNT = 32;
     private static final int EXPIRY_CHECKS_PER_STEP = 256;
 
     /** An evicted row is among about the oldest 1 / ROWS_PER_IDLE_ROW of its segment. */
@@ -45,8 +45,8 @@ public final class DormantLoader {
 
     private final long[] ttlMillisByFeature;
     private final KeyLookup lookup = new KeyLookup();
-    private final SequencedMap<Key, StoredRows> idleRows = new LinkedHashMap<>();
-    private double readsPerKey;
+    private final SequencedMap<RowKey, StoredRows> idleRows = new LinkedHashMap<>();
+
     private int nextExpirySegment;
     private int nextEvictionSegment;
 
@@ -67,11 +67,11 @@ public final class DormantLoader {
                     throw new TuvaluException(ErrorCode.UNAVAILABLE, "A dormant row is unreadable");
                 }
                 if (row.getCount() > 0) {
-                    input.rowsByKey.put(new Key(row), row);
+                    input.rowsByKey.put(new RowKey(row), row);
                 }
             }
             obsoleteScans.forEach(scan -> input.obsoleteRows.addAll(scan.resultNow()));
-            idleScans.forEach(scan -> scan.resultNow().forEach(row -> idleRows.put(new Key(row), row)));
+            idleScans.forEach(scan -> scan.resultNow().forEach(row -> idleRows.put(new RowKey(row), row)));
             return input;
         }
     }
@@ -92,13 +92,7 @@ public final class DormantLoader {
         }
         var load = new Load();
         int missCount = findRows(table, tier, keys, load);
-        if (keys.getSize() > 0) {
-            readsPerKey = (double) load.reads.stream()
-                            .filter(read -> read.needsDisk()
-                                    || requireNonNull(read.getResult()).getCount() > 0)
-                            .count()
-                    / keys.getSize();
-        }
+
         scanExpiredRows(table, tier, clockMillis, load);
         scanIdleRows(
                 table, tier, TombstoneSelector.limitEvictions(limit.countExcessRows(missCount, 0, 0), missCount), load);
@@ -128,9 +122,21 @@ public final class DormantLoader {
         return startReads(tier, load);
     }
 
-    /** Returns the number of keys at which a step should take no more, if as many are dormant as in the previous step. */
-    public double getMaxKeyCount() {
-        return MAX_READS_PER_STEP / readsPerKey;
+    /** Returns whether a step should take no more than {@code keys}, judging by a sample of them. */
+    public static boolean exceedsReadLimit(ShardTable table, KeyBatch keys) {
+        DormantTier tier = table.getDormantTier();
+        if (tier == null || tier.getRowCount() == 0 || keys.getSize() < MAX_READS_PER_STEP) {
+            return false;
+        }
+        int stride = keys.getSize() / SAMPLED_KEY_COUNT;
+        int readCount = 0;
+        for (int index = 0; index < keys.getSize(); index += stride) {
+            if (tier.findRow(keys.getHash(index), keys.getFeature(index), table.getMinVersion())
+                    .needsDisk()) {
+                readCount += stride;
+            }
+        }
+        return readCount >= MAX_READS_PER_STEP;
     }
 
     /** Must follow the last step of each operation. */

@@ -28,10 +28,12 @@ public final class TrafficGenerator {
     private final boolean hasActiveSet;
     private final long[] ids = new long[Population.FEATURES.size()];
     private long topClipIndex;
+    private double uniformShare;
 
     public TrafficGenerator(Population population, TrafficMix mix, long seed) {
         this.population = population;
         this.mix = mix;
+        this.uniformShare = mix.uniformShare();
         this.random = new SplittableRandom(seed);
         this.clipCount = population.getCount(CLIP);
         this.hasActiveSet = mix.popularity() == Popularity.ACTIVE_SET;
@@ -113,13 +115,17 @@ public final class TrafficGenerator {
         return population.getId(CLIP, getViralClipIndex());
     }
 
+    public void setUniformShare(double uniformShare) {
+        this.uniformShare = uniformShare;
+    }
+
     /** The viral clip is the one that would otherwise be the least popular. */
     private long getViralClipIndex() {
         return (topClipIndex == 0 ? clipCount : topClipIndex) - 1;
     }
 
     private boolean drawIsUniform() {
-        return hasActiveSet && random.nextDouble() < mix.uniformShare();
+        return hasActiveSet && random.nextDouble() < uniformShare;
     }
 
     private long selectUserIndex() {

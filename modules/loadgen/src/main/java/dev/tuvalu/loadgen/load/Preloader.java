@@ -37,6 +37,7 @@ public final class Preloader {
     private final int generatorIndex;
     private final long fromIndex;
     private final long toIndex;
+    private final TrafficGenerator generator;
 
     public Preloader(ClusterConnection connection, BenchSettings settings, int generatorIndex) {
         this.connection = connection;
@@ -45,6 +46,7 @@ public final class Preloader {
         population = settings.createPopulation();
         fromIndex = findShareStart(population.getPreloadEventCount(), generatorIndex);
         toIndex = findShareStart(population.getPreloadEventCount(), generatorIndex + 1);
+        generator = new TrafficGenerator(population, settings.mix(), settings.seed() + fromIndex);
     }
 
     /** Returns whether evenly spaced clips of this share, the last included, all have rows. */
@@ -58,17 +60,28 @@ public final class Preloader {
         return !rows.getPresentList().contains(false);
     }
 
-    /** Returns when all events are acknowledged, which may be long before they are trained. */
+    /** Sends the events of all rows outside an active set. Returns when they are acknowledged, which may be long before they are trained. */
     public void sendEvents(Consumer<String> progress) {
-        var generator = new TrafficGenerator(population, settings.mix(), settings.seed() + fromIndex);
-        if (settings.mix().popularity() != TrafficMix.Popularity.ACTIVE_SET) {
+        if (settings.mix().popularity() == TrafficMix.Popularity.ACTIVE_SET) {
+            sendShare(
+                    "Preloading",
+                    population.getActiveSetCount(Population.CLIP),
+                    population.getPreloadEventCount(),
+                    generator::addOrderedEvents,
+                    progress);
+        } else {
             sendRange("Preloading", fromIndex, toIndex, generator::addPreloadEvents, progress);
-            return;
         }
-        // The active set comes last, so that it is in memory while the other rows are dormant.
-        long activeCount = population.getActiveSetCount(Population.CLIP);
-        sendShare("Preloading", activeCount, population.getPreloadEventCount(), generator::addOrderedEvents, progress);
-        sendShare("Preloading the active set", 0, activeCount, generator::addOrderedEvents, progress);
+    }
+
+    /** Must follow the training of the other rows, so that the active set is in memory while those are dormant. */
+    public void sendActiveSet(Consumer<String> progress) {
+        sendShare(
+                "Preloading the active set",
+                0,
+                population.getActiveSetCount(Population.CLIP),
+                generator::addOrderedEvents,
+                progress);
     }
 
     /** Trains each row of the active set once, if the cluster has scorers. The traffic would take many minutes to reach its least popular rows. */
@@ -76,7 +89,7 @@ public final class Preloader {
         if (connection.getTopology().getNodesList().stream().noneMatch(Topology.Node::getScorer)) {
             return;
         }
-        var generator = new TrafficGenerator(population, settings.mix(), settings.seed() + fromIndex);
+
         RateLimiter limiter = RateLimiter.create(ACTIVATION_EVENTS_PER_SECOND / settings.generatorCount());
         EventSource source = (events, startIndex, endIndex) -> {
             limiter.acquire(BATCH_SIZE);

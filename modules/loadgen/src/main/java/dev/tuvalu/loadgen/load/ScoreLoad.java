@@ -20,6 +20,8 @@ import dev.tuvalu.loadgen.report.LatencySeries;
 import dev.tuvalu.workload.TrafficGenerator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
@@ -51,6 +53,7 @@ final class ScoreLoad {
 
     void startLoad(Pacer pacer) {
         double maxThreadRate = Math.min(MAX_THREAD_REQUEST_RATE, MAX_THREAD_CANDIDATE_RATE / candidateCount);
+        var uniformShares = new TreeMap<>(context.settings().scoreUniformShares());
         pacer.startSchedule("scores", (double) context.settings().scoreRate(), maxThreadRate, thread -> {
             TrafficGenerator generator = context.createGenerator("scores-" + thread);
             long[][] columns = allocateColumns(candidateCount);
@@ -59,7 +62,10 @@ final class ScoreLoad {
                     latencies.recordFailure(dueNanos, LatencyRecorder.NOT_SENT);
                     return;
                 }
-                generator.setElapsedSeconds(context.getElapsedSeconds(dueNanos));
+                long second = context.getElapsedSeconds(dueNanos);
+                generator.setElapsedSeconds(second);
+                Optional.ofNullable(uniformShares.floorEntry(second))
+                        .ifPresent(entry -> generator.setUniformShare(entry.getValue()));
                 fillColumns(generator, columns);
                 startRequest(WorkloadRequests.createScoreRequest(columns), index, dueNanos);
             };

@@ -261,7 +261,11 @@ final class ShardOwner {
         } else {
             preparing = true;
             recordDiskWait(true);
-            scope.onComplete(preparation, _ -> appendPreparedStep(operation), onFailure);
+            // A read also fails if its file is replaced while it waits. The next attempt detects damage.
+            scope.onComplete(
+                    preparation,
+                    _ -> appendPreparedStep(operation),
+                    _ -> scope.schedule(EARLY_STEP_INTERVAL, this::appendStep));
         }
     }
 

@@ -75,7 +75,8 @@ final class SparseStepBuilder implements StepBuilder {
 
     @Override
     public boolean isFull() {
-        return accumulator.getRowCount() >= Math.min((double) maxRowCount, loader.getMaxKeyCount());
+        return accumulator.getRowCount() >= maxRowCount
+                || DormantLoader.exceedsReadLimit(state.getTable(), accumulator.getKeys());
     }
 
     @Override
