@@ -3,6 +3,7 @@ package dev.tuvalu.controller;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.controller.PlacementPlanner.Observation;
 import dev.tuvalu.controller.proto.HeartbeatRequest;
@@ -14,6 +15,7 @@ import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.NodeReport;
 import dev.tuvalu.core.proto.Placement;
 import dev.tuvalu.core.proto.Role;
+import dev.tuvalu.core.proto.ShardAssignment;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.core.storage.MetadataStore;
@@ -196,14 +198,19 @@ public final class Controller {
     private void updatePlan(Plan plan, LivenessTracker liveness, long nowNanos) {
         List<LiveNode> nodes = liveness.listLiveNodes();
         Set<String> slowNames = slowNodes.findSlowNodes(nodes, nowNanos);
+        Set<String> quarantined = quarantine.updateQuarantines(plan.placement(), nodes, nowNanos);
         nodes.forEach(node -> node.setSlow(slowNames.contains(node.getName())));
-        Set<String> reserved = plan.assignments().stream()
-                .map(StoredAssignment::getReplica)
+        nodes.forEach(node -> node.cutOff = !node.isSlow() && quarantined.contains(node.getName()));
+        Set<String> reserved = Streams.concat(
+                        plan.assignments().stream().map(StoredAssignment::getReplica),
+                        plan.placement().getShardsList().stream()
+                                .map(ShardAssignment::getOwner)
+                                .filter(owner -> !owner.equals(plan.placement().getController())),
+                        plan.placement().getShardsList().stream().flatMap(shard -> shard.getStandbysList().stream()))
                 .filter(liveness::isExpectedBack)
                 .collect(Collectors.toSet());
-        Set<String> quarantined = quarantine.updateQuarantines(plan.placement(), nodes, nowNanos);
-        Plan next = planner.get()
-                .computePlan(plan, new Observation(selectController(nodes, slowNames), nodes, quarantined, reserved));
+        Plan next =
+                planner.get().computePlan(plan, new Observation(selectController(nodes, slowNames), nodes, reserved));
         next = capacityPlanner.addRowCapacity(plan, next, nodes, nowNanos);
         next = recorder.addRecord(plan.placement(), next, nodes, nowNanos);
         next = ChangeHistory.addChanges(plan.placement(), next, loop.getUnixMillis());

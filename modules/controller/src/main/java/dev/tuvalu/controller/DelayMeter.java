@@ -37,7 +37,7 @@ final class DelayMeter {
     private static final int INTERVALS_PER_LOSS_RATE = 3;
 
     /** About the CPU time of one tick on a busy loop. */
-    private static final long REFERENCE_WORK_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
+    private static final long REFERENCE_WORK_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
     private record PacketCounts(long sentCount, long lostCount) {}
 

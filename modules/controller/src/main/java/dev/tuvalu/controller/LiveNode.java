@@ -12,6 +12,7 @@ final class LiveNode {
     private final Duration uptime;
     private final BitSet loadedShards = new BitSet();
     private boolean slow;
+    boolean cutOff;
 
     /** Creates a node that has sent heartbeats without a timeout or a restart for {@code uptime}. */
     LiveNode(Member member, NodeReport report, Duration uptime) {
@@ -38,7 +39,7 @@ final class LiveNode {
     }
 
     boolean isSlow() {
-        return slow;
+        return slow || cutOff;
     }
 
     void setSlow(boolean slow) {

@@ -117,9 +117,9 @@ final class LivenessTracker {
                 .toList();
     }
 
-    /** Returns whether the replica is not alive, but its last heartbeat is within the replica grace. */
-    boolean isExpectedBack(String replica) {
-        NodeState node = nodes.get(replica);
+    /** Returns whether the node is not alive, but its last heartbeat is within the replica grace. */
+    boolean isExpectedBack(String name) {
+        NodeState node = nodes.get(name);
         return node == null
                 ? updatedAtNanos - outageAtNanos <= settings.replicaGrace().toNanos()
                 : !node.alive && !hasTimedOut(node.lastHeartbeatNanos, settings.replicaGrace());

@@ -8,7 +8,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The live nodes of one role, in order of name, classified by the work that they may have. A quarantine or a drain is
+ * The live nodes of one role, in order of name, classified by the work that they may have. A drain is
  * ignored when it would leave no node.
  *
  * @param usable may keep their work for now
@@ -19,12 +19,11 @@ import org.jspecify.annotations.Nullable;
 record NodePool(
         Map<String, LiveNode> usable, Map<String, LiveNode> eligible, List<LiveNode> targets, List<LiveNode> stable) {
     /**
-     * Classifies {@code nodes}, of which the {@code assigned} ones have work. While none has, the pool is empty as long
+     * Classifies the {@code usable} nodes, of which the {@code assigned} ones have work. While none has, the pool is empty as long
      * as nodes are joining, so that the first node does not receive everything.
      */
-    static NodePool classifyNodes(
-            List<LiveNode> nodes, Set<String> quarantined, Set<String> assigned, ControllerSettings settings) {
-        List<LiveNode> usable = preferNodes(nodes, node -> !quarantined.contains(node.getName()));
+    static NodePool classifyNodes(List<LiveNode> usable, Set<String> assigned, ControllerSettings settings) {
+
         List<LiveNode> eligible = preferNodes(usable, node -> !node.getMember().getDraining());
         if (eligible.stream().allMatch(node -> node.getMember().getDraining())) {
             // A node that has finished draining is about to stop, and must not receive work again.

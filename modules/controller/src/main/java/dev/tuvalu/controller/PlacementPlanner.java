@@ -7,6 +7,7 @@ import dev.tuvalu.core.proto.PartitionAssignment;
 import dev.tuvalu.core.proto.Placement;
 import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.core.proto.ShardAssignment;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -23,10 +24,9 @@ record PlacementPlanner(ControllerSettings settings, int shardCount, int partiti
      * What the planning controller knows.
      *
      * @param nodes the live nodes, in order of name
-     * @param quarantined live nodes that must not have work
-     * @param reserved timed-out replicas that keep their assignments
+     * @param reserved timed-out trainers and replicas that keep their assignments
      */
-    record Observation(String controller, List<LiveNode> nodes, Set<String> quarantined, Set<String> reserved) {
+    record Observation(String controller, List<LiveNode> nodes, Set<String> reserved) {
         List<LiveNode> listNodes(Role role) {
             return nodes.stream()
                     .filter(node -> node.getMember().getRole() == role)
@@ -59,7 +59,7 @@ record PlacementPlanner(ControllerSettings settings, int shardCount, int partiti
         for (LiveNode node : observation.nodes()) {
             placement.addMembers(node.getMember().toBuilder()
                     .setReady(node.getReport().getReady())
-                    .setSlow(node.isSlow())
+                    .setSlow(node.isSlow() && !node.cutOff)
                     .setServingGroup(replicas.getServingGroup(node.getName())));
         }
         leaders = PartitionPlanner.assignPartitions(leaders, createPool(observation, Role.INGEST, leaders));
@@ -68,22 +68,25 @@ record PlacementPlanner(ControllerSettings settings, int shardCount, int partiti
             placement.addPartitions(
                     describePartition(partitions.get(partition), leaders.get(partition), workers.get(partition)));
         }
-        ShardPlanner.Result shardResult = ShardPlanner.assignShards(shards, trainers);
-        List<List<LiveNode>> shardTrainers = shardResult.trainers();
+        // The pool omits live trainers while they are joining after an outage.
+        Set<String> expectedNames = new HashSet<>(observation.reserved());
+        observation.listNodes(Role.TRAINER).forEach(trainer -> expectedNames.add(trainer.getName()));
+        ShardPlanner.Result shardResult = ShardPlanner.assignShards(shards, trainers, expectedNames);
         placement.setStandbyError(shardResult.standbyError());
         for (int shard = 0; shard <= shardCount; shard++) {
             ShardAssignment assignment = shards.get(shard);
             ShardReplicas shardReplicas = replicas.assignShard(shard, assignment);
-            placement.addShards(describeWriters(assignment, shardTrainers.get(shard), observation.controller())
+            ShardHolders holders = shardResult.shards().get(shard);
+            placement.addShards(describeWriters(assignment, holders, observation.controller())
                     .addAllReplicas(Lists.transform(shardReplicas.holders(), LiveNode::getName))
-                    .addAllLoaded(listLoaded(shard, shardTrainers.get(shard), shardReplicas.offered())));
+                    .addAllLoaded(listLoaded(shard, holders.trainers, shardReplicas.offered())));
         }
         return new Plan(placement.build(), replicas.getAssignments());
     }
 
     private NodePool createPool(Observation observation, Role role, List<String> assignedNames) {
         Set<String> assigned = assignedNames.getFirst().isEmpty() ? Set.of() : Set.copyOf(assignedNames);
-        return NodePool.classifyNodes(observation.listNodes(role), observation.quarantined(), assigned, settings);
+        return NodePool.classifyNodes(observation.listNodes(role), assigned, settings);
     }
 
     private static PartitionAssignment describePartition(PartitionAssignment previous, String leader, String worker) {
@@ -95,12 +98,14 @@ record PlacementPlanner(ControllerSettings settings, int shardCount, int partiti
     }
 
     private static ShardAssignment.Builder describeWriters(
-            ShardAssignment previous, List<LiveNode> trainers, String controller) {
+            ShardAssignment previous, ShardHolders holders, String controller) {
+        List<LiveNode> trainers = holders.trainers;
         String owner = trainers.isEmpty() ? controller : trainers.getFirst().getName();
         return ShardAssignment.newBuilder()
                 .setOwner(owner)
                 .setEpoch(previous.getEpoch() + (owner.equals(previous.getOwner()) ? 0 : 1))
-                .addAllStandbys(trainers.stream().skip(1).map(LiveNode::getName).toList());
+                .addAllStandbys(trainers.stream().skip(1).map(LiveNode::getName).toList())
+                .addAllStandbys(holders.absentNames);
     }
 
     private static List<String> listLoaded(int shard, List<LiveNode> trainers, List<LiveNode> replicas) {

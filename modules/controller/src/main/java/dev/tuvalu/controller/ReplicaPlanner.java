@@ -66,7 +66,7 @@ final class ReplicaPlanner {
                 .forEach(shard -> assigned.addAll(shard.getReplicasList()));
         var previousView = new ClusterView(previous.placement());
         assigned.removeIf(previousView::isScorer);
-        this.pool = NodePool.classifyNodes(replicas, Set.of(), assigned, settings);
+        this.pool = NodePool.classifyNodes(replicas, assigned, settings);
         this.result = partitioned
                 ? new AssignmentPlanner(pool, settings, memory).planAssignments(previous.assignments(), reserved)
                 : new AssignmentPlanner.Result(List.of(), "");

@@ -15,6 +15,9 @@ final class ShardHolders {
     /** The trainers that lose the shard once the others have loaded it. */
     final List<LiveNode> leaving = new ArrayList<>();
 
+    /** The former trainers that are stopping or have timed out, and that are expected back with their files. */
+    final List<String> absentNames = new ArrayList<>();
+
     ShardHolders(int shard, int weight) {
         this.shard = shard;
         this.weight = weight;

@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -15,6 +15,8 @@ import java.util.stream.Stream;
  *
  * <p>A move needs no state of its own. It starts by appending a second standby; while a shard has three trainers, one
  * of the first two is leaving, and it is removed once the other two have loaded the shard.
+ *
+ * <p>A trainer that is slow, stopping or briefly absent stays the standby of its shards, so no copy is rebuilt.
  *
  * <p>Standbys yield to owners: a trainer gets no standby beyond its memory, and loses standbys when the shards that it
  * must own need their memory.
@@ -24,10 +26,10 @@ final class ShardPlanner {
     private static final int MAX_LOADS_PER_TRAINER = 2;
 
     /**
-     * @param trainers the trainers of each shard, the owner first; every list is empty when the pool is empty
+     * @param shards the holders of each shard, which include no live trainer when the pool is empty
      * @param standbyError why the memory does not hold a standby of every shard, or the empty string
      */
-    record Result(List<List<LiveNode>> trainers, String standbyError) {}
+    record Result(List<ShardHolders> shards, String standbyError) {}
 
     private final NodePool pool;
     private final TrainerMemory memory;
@@ -43,13 +45,13 @@ final class ShardPlanner {
                 TrainerMemory.estimateFromReports(List.copyOf(pool.usable().values()));
     }
 
-    static Result assignShards(List<ShardAssignment> previous, NodePool pool) {
-        if (pool.targets().isEmpty()) {
-            return new Result(Collections.nCopies(previous.size(), List.of()), "");
-        }
+    static Result assignShards(List<ShardAssignment> previous, NodePool pool, Set<String> reserved) {
         var planner = new ShardPlanner(pool);
         for (ShardAssignment assignment : previous) {
-            planner.keepTrainers(assignment, planner.shards.size() == previous.size() - 1 ? 0 : 1);
+            planner.keepTrainers(assignment, planner.shards.size() == previous.size() - 1 ? 0 : 1, reserved);
+        }
+        if (pool.targets().isEmpty()) {
+            return new Result(planner.shards, "");
         }
         planner.shards.forEach(planner::ensureOwner);
         planner.shards.forEach(planner::replaceFullOwner);
@@ -65,18 +67,36 @@ final class ShardPlanner {
         if (planner.shards.stream().allMatch(holders -> holders.leaving.isEmpty())) {
             OwnerBalancer.balanceOwners(planner.shards, pool.stable());
         }
-        return new Result(
-                planner.shards.stream().map(holders -> holders.trainers).toList(), planner.findStandbyError());
+        planner.shards.forEach(ShardPlanner::removeReplacedNames);
+        return new Result(planner.shards, planner.findStandbyError());
     }
 
-    private void keepTrainers(ShardAssignment assignment, int weight) {
+    private void keepTrainers(ShardAssignment assignment, int weight, Set<String> reserved) {
         var holders = new ShardHolders(shards.size(), weight);
         shards.add(holders);
-        Stream.concat(Stream.of(assignment.getOwner()), assignment.getStandbysList().stream())
-                .map(pool::findUsable)
-                .filter(Objects::nonNull)
-                .filter(trainer -> pool.isEligible(trainer.getName()) || trainer.hasLoaded(holders.shard))
-                .forEach(trainer -> addTrainer(holders, trainer));
+        List<String> names = Stream.concat(Stream.of(assignment.getOwner()), assignment.getStandbysList().stream())
+                .toList();
+        boolean hasSuccessor = names.stream()
+                .map(pool.eligible()::get)
+                .anyMatch(trainer -> trainer != null && trainer.hasLoaded(holders.shard));
+        for (String name : names) {
+            LiveNode trainer = pool.findUsable(name);
+            if (trainer == null
+                    ? reserved.contains(name)
+                    : hasSuccessor
+                            && !pool.isEligible(name)
+                            && trainer.getMember().getStopping()) {
+                holders.absentNames.add(name);
+            } else if (trainer != null && (pool.isEligible(name) || trainer.hasLoaded(holders.shard))) {
+                addTrainer(holders, trainer);
+            }
+        }
+    }
+
+    private static void removeReplacedNames(ShardHolders holders) {
+        while (!holders.absentNames.isEmpty() && holders.trainers.size() + holders.absentNames.size() > COPY_COUNT) {
+            holders.absentNames.removeLast();
+        }
     }
 
     /** A loaded standby replaces an owner that must restore. An owner that is loading is otherwise left alone. */
@@ -131,7 +151,7 @@ final class ShardPlanner {
 
     private void ensureStandby(ShardHolders holders) {
         List<LiveNode> staying = holders.listStaying();
-        if (staying.size() >= COPY_COUNT) {
+        if (staying.size() + Math.min(1, holders.absentNames.size()) >= COPY_COUNT) {
             return;
         }
         // Replacing a draining trainer is not urgent, unlike restoring a lost copy.

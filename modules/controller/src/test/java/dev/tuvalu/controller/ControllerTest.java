@@ -1,6 +1,5 @@
 package dev.tuvalu.controller;
 
-import static dev.tuvalu.controller.PlacementQueries.listAssignedShards;
 import static dev.tuvalu.controller.PlacementQueries.listNames;
 import static dev.tuvalu.controller.PlacementQueries.listOwners;
 import static dev.tuvalu.controller.PlacementQueries.listTrainerCopies;
@@ -173,8 +172,7 @@ final class ControllerTest {
             fixture.nodes.get("trainer-0").symptoms.addUnreachableNodes(name);
         });
 
-        assertThat(fixture.runUntil(() ->
-                        listAssignedShards(fixture.getPlacement(), "trainer-0").isEmpty()))
+        assertThat(fixture.runUntil(() -> !listOwners(fixture.getPlacement()).contains("trainer-0")))
                 .isLessThan(DETECTION_LIMIT);
         simulator.runFor(Duration.ofSeconds(10));
         assertThat(listOwners(fixture.getPlacement())).containsOnly("trainer-1", "trainer-2");

@@ -35,7 +35,7 @@ final class PlannerFixture {
     }
 
     final Map<String, Node> nodes = new TreeMap<>();
-    final Set<String> quarantined = new HashSet<>();
+    final Set<String> slowNames = new HashSet<>();
     final Set<String> reserved = new HashSet<>();
     long shardBytes;
     long nowNanos;
@@ -93,8 +93,9 @@ final class PlannerFixture {
                                 .build(),
                         node.uptime))
                 .toList();
+        liveNodes.forEach(node -> node.setSlow(slowNames.contains(node.getName())));
         Plan previous = plan;
-        plan = planner.computePlan(previous, new Observation(CONTROLLER, liveNodes, quarantined, reserved));
+        plan = planner.computePlan(previous, new Observation(CONTROLLER, liveNodes, reserved));
         plan = capacityPlanner.addRowCapacity(previous, plan, liveNodes, nowNanos);
         assertThat(PlanCodec.decodePlan(PlanCodec.encodePlan(plan))).isEqualTo(plan);
         for (int shard = 0; shard < previous.placement().getShardsCount(); shard++) {

@@ -42,13 +42,13 @@ final class WriterPlacementTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"fails", "restarts", "is quarantined"})
+    @ValueSource(strings = {"fails", "restarts", "is slow"})
     void promotesLoadedStandbysOfOwnerThat(String fault) {
         Placement before = createCluster(8);
         switch (fault) {
             case "fails" -> fixture.nodes.remove("trainer-3");
             case "restarts" -> fixture.addNode("trainer-3").loadedShards = List.of();
-            default -> fixture.quarantined.add("trainer-3");
+            default -> fixture.slowNames.add("trainer-3");
         }
 
         Placement after = fixture.planOnce();
@@ -59,6 +59,23 @@ final class WriterPlacementTest {
                     .isEqualTo(previous.getOwner().equals("trainer-3") ? previous.getStandbys(0) : previous.getOwner());
             assertThat(after.getShards(shard).getStandbysCount()).isEqualTo(1);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"times out", "stops", "is slow"})
+    void movesNoCopyOfTrainerThat(String fault) {
+        List<Integer> shards = listAssignedShards(createCluster(3), "trainer-0");
+        switch (fault) {
+            case "times out" ->
+                fixture.reserved.add(fixture.nodes.remove("trainer-0").member.getName());
+            case "stops" ->
+                fixture.addNode("trainer-0").member.setDraining(true).setStopping(true);
+            default -> fixture.slowNames.add("trainer-0");
+        }
+
+        assertThat(fixture.converge()).isZero();
+        assertThat(listOwners(fixture.getPlacement())).doesNotContain("trainer-0");
+        assertThat(listAssignedShards(fixture.getPlacement(), "trainer-0")).isEqualTo(shards);
     }
 
     @Test

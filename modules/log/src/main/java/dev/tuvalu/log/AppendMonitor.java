@@ -32,18 +32,20 @@ final class AppendMonitor extends AppendInterceptor {
     private @Nullable Append failedAppend;
 
     private long peakLatencyNanos;
-    private long peakAtNanos;
+    private long succeededAtNanos;
 
     AppendMonitor(LedgerStore ledgers, LongSupplier clockNanos) {
         super(ledgers);
         this.clockNanos = clockNanos;
-        this.peakAtNanos = clockNanos.getAsLong();
+        this.succeededAtNanos = clockNanos.getAsLong();
     }
 
-    /** Returns the age of the oldest append that is pending, or that has failed without a later success. */
+    /** Returns for how long appends have been pending or failing without any success. A queue that advances is no stall. */
     synchronized Duration getStall() {
-        return Comparators.max(
-                getAge(failedAppend), getAge(pendingAppends.isEmpty() ? null : pendingAppends.getFirst()));
+        return Comparators.min(
+                Duration.ofNanos(clockNanos.getAsLong() - succeededAtNanos),
+                Comparators.max(
+                        getAge(failedAppend), getAge(pendingAppends.isEmpty() ? null : pendingAppends.getFirst())));
     }
 
     /** Returns the peak latency of successful appends, which decays linearly to zero. */
@@ -75,7 +77,7 @@ final class AppendMonitor extends AppendInterceptor {
         if (succeeded) {
             long nowNanos = clockNanos.getAsLong();
             peakLatencyNanos = Math.max(computeDecayedPeak(nowNanos), nowNanos - append.startNanos);
-            peakAtNanos = nowNanos;
+            succeededAtNanos = nowNanos;
             failedAppend = null;
         } else if (failedAppend == null) {
             failedAppend = append;
@@ -83,7 +85,7 @@ final class AppendMonitor extends AppendInterceptor {
     }
 
     private long computeDecayedPeak(long nowNanos) {
-        return Math.max(0, peakLatencyNanos - (nowNanos - peakAtNanos) / LATENCY_RETENTION_FACTOR);
+        return Math.max(0, peakLatencyNanos - (nowNanos - succeededAtNanos) / LATENCY_RETENTION_FACTOR);
     }
 
     private Duration getAge(@Nullable Append append) {

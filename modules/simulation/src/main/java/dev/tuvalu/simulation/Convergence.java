@@ -43,7 +43,7 @@ public final class Convergence {
         this.schema = cluster.getHistory().getSchema();
     }
 
-    /** Runs until, for a whole period under one placement, every live node is a ready member with current copies. */
+    /** Runs until, for a whole period under one placement, every live node is a ready member with current copies, and no standby is absent. */
     public void awaitStableCluster() {
         Simulator simulator = cluster.getSimulator();
         var version = new AtomicLong();
@@ -55,6 +55,9 @@ public final class Convergence {
                     ClusterView view = cluster.getView();
                     long latestVersion = view.getPlacement().getVersion();
                     if (version.getAndSet(latestVersion) != latestVersion
+                            || view.getPlacement().getShardsList().stream()
+                                    .flatMap(shard -> shard.getStandbysList().stream())
+                                    .anyMatch(standby -> view.findMember(standby) == null)
                             || !streamLiveNodes()
                                     .allMatch(node -> node.isReady()
                                             && node.isCurrent(MAX_LAG)

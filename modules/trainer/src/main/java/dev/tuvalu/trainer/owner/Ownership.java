@@ -79,7 +79,7 @@ public final class Ownership {
         OptionalLong since = active && owner != null ? owner.getDiskWaitStartNanos() : failingSinceNanos;
         return since.isEmpty()
                 ? 0
-                : TimeUnit.NANOSECONDS.toMillis(copy.getLoop().getNanos() - since.getAsLong());
+                : TimeUnit.NANOSECONDS.toMillis(copy.getLoop().getNanos() - since.getAsLong()) / (active ? 5 : 1);
     }
 
     void start() {

@@ -271,6 +271,7 @@ final class ShardOwner {
 
     private void appendPreparedStep(@Nullable RowOperation operation) {
         preparing = false;
+        recordDiskWait(copy.isDiskBacklogged());
 
         Step.Builder next = Step.newBuilder()
                 .setFormatVersion(ShardFormat.VERSION)
