@@ -253,6 +253,11 @@ class TieredTableTest {
         }
         assertThat(readRows(owner, ALL_KEYS).getEventCounts()).isEqualTo(expected.getEventCounts());
         assertThat(owner.getEventCount(1)).isEqualTo(reference.owner.getEventCount(1));
+        assertThat(digestDormantRows(replica)).isEqualTo(digestDormantRows(owner));
+    }
+
+    private long digestDormantRows(ShardTable table) {
+        return awaitResult(table.getDormantTier().getSegment(0).computeDigest()).rowDigest();
     }
 
     private RowBatch readRows(ShardTable table, List<Key> keys) {

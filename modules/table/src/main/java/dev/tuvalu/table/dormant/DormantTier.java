@@ -76,6 +76,10 @@ public final class DormantTier {
         return segments.get(segment);
     }
 
+    public int selectSegment(long hash) {
+        return (int) hash & (segments.length() - 1);
+    }
+
     public long getRowCount() {
         return rowCount;
     }
@@ -290,9 +294,5 @@ public final class DormantTier {
             eventCounts[segment][feature] += eventCount;
             totalEventCounts[feature] += eventCount;
         }
-    }
-
-    private int selectSegment(long hash) {
-        return (int) hash & (segments.length() - 1);
     }
 }

@@ -132,7 +132,7 @@ public final class StoredRows {
     }
 
     /** Returns the rows in {@code newShape}, which may only omit the optimizer state. */
-    StoredRows convertRows(RowShape newShape) {
+    public StoredRows convertRows(RowShape newShape) {
         int newRowBytes = newShape.getRowBytes();
         checkArgument(newRowBytes <= rowBytes, "The rows have no optimizer state, which a trainer requires");
         if (newRowBytes == rowBytes) {
@@ -172,7 +172,7 @@ public final class StoredRows {
     long computeDigest(int fromOffset, int toOffset) {
         long digest = 0;
         for (int row = 0; row < bytes.length && fromOffset < toOffset; row += rowBytes) {
-            long hash = row + fields.getInt(row + toOffset - Integer.BYTES) * ODD_MULTIPLIER;
+            long hash = row / rowBytes + fields.getInt(row + toOffset - Integer.BYTES) * ODD_MULTIPLIER;
             for (int offset = fromOffset; offset + Long.BYTES <= toOffset; offset += Long.BYTES) {
                 hash = Long.rotateLeft((hash ^ fields.getLong(row + offset)) * ODD_MULTIPLIER, 29);
             }
