@@ -5,6 +5,7 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.core.security.SecretFiles;
+import dev.tuvalu.dataset.DormantRowSpool;
 import dev.tuvalu.dataset.EmbeddingWriter;
 import dev.tuvalu.dataset.ShardDownloader;
 import dev.tuvalu.loadgen.audit.ShardCopies;
@@ -77,11 +78,13 @@ final class ExportCommand extends Subcommand {
     }
 
     private void writeShards(GrpcConnection connection, EmbeddingWriter writer) throws IOException {
-        try (var memory = new TableMemory()) {
-            var downloader = new ShardDownloader(connection.getTopology(), memory);
+        try (var memory = new TableMemory();
+                var dormantRows = new DormantRowSpool(SecretFiles.createPrivateSibling(file))) {
+            var downloader = new ShardDownloader(connection.getTopology(), memory, dormantRows);
             for (int shard = 0; shard < downloader.topology().getShardCount(); shard++) {
                 try (ShardTable table = downloadShard(connection, downloader, shard)) {
                     writer.writeShard(shard, table);
+                    writer.writeDormantRows(shard, table, dormantRows);
                 }
             }
         }

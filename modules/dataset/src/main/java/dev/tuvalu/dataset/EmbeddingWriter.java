@@ -118,16 +118,28 @@ public final class EmbeddingWriter {
             reader.readRows(new ShardTable[] {table}, keys, rows, new long[1], false);
             for (int index = 0; index < keys.getSize(); index++) {
                 if (keys.getFeature(index) == feature) {
-                    writeRow(index, afterId);
+                    writeRow(keys.getId(index), index, afterId);
                 }
             }
         }
     }
 
-    private void writeRow(int index, String afterId) throws IOException {
+    /** Writes the feature's rows that were downloaded with {@code table}. */
+    public void writeDormantRows(int shard, ShardTable table, DormantRowSpool spool) throws IOException {
+        String afterId = format.afterId.formatted(shard, table.getMinVersion());
+        rows.reserveRows(1);
+        spool.visitRows(table.getLayout().getRowShape(), (stored, index) -> {
+            if (stored.getFeature(index) == feature) {
+                stored.readWeights(index, rows.getWeights(), 0);
+                writeRow(stored.getId(index), 0, afterId);
+            }
+        });
+    }
+
+    private void writeRow(long id, int index, String afterId) throws IOException {
         int offset = index * rows.getRowLength();
         line.setLength(0);
-        line.append(beforeId).append(Long.toUnsignedString(keys.getId(index)));
+        line.append(beforeId).append(Long.toUnsignedString(id));
         line.append(afterId).append(formatWeight(offset + dimension));
         for (int bias = 0; bias < furtherBiasPrefixes.size(); bias++) {
             line.append(furtherBiasPrefixes.get(bias)).append(formatWeight(offset + dimension + 1 + bias));

@@ -10,12 +10,13 @@ import dev.tuvalu.table.TableMemory;
 import java.util.function.Function;
 
 /** Copies shards that are being trained into local tables, each at exactly one version. */
-public record ShardDownloader(Topology topology, TableMemory memory) {
+public record ShardDownloader(Topology topology, TableMemory memory, DormantRowSpool dormantRows) {
     /** Only tables with optimizer state use the shard clock. */
     private static final long CLOCK_MILLIS = 0;
 
-    /** Returns a readable table, which the caller closes. {@code exportShard} makes the blocking call of that name. */
+    /** Returns a readable table, which the caller closes, and replaces {@link #dormantRows}. {@code exportShard} makes the blocking call of that name. */
     public ShardTable downloadShard(int shard, Function<ExportShardRequest, ExportShardResponse> exportShard) {
+        dormantRows.clearRows();
         var request = ExportShardRequest.newBuilder().setShard(shard);
         ExportShardResponse part = exportShard.apply(request.build());
         var layout = new TableLayout(
@@ -39,11 +40,12 @@ public record ShardDownloader(Topology topology, TableMemory memory) {
         }
     }
 
-    private static void applyPart(ShardTable table, ExportShardResponse part) {
+    private void applyPart(ShardTable table, ExportShardResponse part) {
         long version = part.getVersion() - part.getStepsCount();
         for (ByteString rows : part.getStepsList()) {
             table.applyStep(++version, CLOCK_MILLIS, rows, ByteString.EMPTY);
         }
         part.getSegmentsList().forEach(table::importSegment);
+        part.getDormantPartsList().forEach(dormantRows::appendPart);
     }
 }

@@ -7,6 +7,7 @@ import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.v1.ExportShardRequest;
 import dev.tuvalu.api.v1.ExportShardResponse;
 import dev.tuvalu.core.data.RowBatch;
+import dev.tuvalu.dataset.DormantRowSpool;
 import dev.tuvalu.dataset.EmbeddingWriter;
 import dev.tuvalu.dataset.ShardDownloader;
 import dev.tuvalu.simulation.history.RowKey;
@@ -15,10 +16,13 @@ import dev.tuvalu.table.ShardTable;
 import dev.tuvalu.table.TableMemory;
 import java.io.IOException;
 import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class ExportTest {
     private static final int DIMENSION = 64;
@@ -28,22 +32,26 @@ class ExportTest {
             ClusterSpec.DEFAULT.withOverrides("cluster.shards=1", "table.segments=16", "model.dimension=" + DIMENSION);
 
     @Test
-    void writesEveryRowAsOfOneVersionWhileEachPartIsAtALaterOne() throws IOException {
+    void writesEveryRowAsOfOneVersionWhileEachPartIsAtALaterOne(@TempDir Path directory) throws IOException {
         var scenario = Scenario.startIdle(SPEC);
         scenario.trainRange(0, ID_COUNT);
         var parts = new ArrayList<ExportShardResponse>();
         var output = new StringWriter();
 
-        var downloader = new ShardDownloader(getReplica(scenario).getAdmin().getTopology(), new TableMemory());
-        try (ShardTable table = downloader.downloadShard(0, request -> {
-            // Changes half of the rows that the previous round wrote, and inserts as many.
-            scenario.trainRange(ID_COUNT + 200L * (parts.size() - 1), ID_COUNT + 200L * (parts.size() + 1));
-            scenario.simulator.runFor(Duration.ofMillis(100));
-            parts.add(exportPart(scenario, request));
-            return parts.getLast();
-        })) {
-            new EmbeddingWriter(output, EmbeddingWriter.Format.CSV, CLIP_FEATURE, false, DIMENSION, List.of())
-                    .writeShard(0, table);
+        var spool = new DormantRowSpool(Files.createFile(directory.resolve("spool")));
+        var downloader = new ShardDownloader(getReplica(scenario).getAdmin().getTopology(), new TableMemory(), spool);
+        try (spool;
+                ShardTable table = downloader.downloadShard(0, request -> {
+                    // Changes half of the rows that the previous round wrote, and inserts as many.
+                    scenario.trainRange(ID_COUNT + 200L * (parts.size() - 1), ID_COUNT + 200L * (parts.size() + 1));
+                    scenario.simulator.runFor(Duration.ofMillis(100));
+                    parts.add(exportPart(scenario, request));
+                    return parts.getLast();
+                })) {
+            var writer =
+                    new EmbeddingWriter(output, EmbeddingWriter.Format.CSV, CLIP_FEATURE, false, DIMENSION, List.of());
+            writer.writeShard(0, table);
+            writer.writeDormantRows(0, table, spool);
         }
 
         assertThat(parts.stream().map(ExportShardResponse::getVersion).distinct())
