@@ -24,6 +24,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -113,6 +114,21 @@ class TieredTableTest {
 
         assertThat(ownerFiles.getContents()).hasSize(4);
         assertThat(ownerMemory.getUsedBytes()).isEqualTo(usedBytes);
+    }
+
+    @Test
+    void deletesOldFilesThatReturnWhileTheNodeRuns() {
+        Lists.partition(ALL_KEYS, 1000).forEach(this::trainKeys);
+        simulator.runFor(Duration.ofSeconds(1));
+        var oldFiles = new HashMap<>(ownerFiles.getContents());
+        simulator.runFor(Duration.ofSeconds(5));
+        ownerFiles.getContents().putAll(oldFiles);
+        assertThat(ownerFiles.getContents()).hasSizeGreaterThan(4);
+
+        simulator.runFor(Duration.ofMinutes(1));
+
+        assertThat(ownerFiles.getContents()).hasSize(4);
+        assertEqualRows();
     }
 
     @Test

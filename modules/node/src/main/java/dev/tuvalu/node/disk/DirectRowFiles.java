@@ -66,7 +66,8 @@ public final class DirectRowFiles implements RowFiles {
     public Map<String, Long> listFiles() throws IOException {
         Map<String, Long> sizes = new HashMap<>();
         for (Path file : MoreFiles.listFiles(directory)) {
-            sizes.put(file.getFileName().toString(), Files.size(file));
+            // Unlike Files.size, this tolerates a concurrent deletion.
+            sizes.put(file.getFileName().toString(), file.toFile().length());
         }
         return sizes;
     }

@@ -144,6 +144,7 @@ public final class DormantDisk {
     private void sweepSpareFiles() {
         long maxSinceNanos = threads.timers().getNanos() - MAX_SPARE_AGE.toNanos();
         threads.transfers().execute(() -> catalog.deleteSpareFiles(_ -> true, maxSinceNanos));
+        threads.transfers().execute(catalog::deleteUnknownFiles);
         threads.timers().schedule(SWEEP_INTERVAL, this::sweepSpareFiles);
     }
 

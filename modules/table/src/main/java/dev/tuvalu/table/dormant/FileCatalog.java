@@ -128,6 +128,19 @@ final class FileCatalog {
         }
     }
 
+    /** Deletes the files that were copied in since the start, or whose deletion has failed. They may hold a deleted ID. */
+    void deleteUnknownFiles() {
+        try {
+            for (String name : files.listFiles().keySet()) {
+                if (FileName.parseName(name).isPresent() && !isKnown(name)) {
+                    files.deleteFile(name);
+                }
+            }
+        } catch (IOException error) {
+            LOGGER.warn("Cannot delete the unused files of dormant rows: {}", error.toString());
+        }
+    }
+
     /** Deletes the files of the selected shards that have been spare since {@code maxSinceNanos} or earlier. */
     void deleteSpareFiles(IntPredicate isShardSelected, long maxSinceNanos) {
         List<String> names = new ArrayList<>();
@@ -150,6 +163,10 @@ final class FileCatalog {
             selected.clear();
         }
         replaced.forEach(file -> deleteFile(file.name()));
+    }
+
+    private synchronized boolean isKnown(String name) {
+        return sizesByName.containsKey(name);
     }
 
     private Map<FileName, SpareFile> selectSpareFiles(int shard, int firstSegment, int endSegment) {
