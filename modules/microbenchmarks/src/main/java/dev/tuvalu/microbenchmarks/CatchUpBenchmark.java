@@ -25,7 +25,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -100,7 +99,7 @@ public final class CatchUpBenchmark {
                 .updateView(new ClusterView(
                         Placement.newBuilder().addMembers(owner.member()).build()));
         var follower = new ShardFollower(replica.context(), replica.cluster(), replica.copy());
-        var route = new FollowRoute(ownerName, List.of(ownerName), List.of(List.of(ownerName)));
+        var route = FollowRoute.createDirectRoute(ownerName);
         long startNanos = System.nanoTime();
         replica.runOnLoop(() -> follower.updateRoute(route)).join();
         long stepCount = 0;

@@ -9,16 +9,19 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Derives from a placement where one replica gets steps, segments and rows. Every replica derives the same trees. */
 final class Routes {
+    /** 2^32 divided by the golden ratio. */
+    private static final int FIBONACCI_MULTIPLIER = 0x9E3779B9;
+
     private final ClusterView view;
     private final String self;
     private final int relayFanout;
@@ -35,9 +38,21 @@ final class Routes {
         List<String> peers = holders.stream()
                 .filter(holder -> !holder.equals(self) && getActiveRowLimit(holder) >= getActiveRowLimit(self))
                 .toList();
+        List<String> positions = orderReplicas(assignment.getReplicasList(), shard);
+        var tree = relayFanout == 0
+                ? new RelayTree(positions.size() + 1, 1)
+                : RelayTree.createTree(shard, countSparseShards(), positions.size(), relayFanout);
+        replaceUnfitRelays(positions, tree, Set.copyOf(holders));
+        // A replica that the placement has dropped takes the position after the last.
+        int position = positions.contains(self) ? positions.indexOf(self) : positions.size();
+        var sources = new ArrayList<>(tree.listSources(position, positions.size())
+                .mapToObj(positions::get)
+                .toList());
+        sources.add(position < tree.relayCount() ? 0 : sources.size(), assignment.getOwner());
         return new FollowRoute(
                 assignment.getOwner(),
-                listSources(shard, assignment, holders),
+                List.copyOf(sources),
+                relayFanout > 0 && (position == positions.size() || !tree.mayFollowOwner(position)),
                 List.of(peers, assignment.getStandbysList(), List.of(assignment.getOwner())));
     }
 
@@ -57,31 +72,6 @@ final class Routes {
                         .thenComparingLong(peer -> Integer.toUnsignedLong(peer.getServingGroup() - ownGroup)))
                 .map(Member::getName)
                 .toList();
-    }
-
-    /**
-     * Lists the parent in the shard's relay tree, and then the fallbacks. The owner is the last resort of all but its
-     * own children, because it could not serve every replica.
-     */
-    private List<String> listSources(int shard, ShardAssignment assignment, List<String> holders) {
-        List<String> positions = orderReplicas(assignment.getReplicasList(), shard);
-        String owner = assignment.getOwner();
-        int fanout = relayFanout == 0 ? Math.max(1, positions.size()) : relayFanout;
-        var tree = RelayTree.createTree(shard, countSparseShards(), positions.size(), fanout);
-        replaceUnfitRelays(positions, tree, Set.copyOf(holders));
-        int position = positions.indexOf(self);
-        var firstLevel = new ArrayList<>(positions.subList(0, Math.min(tree.relayCount(), positions.size())));
-        Collections.rotate(firstLevel, -(position < 0 ? Math.floorMod(self.hashCode(), fanout) : position));
-        var sources = new LinkedHashSet<String>();
-        if (position >= tree.relayCount()) {
-            sources.add(positions.get(tree.findParent(position)));
-        } else if (position >= 0 || relayFanout == 0) {
-            sources.add(owner);
-        }
-        sources.addAll(firstLevel);
-        sources.add(owner);
-        sources.remove(self);
-        return List.copyOf(sources);
     }
 
     /**
@@ -113,8 +103,13 @@ final class Routes {
         return positions;
     }
 
+    /** Replicas with consecutive names often share a rack, so Fibonacci hashing first spreads them evenly over the list. */
     private List<String> rotateForShard(List<String> replicas, int shard) {
-        var rotated = new ArrayList<>(replicas);
+        List<String> rotated = IntStream.range(0, replicas.size())
+                .boxed()
+                .sorted(Comparator.comparingLong(index -> Integer.toUnsignedLong(index * FIBONACCI_MULTIPLIER)))
+                .map(replicas::get)
+                .collect(Collectors.toCollection(ArrayList::new));
         Collections.rotate(rotated, -RelayTree.findFirstIndex(shard, countSparseShards(), rotated.size()));
         return rotated;
     }

@@ -76,6 +76,18 @@ class RoutesTest {
     }
 
     @Test
+    void tenConsecutiveReplicasIncludeAtMostThreeRelaysOfAShard() {
+        ClusterView view = createView(60, 60);
+        for (int shard = 0; shard < SHARD_COUNT; shard++) {
+            List<String> parents = List.copyOf(findParents(view, shard, 8).values());
+            for (int first = 0; first <= 50; first++) {
+                assertThat(Collections.frequency(parents.subList(first, first + 10), OWNER))
+                        .isLessThanOrEqualTo(3);
+            }
+        }
+    }
+
+    @Test
     void ownerIsTheLastResortOfAReplicaBelowTheFirstLevel() {
         List<String> sources =
                 new Routes(createView(20, 20), "replica-19", 2).findRoute(0).sources();

@@ -4,6 +4,8 @@ import com.google.protobuf.Empty;
 import com.google.protobuf.Int32Value;
 import dev.tuvalu.core.runtime.RpcMethod;
 import dev.tuvalu.core.runtime.RpcMethod.TrafficClass;
+import dev.tuvalu.shard.proto.AwaitVersionRequest;
+import dev.tuvalu.shard.proto.AwaitVersionResponse;
 import dev.tuvalu.shard.proto.FetchSegmentsRequest;
 import dev.tuvalu.shard.proto.FollowRequest;
 import dev.tuvalu.shard.proto.GetShardHeadsRequest;
@@ -29,6 +31,10 @@ public final class ShardMethods {
     /** A stream, served from memory by every holder. */
     public static final RpcMethod<FollowRequest, StepMessage> FOLLOW_STEPS =
             new RpcMethod<>("FollowSteps", FollowRequest.parser(), StepMessage.parser(), TrafficClass.STREAM);
+
+    /** Served by every holder once its complete copy has the version. It opens the connection that a stream would use. */
+    public static final RpcMethod<AwaitVersionRequest, AwaitVersionResponse> AWAIT_VERSION = new RpcMethod<>(
+            "AwaitVersion", AwaitVersionRequest.parser(), AwaitVersionResponse.parser(), TrafficClass.STREAM);
 
     /** Served from the delta log by the owner, without waiting for new steps. */
     public static final RpcMethod<ReadStepsRequest, ReadStepsResponse> READ_STEPS =

@@ -44,9 +44,19 @@ public final class StepPublisher {
 
     private final ShardCopy copy;
     private final List<Subscriber> subscribers = new ArrayList<>();
+    private volatile List<String> relayPath = List.of();
 
     StepPublisher(ShardCopy copy) {
         this.copy = copy;
+    }
+
+    /** Returns the followers through which the latest step has passed, this one last. Thread-safe. */
+    public List<String> getRelayPath() {
+        return relayPath;
+    }
+
+    public void setRelayPath(List<String> relayPath) {
+        this.relayPath = relayPath;
     }
 
     public void addSubscriber(Subscriber subscriber) {
@@ -108,7 +118,7 @@ public final class StepPublisher {
 
     private StepMessage buildMessage(Subscriber subscriber, List<TimedStep> steps) {
         long nowNanos = copy.getLoop().getNanos();
-        var message = StepMessage.newBuilder();
+        var message = StepMessage.newBuilder().addAllRelayPath(relayPath);
         for (TimedStep timed : steps) {
             message.addSteps(ShardFormat.selectColumns(timed.step(), subscriber.request.getWithOptimizer()))
                     .addStepAgeMicros(TimeUnit.NANOSECONDS.toMicros(nowNanos - timed.commitNanos()));

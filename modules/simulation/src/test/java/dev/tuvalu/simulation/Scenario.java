@@ -62,6 +62,18 @@ final class Scenario {
         return scenario;
     }
 
+    /** Starts a cluster that steps at every tick, on a network with a round trip of 2 to 3 ms, with the production client. */
+    static Scenario startBusy(ClusterSpec spec) {
+        var scenario = startIdle(spec);
+        scenario.network.setDelayRange(ofMillis(1), Duration.ofNanos(1_500_000));
+        scenario.traffic.enableBatchRouting();
+        scenario.traffic.repeatAction(ofMillis(3), () -> {
+            var _ = scenario.traffic.sendBatch(scenario.requests.drawBatch(1).build());
+        });
+        scenario.simulator.runFor(ofSeconds(2));
+        return scenario;
+    }
+
     void awaitStableCluster() {
         new Convergence(cluster).awaitStableCluster();
     }

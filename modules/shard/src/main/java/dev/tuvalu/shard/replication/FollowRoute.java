@@ -6,13 +6,17 @@ import java.util.List;
  * Where one copy gets its data under one placement.
  *
  * @param sources nodes that serve steps, the preferred one first
+ * @param isOwnerLastResort whether the owner counts this copy among the few that it admits from outside its relay tree
  * @param donors nodes with a complete copy, in tiers of decreasing preference
  */
-public record FollowRoute(String owner, List<String> sources, List<List<String>> donors) {
-    public static final FollowRoute NONE = new FollowRoute("", List.of(), List.of());
+public record FollowRoute(String owner, List<String> sources, boolean isOwnerLastResort, List<List<String>> donors) {
+    public static final FollowRoute NONE = new FollowRoute("", List.of(), false, List.of());
 
-    /** Returns whether the owner is this copy's regular source, rather than its last resort. */
-    boolean isOwnerChild() {
-        return sources.indexOf(owner) == 0;
+    public static FollowRoute createDirectRoute(String owner) {
+        return new FollowRoute(owner, List.of(owner), false, List.of(List.of(owner)));
+    }
+
+    boolean isFallback(String source) {
+        return isOwnerLastResort && source.equals(owner);
     }
 }

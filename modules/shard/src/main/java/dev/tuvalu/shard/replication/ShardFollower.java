@@ -1,5 +1,6 @@
 package dev.tuvalu.shard.replication;
 
+import com.google.common.collect.ImmutableList;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.cluster.Cluster;
@@ -25,7 +26,8 @@ import org.slf4j.LoggerFactory;
  *
  * <ul>
  *   <li><em>Following:</em> a stream from the selected source is open. An unset copy joins at the source's latest step and
- *       loads its segments afterwards. A source that fails, lacks the next step or is late is left for the next one.
+ *       loads its segments afterwards. A source that fails or lacks the next step is left for the next one, and a late
+ *       one for the source that the {@link SourceProber} finds.
  *   <li><em>Replaying:</em> not even the owner holds the next step in memory, so it reads steps from the delta log. If they
  *       are too old for that, or the owner stays too busy, the copy is discarded and loaded again.
  *   <li><em>Waiting:</em> for a retry, for the disk to write dormant rows, or for memory after the copy was discarded.
@@ -46,6 +48,8 @@ public final class ShardFollower {
     /** A new copy's source may receive the same placement this much later, and refuses streams until then. */
     private static final Duration PLACEMENT_SKEW = Duration.ofMillis(50);
 
+    private static final Duration LATE_WARNING_INTERVAL = Duration.ofSeconds(5);
+
     private final String name;
     private final Cluster cluster;
     private final ShardCopy copy;
@@ -55,7 +59,10 @@ public final class ShardFollower {
     private final StepTimers timers;
     private final Counter reloads;
     private final Counter sourceChanges;
+    private final StepDeadline deadline;
     private Scope loading;
+    private SourceProber prober;
+    private long nextWarningNanos;
     private int consumedBytes;
     private OptionalLong gapSinceNanos = OptionalLong.empty();
     private boolean reportedLate;
@@ -77,19 +84,28 @@ public final class ShardFollower {
         this.reloads = Counter.builder("tuvalu.catch.up.reloads")
                 .description("Shard copies discarded because they were too far behind to replay")
                 .register(context.metrics());
+        this.deadline = new StepDeadline(scope, this::probeOtherSources);
+        this.prober = createProber();
+        this.nextWarningNanos = scope.getNanos();
     }
 
     /** Starts following, or continues under a new placement. */
     public void updateRoute(FollowRoute route) {
-        if (!selector.updateRoute(route) || isWaiting) {
+        boolean hasNewOwner = !route.owner().equals(selector.getRoute().owner());
+        boolean followedOwner = selector.isOwnerSelected();
+        selector.updateRoute(route);
+        String best = selector.findBestSource();
+        if (selector.isSelected(best) || isWaiting) {
             return;
         }
         if (copy.isUnset()) {
-            selector.selectSource();
+            selector.selectSource(best);
             stream.close();
             stream.getAttempt().schedule(PLACEMENT_SKEW, this::followSource);
-        } else {
+        } else if (!canProbe() || (hasNewOwner && (followedOwner || best.equals(route.owner())))) {
             followSource();
+        } else {
+            prober.probeBetterSource(this::followNode);
         }
     }
 
@@ -112,7 +128,11 @@ public final class ShardFollower {
     }
 
     private void followSource() {
-        selector.selectSource();
+        followNode(selector.findBestSource());
+    }
+
+    private void followNode(String node) {
+        selector.selectSource(node);
         var request = FollowRequest.newBuilder()
                 .setShard(copy.getShard())
                 .setWithOptimizer(copy.hasOptimizerState())
@@ -123,7 +143,27 @@ public final class ShardFollower {
             request.setAfterVersion(copy.getVersion());
         }
         consumedBytes = 0;
-        stream.open(selector.getSource(), request.build());
+        stream.open(node, request.build());
+        prober = createProber();
+        deadline.restartTimeout();
+    }
+
+    private SourceProber createProber() {
+        return new SourceProber(name, cluster, copy, selector, stream.getAttempt(), node -> {
+            sourceChanges.increment();
+            followNode(node);
+        });
+    }
+
+    /** A loading copy does not probe, because its sources may be loading too, and only complete copies respond. */
+    private boolean canProbe() {
+        return copy.isComplete() && !stream.getNode().isEmpty();
+    }
+
+    private void probeOtherSources() {
+        if (canProbe()) {
+            prober.probeOtherSources();
+        }
     }
 
     private void leaveSource() {
@@ -144,19 +184,28 @@ public final class ShardFollower {
             copy.beginLoading(message.getSteps(0).getVersion() - 1);
             new SegmentLoader(copy, loading, cluster, name, selector::getRoute).start();
         }
+        copy.getPublisher()
+                .setRelayPath(ImmutableList.<String>builder()
+                        .addAll(message.getRelayPathList())
+                        .add(name)
+                        .build());
         timers.addSteps(message, copy);
+        deadline.recordSteps(message.getStepsCount(), copy.getLastStep().getClockMillis());
         if (!recordProgress()) {
             return;
         }
         consumedBytes += message.getSerializedSize();
-        if (selector.hasBetterSource()) {
-            followSource();
-        } else if (consumedBytes >= WINDOW_BYTES / CREDITS_PER_WINDOW) {
+        if (consumedBytes >= WINDOW_BYTES / CREDITS_PER_WINDOW) {
             stream.send(FollowRequest.newBuilder()
                     .setCreditBytes(consumedBytes)
                     .setSentNanos(scope.getNanos())
                     .build());
             consumedBytes = 0;
+        }
+        if (canProbe()) {
+            prober.probeBetterSource(this::followNode);
+        } else {
+            selector.findBetterSource().ifPresent(this::followNode);
         }
     }
 
@@ -254,10 +303,27 @@ public final class ShardFollower {
         reportedLate = isLate;
         if (!isLate) {
             selector.recordTimelyStep();
-        } else if (!isWaiting && selector.recordLateStep()) {
-            leaveSource();
-            // The next source may be the one that made the previous source late.
-            expectVersion(head);
+            return;
+        }
+        logLateCopy(head);
+        if (canProbe()) {
+            prober.probeOtherSources();
+            prober.compareVersion(selector.getRoute().owner(), head);
+        }
+    }
+
+    private void logLateCopy(long head) {
+        if (scope.getNanos() - nextWarningNanos >= 0) {
+            nextWarningNanos = scope.getNanos() + LATE_WARNING_INTERVAL.toNanos();
+            LOGGER.warn(
+                    "A copy is over {} ms late: shard={}, version={}, head={}, source={}, relayPath={}, waitsForDisk={}",
+                    MAX_STEP_DELAY.toMillis(),
+                    copy.getShard(),
+                    copy.getVersion(),
+                    head,
+                    selector.getSource(),
+                    copy.getPublisher().getRelayPath(),
+                    isWaiting);
         }
     }
 

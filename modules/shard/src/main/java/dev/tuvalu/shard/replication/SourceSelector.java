@@ -4,6 +4,7 @@ import dev.tuvalu.api.Backoff;
 import dev.tuvalu.shard.PeerPenalties;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
@@ -24,6 +25,7 @@ final class SourceSelector {
     private final Backoff changeIntervals;
     private FollowRoute route = FollowRoute.NONE;
     private String source = "";
+    private boolean isFallback;
     private long nextChangeNanos;
 
     SourceSelector(LongSupplier clockNanos, RandomGenerator random) {
@@ -46,25 +48,44 @@ final class SourceSelector {
         return source.equals(route.owner());
     }
 
-    /** Returns whether the selected source is the owner, and this copy is not its child in the relay tree. */
+    /** Returns whether the source was selected as a {@linkplain FollowRoute#isFallback fallback}. */
     boolean isFallback() {
-        return isOwnerSelected() && !route.isOwnerChild();
+        return isFallback;
     }
 
-    /** Replaces the route, and returns whether it calls for another stream. */
-    boolean updateRoute(FollowRoute newRoute) {
-        boolean wasFallback = isFallback();
+    void updateRoute(FollowRoute newRoute) {
+        if (!newRoute.owner().equals(route.owner())) {
+            penalties.clearPenalty(newRoute.owner());
+        }
         route = newRoute;
-        return wasFallback != isFallback() || !source.equals(findBestSource());
     }
 
-    /** Returns whether a more preferred source has served its penalty, and a change is allowed. */
-    boolean hasBetterSource() {
-        return isChangeAllowed() && !source.equals(findBestSource());
+    /** Returns the most preferred source without a penalty, or else the one whose penalty ends first. */
+    String findBestSource() {
+        return Objects.requireNonNullElse(penalties.selectPeer(route.sources()), "");
     }
 
-    void selectSource() {
-        source = findBestSource();
+    boolean isSelected(String node) {
+        return source.equals(node) && isFallback == route.isFallback(node);
+    }
+
+    /** Returns the source for which a working one should be left, if any. */
+    Optional<String> findBetterSource() {
+        String best = findBestSource();
+        boolean isBetter = !isSelected(best)
+                && !penalties.isPenalized(best)
+                && (isOwnerSelected() || !route.isFallback(best))
+                && getChangeDelay().isZero();
+        return isBetter ? Optional.of(best) : Optional.empty();
+    }
+
+    void selectSource(String node) {
+        source = node;
+        isFallback = route.isFallback(node);
+    }
+
+    void penalizeNode(String node) {
+        penalties.penalizePeer(node);
     }
 
     /** Penalizes the selected source, and returns whether the route has a source without a penalty. */
@@ -82,20 +103,14 @@ final class SourceSelector {
         nextChangeNanos = clockNanos.getAsLong();
     }
 
-    /** Records that a committed step is overdue, and returns whether to leave the source. The owner is never left. */
-    boolean recordLateStep() {
-        if (isOwnerSelected() || !isChangeAllowed()) {
-            return false;
-        }
+    /** Penalizes the selected source for a late step, and starts the next interval between changes. */
+    void recordLateStep() {
+        penalties.penalizePeer(source);
         nextChangeNanos = clockNanos.getAsLong() + changeIntervals.nextDelay().toNanos();
-        return true;
     }
 
-    private boolean isChangeAllowed() {
-        return clockNanos.getAsLong() - nextChangeNanos >= 0;
-    }
-
-    private String findBestSource() {
-        return Objects.requireNonNullElse(penalties.selectPeer(route.sources()), "");
+    /** Returns the time until a source whose stream is open may be left. */
+    Duration getChangeDelay() {
+        return Duration.ofNanos(Math.max(0, nextChangeNanos - clockNanos.getAsLong()));
     }
 }

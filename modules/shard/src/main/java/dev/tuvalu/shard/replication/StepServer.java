@@ -2,10 +2,15 @@ package dev.tuvalu.shard.replication;
 
 import dev.tuvalu.core.runtime.ClosedStream;
 import dev.tuvalu.core.runtime.StreamListener;
+import dev.tuvalu.core.runtime.Timing;
 import dev.tuvalu.core.runtime.Transport;
 import dev.tuvalu.shard.ShardCopy;
 import dev.tuvalu.shard.ShardMethods;
+import dev.tuvalu.shard.ShardSnapshot;
 import dev.tuvalu.shard.StepPublisher;
+import dev.tuvalu.shard.proto.AwaitVersionRequest;
+import dev.tuvalu.shard.proto.AwaitVersionResponse;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +20,8 @@ public final class StepServer {
 
     /** Registers the acceptor. A follower of a shard without a copy here turns to another source or to the delta log. */
     public static void registerAcceptor(Transport transport, IntFunction<@Nullable ShardCopy> findCopy) {
+        transport.register(
+                ShardMethods.AWAIT_VERSION, request -> awaitVersion(findCopy.apply(request.getShard()), request));
         transport.registerStream(ShardMethods.FOLLOW_STEPS, (request, stream) -> {
             ShardCopy copy = findCopy.apply(request.getShard());
             if (copy == null) {
@@ -29,5 +36,20 @@ public final class StepServer {
                     credit -> publisher.addCredit(subscriber, credit),
                     _ -> publisher.removeSubscriber(subscriber));
         });
+    }
+
+    private static CompletableFuture<AwaitVersionResponse> awaitVersion(
+            @Nullable ShardCopy copy, AwaitVersionRequest request) {
+        if (copy == null) {
+            return CompletableFuture.completedFuture(AwaitVersionResponse.getDefaultInstance());
+        }
+        return copy.awaitSnapshot(snapshot -> snapshot.version() >= request.getMinVersion(), Timing.MIN_STREAM_TIMEOUT)
+                .thenApply(_ -> {
+                    ShardSnapshot snapshot = copy.getSnapshot();
+                    return AwaitVersionResponse.newBuilder()
+                            .setVersion(snapshot == null ? 0 : snapshot.version())
+                            .addAllRelayPath(copy.getPublisher().getRelayPath())
+                            .build();
+                });
     }
 }

@@ -23,7 +23,6 @@ import dev.tuvalu.shard.proto.StepMessage;
 import dev.tuvalu.table.TableMemory;
 import dev.tuvalu.testkit.Simulator;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -131,7 +130,7 @@ class ShardFollowerTest {
                 .addMembers(Member.newBuilder().setName("owner").setAddress("owner"))
                 .build()));
         var follower = new ShardFollower(replica, cluster, copy);
-        follower.updateRoute(new FollowRoute("owner", List.of("owner"), List.of(List.of("owner"))));
+        follower.updateRoute(FollowRoute.createDirectRoute("owner"));
         simulator.runFor(ofMillis(100));
         return follower;
     }

@@ -15,18 +15,18 @@ class SourceSelectorTest {
 
     @BeforeEach
     void setRoute() {
-        selector.updateRoute(new FollowRoute("owner", List.of("parent", "relay", "owner"), List.of()));
-        selector.selectSource();
+        selector.updateRoute(new FollowRoute("owner", List.of("parent", "relay", "owner"), true, List.of()));
+        selector.selectSource(selector.findBestSource());
     }
 
     @Test
     void returnsToThePreferredSourceAfterItsPenalty() {
         selector.penalizeSource();
-        selector.selectSource();
+        selector.selectSource(selector.findBestSource());
         assertThat(selector.getSource()).isEqualTo("relay");
 
         nowNanos += Duration.ofSeconds(3).toNanos();
-        selector.selectSource();
+        selector.selectSource(selector.findBestSource());
 
         assertThat(selector.getSource()).isEqualTo("parent");
     }
@@ -36,7 +36,8 @@ class SourceSelectorTest {
         var changeSeconds = new ArrayList<Integer>();
         for (int second = 0; second < 30; second++) {
             nowNanos = Duration.ofSeconds(second).toNanos();
-            if (selector.recordLateStep()) {
+            if (selector.getChangeDelay().isZero()) {
+                selector.recordLateStep();
                 changeSeconds.add(second);
             }
         }
@@ -46,24 +47,35 @@ class SourceSelectorTest {
 
     @Test
     void timelyStepAllowsTheNextChangeAtOnce() {
-        assertThat(selector.recordLateStep()).isTrue();
-        assertThat(selector.recordLateStep()).isFalse();
+        selector.recordLateStep();
+        assertThat(selector.getChangeDelay()).isPositive();
 
         selector.recordTimelyStep();
 
-        assertThat(selector.recordLateStep()).isTrue();
+        assertThat(selector.getChangeDelay()).isZero();
     }
 
     @Test
     void fallbackFollowerThatBecomesAChildOfTheOwnerNeedsANewStream() {
         for (int source = 0; source < 2; source++) {
             selector.penalizeSource();
-            selector.selectSource();
+            selector.selectSource(selector.findBestSource());
         }
         assertThat(selector.isFallback()).isTrue();
 
-        assertThat(selector.updateRoute(new FollowRoute("owner", List.of("owner", "relay"), List.of())))
-                .isTrue();
-        assertThat(selector.isFallback()).isFalse();
+        selector.updateRoute(new FollowRoute("owner", List.of("owner", "relay"), false, List.of()));
+
+        assertThat(selector.findBetterSource()).contains("owner");
+    }
+
+    @Test
+    void workingSourceOutsideTheRouteIsNotLeftForTheLastResort() {
+        selector.selectSource("previous-parent");
+        assertThat(selector.findBetterSource()).contains("parent");
+
+        selector.penalizeNode("parent");
+        selector.penalizeNode("relay");
+
+        assertThat(selector.findBetterSource()).isEmpty();
     }
 }

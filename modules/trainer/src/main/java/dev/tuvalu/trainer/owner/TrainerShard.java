@@ -5,7 +5,6 @@ import dev.tuvalu.shard.ShardCopy;
 import dev.tuvalu.shard.replication.FollowRoute;
 import dev.tuvalu.shard.replication.ShardFollower;
 import dev.tuvalu.trainer.TrainerContext;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One shard on a trainer: its copy either follows the owner as a standby or is owned here. Confined to its loop. */
@@ -59,7 +58,7 @@ public final class TrainerShard {
         if (follower == null) {
             follower = new ShardFollower(context.node(), context.cluster(), copy);
         }
-        follower.updateRoute(new FollowRoute(owner, List.of(owner), List.of(List.of(owner))));
+        follower.updateRoute(FollowRoute.createDirectRoute(owner));
     }
 
     private void stopFollowing() {
