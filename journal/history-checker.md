@@ -32,3 +32,34 @@ The ratio to the normal p99 is only as strict as the run is quiet: the normal vi
 
 The first is no overload: clients that wait for acknowledgements slow down with the cluster. The second exceeds ingest's
 budget for requests, and its backlog outlasts `serving.max_lag`, so it exercises retries and the `stale` flag.
+
+## Dormant rows
+
+The recorder writes 240 new rows per second, so its own traffic would need minutes to fill even a small memory, and its 24 hot rows
+would never leave it.
+
+| Option | Verdict |
+|---|---|
+| A memory of about 1,000 rows, without other traffic | Not built. The summaries limit the disks to about 25 times the memory's rows, which the clips reach in 100 s. |
+| Filler events with new IDs only | Not built, for the same limit. |
+| A steady stream over fixed filler rows | Not built. The metrics could not tell the recorded rows' reads and promotions from the filler's. |
+| **Bursts over fixed filler rows, with the metrics sampled between them** | Chosen. In 190 s, 91 to 92% of the rows were dormant, each node read 5,800 to 10,500 recorded rows from its disk, and 2,200 to 3,500 were promoted. |
+
+A restore undoes events, which would suspend nearly every check of a history. It therefore runs after the final read, and is compared with it.
+
+The first runs found four faults that no unit test had. Three of them needed no disk fault.
+
+| Symptom | Cause |
+|---|---|
+| Five seconds into the first run, standbys and replicas reported "does not fit", and refused reads for 30 s | A replaced file's summary stayed in `table.max_memory` for 2 s. In the regression test, 177 KB were counted for 44 KB. |
+| `tuvalu export` refused every shard | It could not receive dormant rows. They now go to a temporary file, with a map of the keys that later steps remove. |
+| `tuvalu verify` found trainers and replicas different in every shard | A row's hash began with its byte offset, and a trainer's rows are longer. |
+| Deleted IDs stayed on a disk after `old-files-trainer` | A node listed its directory only when it started. |
+
+A wrong guess: an owner resets its failure time with each attempt to reload, so one whose disk refuses reads and writes seemed to keep
+its shards for ever. `failed-disk-trainer` showed visibility within 0.7 s without a change, and the prepared fix was dropped.
+
+## Enforced limits
+
+Enforcing every limit would fail nearly every run on a shared machine: at a load average of 40 on 32 cores, the scoring p99 outside faults
+was 62 to 79 ms. `scripts/test-history` therefore enforces the limits that are measured in seconds, and only reports scoring and the ratios.
