@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import dev.tuvalu.simulation.SimulatedDisk.Damage;
 import java.util.random.RandomGenerator;
 
 /** Injects the faults that involve roles or many nodes, on top of the simulator's faults of single nodes and stores. */
@@ -47,12 +48,16 @@ final class ClusterFaults {
         this.nodeFaults =
                 FaultInjector.startFaults(simulator, simulator.listProcesses(), meanInterval, maxFaultDuration);
         scheduleFault();
+        if (SimulatedDisk.isEnabled(cluster.getHistory().getConfig())) {
+            scheduleDiskFault();
+        }
     }
 
     /** Ends every fault. A node with a drain request restarts, which cancels that request. */
     void stopFaults() {
         stopped = true;
         nodeFaults.stopFaults();
+        cluster.listNodes().forEach(node -> repairDisk(node.getDisk()));
         drainingNodes.forEach(node -> node.getProcess().restart());
         restartCrashed(cluster.listNodes());
     }
@@ -79,6 +84,34 @@ final class ClusterFaults {
             }
             case JOIN -> cluster.addNode(memberRole);
         }
+    }
+
+    private void scheduleDiskFault() {
+        runLater(drawDuration(meanInterval.multipliedBy(3)), () -> {
+            startDiskFault(cluster.drawNode(random.nextBoolean() ? Role.TRAINER : Role.REPLICA));
+            cluster.listNodes().forEach(node -> node.getDisk().takeBackup());
+            scheduleDiskFault();
+        });
+    }
+
+    private void startDiskFault(SimulatedNode node) {
+        SimulatedDisk disk = node.getDisk();
+        switch (random.nextInt(4)) {
+            case 0 -> disk.getFiles().setFull(true);
+            case 1 -> disk.setMaxDelay(Duration.ofMillis(random.nextBoolean() ? 100 : 3000));
+            default -> {
+                disk.damageFiles(Damage.values()[random.nextInt(Damage.values().length)], random);
+                if (random.nextBoolean()) {
+                    node.getProcess().restart();
+                }
+            }
+        }
+        runLater(drawDuration(maxFaultDuration), () -> repairDisk(disk));
+    }
+
+    private static void repairDisk(SimulatedDisk disk) {
+        disk.getFiles().setFull(false);
+        disk.setMaxDelay(SimulatedDisk.NORMAL_DELAY);
     }
 
     private void crashNodes(List<SimulatedNode> nodes) {

@@ -52,11 +52,19 @@ public record ClusterSpec(int ingestCount, int trainerCount, int replicaCount, L
                     "features.user.optional=true",
                     "features.tags={id_type=string,max_ids=3}");
         }
+        if (random.nextInt(4) == 0) {
+            return spec.withDormantRows().withOverrides(drawOverride(random, "table.max_rows", "0", "0", "3000"));
+        }
         // One or two pages of rows per shard, at which two of three trainers cannot hold every standby.
         return random.nextInt(8) == 0
                 ? spec.withOverrides(
                         "cluster.shards=12", "table.segments=1", "table.max_rows=0", "table.max_memory=130000")
                 : spec;
+    }
+
+    /** Leaves memory for several hundred rows, and gives the nodes disks. */
+    public ClusterSpec withDormantRows() {
+        return withOverrides("cluster.shards=2", "table.segments=2", "table.max_memory=110000", "table.max_disk=64MiB");
     }
 
     public ClusterSpec withReplicas(int count) {

@@ -19,14 +19,15 @@ import java.util.stream.Stream;
 
 /** Builds valid requests for a schema. Random IDs are skewed: low ones are hot, high ones stay idle. */
 public final class Requests {
-    private static final int ID_COUNT = 48;
     private static final int CANDIDATE_COUNT = 4;
 
     private final Schema schema;
+    private final int idCount;
     private final RandomGenerator random;
     private int batchCount;
 
-    Requests(Schema schema, RandomGenerator random) {
+    Requests(Schema schema, int idCount, RandomGenerator random) {
+        this.idCount = idCount;
         this.schema = schema;
         this.random = random;
     }
@@ -60,7 +61,7 @@ public final class Requests {
     public RowsRequest.Builder createFullRowsRequest(String feature) {
         return RowsRequest.newBuilder()
                 .setFeature(feature)
-                .addAllIds(LongStream.range(0, ID_COUNT + 16L * schema.shardCount())
+                .addAllIds(LongStream.range(0, idCount + 16L * schema.shardCount())
                         .boxed()
                         .toList());
     }
@@ -123,7 +124,7 @@ public final class Requests {
     }
 
     private List<Long> drawIds(int count) {
-        return Stream.generate(() -> random.nextLong(1 + random.nextLong(ID_COUNT)))
+        return Stream.generate(() -> random.nextLong(1 + random.nextLong(idCount)))
                 .limit(count)
                 .toList();
     }

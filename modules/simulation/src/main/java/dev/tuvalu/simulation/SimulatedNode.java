@@ -16,7 +16,6 @@ import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.service.AdminService;
 import dev.tuvalu.frontend.NodeServices;
 import dev.tuvalu.node.RoleAssembler;
-import dev.tuvalu.table.TableMemory;
 import dev.tuvalu.testkit.SimulatedProcess;
 import dev.tuvalu.testkit.Simulator;
 import io.micrometer.core.instrument.Counter;
@@ -35,6 +34,7 @@ public final class SimulatedNode {
     private final Config config;
     private final Member member;
     private final List<String> coordinators;
+    private final SimulatedDisk disk = new SimulatedDisk();
     private final SimulatedProcess process;
     private @Nullable NodeServices services;
     private boolean isWarm = true;
@@ -75,6 +75,10 @@ public final class SimulatedNode {
     /** Sets whether a replica's warm-up has ended, which lasts across restarts. */
     public void setWarm(boolean warm) {
         isWarm = warm;
+    }
+
+    public SimulatedDisk getDisk() {
+        return disk;
     }
 
     public SimulatedProcess getProcess() {
@@ -137,8 +141,8 @@ public final class SimulatedNode {
         switch (member.getRole()) {
             case COORDINATOR -> assembler.startCoordinator(started.getStorage());
             case INGEST -> services = assembler.startIngest(started.getStorage());
-            case TRAINER -> services = assembler.startTrainer(started.getStorage(), new TableMemory());
-            default -> services = assembler.startReplica(new TableMemory(), () -> isWarm);
+            case TRAINER -> services = assembler.startTrainer(started.getStorage(), disk.createTableMemory(started));
+            default -> services = assembler.startReplica(disk.createTableMemory(started), () -> isWarm);
         }
     }
 }

@@ -23,6 +23,10 @@ public final class Traffic {
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
     private static final double LATE_DUPLICATE_PROBABILITY = 0.1;
     private static final long MAX_DUPLICATE_DELAY_MILLIS = 10_000;
+    private static final int ID_COUNT = 48;
+
+    /** Large enough for most rows to become dormant between two of their events. */
+    private static final int ID_COUNT_WITH_DISKS = 600;
 
     private final SimulatedCluster cluster;
     private final Simulator simulator;
@@ -44,7 +48,8 @@ public final class Traffic {
         this.simulator = cluster.getSimulator();
         this.random = simulator.getRandom();
         this.client = cluster.getClient();
-        this.requests = new Requests(cluster.getHistory().getSchema(), random);
+        int idCount = SimulatedDisk.isEnabled(cluster.getHistory().getConfig()) ? ID_COUNT_WITH_DISKS : ID_COUNT;
+        this.requests = new Requests(cluster.getHistory().getSchema(), idCount, random);
     }
 
     /** Starts about 15 batches, 50 reads and 2 barriers per second, each to a random node. */

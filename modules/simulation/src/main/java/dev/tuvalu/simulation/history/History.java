@@ -107,7 +107,9 @@ public final class History {
         boolean hasDenseModel =
                 shard == schema.getDenseShard() && getShard(shard).getHead() > 0;
         long previousEventCount = hasDenseModel ? getDenseEventCount() : 0;
-        CommittedStep step = getShard(shard).addStep(ShardFormat.parseStep(entry), events, getNanos());
+        Step stored = ShardFormat.parseStep(entry);
+        coverage.recordIf(stored.getDormant().getPromotedCount() > 0, PairCoverage.Mechanism.PROMOTION);
+        CommittedStep step = getShard(shard).addStep(stored, events, getNanos());
         if (hasDenseModel) {
             step.findDenseModel().ifPresent(model -> restoredEventCount += model.getEventCount() - previousEventCount);
         }

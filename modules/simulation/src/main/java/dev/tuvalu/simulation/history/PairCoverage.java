@@ -23,6 +23,7 @@ public final class PairCoverage {
         DELETION,
         SOURCE,
         SCORER,
+        PROMOTION,
         LIST
     }
 

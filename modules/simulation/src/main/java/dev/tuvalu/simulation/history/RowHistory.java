@@ -29,6 +29,7 @@ final class RowHistory {
     private final Schema schema;
     private final int shard;
     private final ShardTable table;
+    private final DormantHistory dormant;
     private final RowReader reader = new RowReader();
     private final Map<RowKey, NavigableMap<Long, RowValue>> valuesByKey = new HashMap<>();
     private final Set<RowKey> presentKeys = new LinkedHashSet<>();
@@ -37,6 +38,7 @@ final class RowHistory {
         this.schema = schema;
         this.shard = shard;
         this.table = table;
+        this.dormant = new DormantHistory(table.getLayout());
     }
 
     RowValue getRow(RowKey key, long version) {
@@ -56,13 +58,15 @@ final class RowHistory {
     /** Applies a step whose watermarks newly cover {@code batches}. */
     List<RowChange> applyStep(Step step, List<CommittedBatch> batches) {
         table.applyStep(step.getVersion(), step.getClockMillis(), step.getRows(), step.getOptimizer());
+        dormant.applyChanges(step.getDormant());
         Map<RowKey, Integer> eventCounts = countEvents(batches);
         var changes = new ArrayList<RowChange>();
         Map<RowKey, RowValue> assignedValues = collectAssignedValues(batches);
+        assignedValues.keySet().forEach(dormant::clearPromotion);
         readRows(List.copyOf(Sets.union(eventCounts.keySet(), assignedValues.keySet())))
                 .forEach((key, value) ->
                         changes.add(changeRow(key, value, eventCounts.getOrDefault(key, 0), assignedValues.get(key))));
-        if (table.getRowCount() != presentKeys.size()) {
+        if (table.getRowCount() + dormant.getRowCount() != presentKeys.size()) {
             Maps.filterValues(readRows(List.copyOf(presentKeys)), value -> !value.isPresent())
                     .forEach((key, value) -> changes.add(changeRow(key, value, 0, null)));
         }
@@ -77,6 +81,7 @@ final class RowHistory {
             presentKeys.add(key);
         } else {
             presentKeys.remove(key);
+            dormant.clearPromotion(key);
         }
         return change;
     }
@@ -126,7 +131,8 @@ final class RowHistory {
         for (int index = 0; index < keys.size(); index++) {
             var value = new RowValue(
                     weights.subList(index * rowLength, (index + 1) * rowLength), rows.getEventCounts()[index]);
-            values.put(keys.get(index), rows.getPresence()[index] ? value : RowValue.ABSENT);
+            RowKey key = keys.get(index);
+values.put(key, dormant.resolveRow(key, rows.getPresence()[index] ? value : RowValue.ABSENT));
         }
         return values;
     }

@@ -1,0 +1,92 @@
+package dev.tuvalu.simulation;
+
+import com.typesafe.config.Config;
+import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.table.TableMemory;
+import dev.tuvalu.table.dormant.DormantDisk;
+import dev.tuvalu.testkit.SimulatedProcess;
+import dev.tuvalu.testkit.SimulatedRowFiles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+
+/** The disk of one trainer or replica, which outlasts its processes. Its tasks finish in a random order. */
+public final class SimulatedDisk {
+    public static final Duration NORMAL_DELAY = Duration.ofMillis(1);
+
+    private static final long MAX_PENDING_BYTES = 64 << 10;
+
+    /** A lasting change of the files. */
+    public enum Damage {
+        ERASE,
+        ROLL_BACK,
+        TEAR,
+        CORRUPT
+    }
+
+    private final SimulatedRowFiles files = new SimulatedRowFiles();
+    private Map<String, byte[]> backup = Map.of();
+    private Duration maxDelay = NORMAL_DELAY;
+
+    /** A simulated machine has no free space from which to derive {@code table.max_disk}. */
+    static boolean isEnabled(Config config) {
+        return !config.getString("table.max_disk").equals("auto");
+    }
+
+    public SimulatedRowFiles getFiles() {
+        return files;
+    }
+
+    public void setMaxDelay(Duration maxDelay) {
+        this.maxDelay = maxDelay;
+    }
+
+    /** Records the files to which {@link Damage#ROLL_BACK} returns. */
+    public void takeBackup() {
+        backup = new TreeMap<>(files.getContents());
+    }
+
+    public void damageFiles(Damage damage, RandomGenerator random) {
+        Map<String, byte[]> contents = files.getContents();
+        switch (damage) {
+            case ERASE -> contents.clear();
+            case ROLL_BACK -> {
+                contents.clear();
+                contents.putAll(backup);
+            }
+            case TEAR -> contents.replaceAll((_, bytes) -> Arrays.copyOf(bytes, random.nextInt(bytes.length + 1)));
+            case CORRUPT -> contents.replaceAll((_, bytes) -> flipBit(bytes, random));
+        }
+    }
+
+    TableMemory createTableMemory(SimulatedProcess process) {
+        Config config = process.getContext().config();
+        if (!isEnabled(config)) {
+            return new TableMemory();
+        }
+        EventLoop loop = process.getContext().controlLoop();
+        Executor executor =
+                task -> loop.schedule(Duration.ofNanos(loop.getRandom().nextLong(maxDelay.toNanos())), task);
+        try {
+            return new TableMemory(new DormantDisk(
+                    files,
+                    new DormantDisk.Threads(executor, executor, loop),
+                    new DormantDisk.Limits(config.getBytes("table.max_disk"), MAX_PENDING_BYTES)));
+        } catch (IOException error) {
+            throw new UncheckedIOException(error);
+        }
+    }
+
+    private static byte[] flipBit(byte[] bytes, RandomGenerator random) {
+        byte[] corrupted = bytes.clone();
+        if (corrupted.length > 0) {
+            corrupted[random.nextInt(corrupted.length)] ^= 1;
+        }
+        return corrupted;
+    }
+}

@@ -1,0 +1,174 @@
+package dev.tuvalu.simulation;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Sets;
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import dev.tuvalu.api.v1.ShardStatus;
+import dev.tuvalu.core.proto.Role;
+import dev.tuvalu.simulation.SimulatedDisk.Damage;
+import dev.tuvalu.testkit.SimulatedLedgerStore;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DormantRowsTest {
+    private static final int ID_COUNT = 1200;
+    private static final long IDLE_ID = 0x1122334455667788L;
+
+    @ParameterizedTest
+    @ValueSource(strings = {"serving.copies=0", "serving.copies=1", "serving.scorers=replica-1"})
+    void trafficReadsAndTrainsRowsOfWhichMostAreDormant(String override) {
+        Scenario scenario = startScenario(override);
+
+        scenario.traffic.start();
+        scenario.simulator.runFor(ofSeconds(3));
+
+        assertThat(sumCounts(scenario, Role.REPLICA, "tuvalu.table.disk.reads"))
+                .isGreaterThan(2 * scenario.traffic.getCompletedReadCount());
+        assertThat(sumCounts(scenario, Role.TRAINER, "tuvalu.table.disk.reads"))
+                .isGreaterThan(2 * (scenario.traffic.getSentEventCount() - ID_COUNT));
+        scenario.verifyConvergence();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"TRAINER", "REPLICA"})
+    void restartWithIntactFilesWritesNone(Role role) {
+        Scenario scenario = startScenario();
+
+        scenario.restartNodes(role);
+        scenario.verifyConvergence();
+
+        assertThat(sumCounts(scenario, role, "tuvalu.table.disk.reads")).isPositive();
+        assertThat(sumCounts(scenario, role, "tuvalu.table.disk.written")).isZero();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void checkpointRestoresTheRowsAfterEveryDiskIsDamaged(Damage damage) {
+        Scenario scenario = startScenario();
+        scenario.cluster.listNodes().forEach(node -> node.getDisk().takeBackup());
+        scenario.trainRange(0, 300);
+        scenario.simulator.runFor(ofSeconds(5));
+
+        scenario.cluster.listNodes().forEach(node -> node.getDisk().damageFiles(damage, scenario.simulator.getRandom()));
+        List.of(Role.TRAINER, Role.REPLICA).forEach(scenario::restartNodes);
+        scenario.traffic.start();
+        scenario.trainRange(0, ID_COUNT);
+
+        scenario.verifyConvergence();
+    }
+
+    @Test
+    void checkpointRewritesOnlyTheChangedAttachment() {
+        Scenario scenario = startScenario("log.ledger_max_age=1s");
+        Set<Long> previousLedgers = listCheckpointLedgers(scenario);
+        scenario.simulator.runFor(ofSeconds(10));
+        Set<Long> attachments = Sets.intersection(previousLedgers, listCheckpointLedgers(scenario));
+        assertThat(attachments).hasSize(2);
+
+        deleteIdleId(scenario, "user");
+        scenario.simulator.runFor(ofSeconds(10));
+
+        assertThat(Sets.intersection(attachments, listCheckpointLedgers(scenario))).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void ownerWithAFullOrStuckDiskLosesItsShards(boolean isFull) {
+        Scenario scenario = startScenario();
+        String owner = scenario.cluster.getView().getShard(0).getOwner();
+        SimulatedDisk disk = scenario.cluster.getNode(owner).getDisk();
+
+        disk.getFiles().setFull(isFull);
+        disk.setMaxDelay(isFull ? SimulatedDisk.NORMAL_DELAY : ofSeconds(100_000));
+        for (int round = 0; round < 30; round++) {
+            scenario.trainRange(round % 12 * 100L, (round % 12 + 1) * 100L);
+        }
+
+        assertThat(scenario.cluster.getView().getShard(0).getOwner()).isNotEqualTo(owner);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deletedIdLeavesTheFilesAndTheCheckpoints(boolean isPromoted) {
+        Scenario scenario = startScenario();
+        if (isPromoted) {
+            scenario.trainRange(IDLE_ID, IDLE_ID + 1);
+        }
+        assertThat(streamFiles(scenario)).anyMatch(DormantRowsTest::containsIdleId);
+        assertThat(streamCheckpointEntries(scenario)).anyMatch(DormantRowsTest::containsIdleId);
+
+        scenario.cluster.getHistory().getSchema().features().forEach(feature -> deleteIdleId(scenario, feature.name()));
+        scenario.simulator.runFor(ofSeconds(10));
+
+        assertThat(streamFiles(scenario).filter(DormantRowsTest::containsIdleId).count()).isZero();
+        assertThat(streamCheckpointEntries(scenario).filter(DormantRowsTest::containsIdleId).count()).isZero();
+    }
+
+    @Test
+    void expiryOfEveryRowLeavesNoFile() {
+        Scenario scenario = startScenario("feature_defaults.ttl=20s");
+
+        scenario.simulator.runFor(ofSeconds(30));
+
+        assertThat(Scenario.countRows(scenario.cluster.getNode("replica-0"))).isZero();
+        assertThat(streamFiles(scenario).count()).isZero();
+    }
+
+    private static Scenario startScenario(String... overrides) {
+        var scenario = Scenario.startIdle(ClusterSpec.DEFAULT
+                .withDormantRows()
+                .withOverrides("checkpoint.interval=2s")
+                .withOverrides(overrides));
+        scenario.trainRange(IDLE_ID, IDLE_ID + 1);
+        for (long firstId = 0; firstId < ID_COUNT; firstId += 100) {
+            scenario.trainRange(firstId, firstId + 100);
+        }
+        scenario.simulator.runFor(ofSeconds(6));
+        ShardStatus status = scenario.cluster.getNode(scenario.cluster.getView().getShard(0).getOwner()).getAdmin().getStatus().getShards(0);
+        assertThat(status.getDormantRowCount()).isGreaterThan(status.getRowCount() * 2 / 3);
+        return scenario;
+    }
+
+    private static void deleteIdleId(Scenario scenario, String feature) {
+        scenario.cluster.awaitResult(scenario.traffic.deleteRows(feature, List.of(IDLE_ID)), Scenario.TIMEOUT);
+    }
+
+    private static long sumCounts(Scenario scenario, Role role, String meterName) {
+        return scenario.cluster.listNodes(role).stream()
+                .mapToLong(node -> (long) node.getProcess().getContext().metrics().get(meterName).functionCounter().count())
+                .sum();
+    }
+
+    private static Set<Long> listCheckpointLedgers(Scenario scenario) {
+        return scenario.simulator.getLedgerStore().listLedgers().stream()
+                .filter(ledger -> ledger.label().path().startsWith("/checkpoints/shard"))
+                .map(ledger -> ledger.ledgerId())
+                .collect(Collectors.toSet());
+    }
+
+    private static Stream<byte[]> streamCheckpointEntries(Scenario scenario) {
+        SimulatedLedgerStore store = scenario.simulator.getLedgerStore();
+        return listCheckpointLedgers(scenario).stream()
+                .flatMap(ledgerId -> store.getCommittedEntries(ledgerId).stream())
+                .map(ByteString::toByteArray);
+    }
+
+    private static Stream<byte[]> streamFiles(Scenario scenario) {
+        return scenario.cluster.listNodes().stream()
+                .flatMap(node -> node.getDisk().getFiles().getContents().values().stream());
+    }
+
+    private static boolean containsIdleId(byte[] content) {
+        return Bytes.indexOf(content, Longs.toByteArray(Long.reverseBytes(IDLE_ID))) >= 0;
+    }
+}
