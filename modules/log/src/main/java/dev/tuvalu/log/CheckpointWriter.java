@@ -38,6 +38,7 @@ public final class CheckpointWriter {
     private final List<Long> createdLedgerIds = new ArrayList<>();
     private CompletableFuture<?> lastOperation = CompletableFuture.completedFuture(true);
     private @Nullable FragmentLedger ledger;
+    private boolean retainsAttachments = true;
     private boolean finished;
     private boolean commitSent;
 
@@ -61,9 +62,14 @@ public final class CheckpointWriter {
         return awaitOperations();
     }
 
+    /** Makes this checkpoint independent of the committed one, whose ledgers may be lost. */
+    public void disableRetention() {
+        retainsAttachments = false;
+    }
+
     /** Keeps an attachment of the committed checkpoint, and returns false if that has none with {@code key}. */
     public boolean retainAttachment(long key) {
-        Optional<CheckpointLedger> attachment = CheckpointReader.findAttachment(replaced.value(), key);
+        Optional<CheckpointLedger> attachment = retainsAttachments ? CheckpointReader.findAttachment(replaced.value(), key) : Optional.empty();
         attachment.ifPresent(this::addAttachment);
         return attachment.isPresent();
     }

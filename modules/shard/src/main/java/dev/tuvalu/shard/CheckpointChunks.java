@@ -90,7 +90,7 @@ public final class CheckpointChunks {
     }
 
     /** An attachment is the rows of the chunk's generations, one after another. */
-    private SegmentChunk splitRows(SegmentChunk chunk, ByteString rows) {
+    public SegmentChunk splitRows(SegmentChunk chunk, ByteString rows) {
         int rowBytes = requireNonNull(copy.getDormantTier()).getShape().getRowBytes();
         SegmentChunk.Builder complete = chunk.toBuilder();
         int offset = 0;

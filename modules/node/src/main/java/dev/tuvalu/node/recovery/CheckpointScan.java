@@ -6,11 +6,18 @@ import dev.tuvalu.log.ChunkFragments;
 import dev.tuvalu.log.proto.CheckpointLedger;
 import dev.tuvalu.log.proto.CheckpointMetadata;
 import java.util.ArrayList;
+import java.util.Optional;
+import java.util.function.LongPredicate;
+import java.util.concurrent.atomic.AtomicLong;
+import com.google.common.collect.Iterables;
 import java.util.List;
-import java.util.function.Consumer;
 
 /** What can still be read of one committed checkpoint. One that does not exist has no fragments and the versions 0. */
 final class CheckpointScan {
+    interface ContentConsumer {
+        void acceptContent(ByteString content) throws Exception;
+    }
+
     private final RecoveryContext context;
     private final CheckpointMetadata metadata;
     private long lostFragmentCount;
@@ -19,7 +26,7 @@ final class CheckpointScan {
     CheckpointScan(RecoveryContext context, CheckpointStore store) throws Exception {
         this.context = context;
         metadata = context.runOnLoop(store::readMetadata);
-        readChunks(_ -> {});
+        lostFragmentCount = readContents(_ -> true, _ -> {});
         // A running writer may have replaced and deleted the checkpoint meanwhile.
         if (!context.runOnLoop(store::readMetadata).equals(metadata)) {
             lostFragmentCount = 0;
@@ -45,22 +52,34 @@ final class CheckpointScan {
     }
 
     /** The first chunk after a lost fragment may be only the end of one, so {@code consumer} must verify it. */
-    void readChunks(Consumer<ByteString> consumer) throws Exception {
-        lostFragmentCount = 0;
+    void readChunks(ContentConsumer consumer) throws Exception {
+        readContents(key -> key == 0, consumer);
+    }
+
+    /** Returns empty if any fragment of the attachment is lost. */
+    Optional<ByteString> readAttachment(long attachmentKey) throws Exception {
+        List<ByteString> contents = new ArrayList<>();
+        return readContents(key -> key == attachmentKey, contents::add) > 0 ? Optional.empty() : contents.stream().findFirst();
+    }
+
+    /** Returns the number of lost fragments in the ledgers with the selected attachment keys. */
+    private long readContents(LongPredicate isSelected, ContentConsumer consumer) throws Exception {
+        var lostCount = new AtomicLong();
         List<ByteString> payloads = new ArrayList<>();
-        for (CheckpointLedger ledger : metadata.getLedgersList()) {
+        for (CheckpointLedger ledger : Iterables.filter(metadata.getLedgersList(), candidate -> isSelected.test(candidate.getAttachmentKey()))) {
             context.salvage().readEntries(ledger.getLedgerId(), 0, ledger.getEntryCount(), (_, fragment) -> {
                 if (fragment.isEmpty()) {
-                    lostFragmentCount++;
+                    lostCount.incrementAndGet();
                     payloads.clear();
                     return;
                 }
                 payloads.add(ChunkFragments.getPayload(fragment.get()));
                 if (ChunkFragments.isLast(fragment.get())) {
-                    consumer.accept(ByteString.copyFrom(payloads));
+                    consumer.acceptContent(ByteString.copyFrom(payloads));
                     payloads.clear();
                 }
             });
         }
+        return lostCount.get();
     }
 }

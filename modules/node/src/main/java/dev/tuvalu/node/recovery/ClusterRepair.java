@@ -15,6 +15,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.Optional;
+import dev.tuvalu.table.dormant.DormantTier;
 import java.util.stream.Stream;
 
 /** One inspection of all logs and checkpoints, and the repair that follows from it. */
@@ -91,7 +93,9 @@ final class ClusterRepair {
                 .mapToLong(shard -> shard.getLatestStep().getClockMillis())
                 .max()
                 .orElse(0);
-        try (var memory = new TableMemory()) {
+        try (var disk = new TemporaryDisk(context.node().controlLoop())) {
+            // The pool is not closed, because a thread of the disk may still be opening a file.
+            var memory = new TableMemory(disk.getDisk());
             var store = new ShardStore(context.node(), memory, /* hasOptimizerState= */ true);
             for (ShardDiagnosis shard : replacedShards) {
                 long clockMillis = shard.getBaseStep().map(Step::getClockMillis).orElse(latestClockMillis);
@@ -100,7 +104,9 @@ final class ClusterRepair {
                         || !listTruncations(shard).isEmpty();
                 String result = new ShardRepair(context, shard, copy)
                         .replaceShard(listResumePositions(shard), clockMillis, mayLackDeletions);
+                Optional<DormantTier> tier = Optional.ofNullable(copy.getDormantTier());
                 copy.discardState();
+                tier.ifPresent(DormantTier::deleteSpareFiles);
                 output.accept("Shard %d: %s".formatted(shard.getShard(), result));
             }
         }

@@ -18,6 +18,15 @@ import dev.tuvalu.shard.ShardState;
 import dev.tuvalu.shard.SparseState;
 import dev.tuvalu.shard.proto.SegmentChunk;
 import dev.tuvalu.shard.proto.Step;
+import java.util.Optional;
+import java.util.ArrayList;
+import java.io.IOException;
+import java.util.concurrent.CompletionException;
+import com.google.common.base.Throwables;
+import dev.tuvalu.shard.CheckpointChunks;
+import dev.tuvalu.shard.DormantChunks;
+import dev.tuvalu.shard.MemoryGuard;
+import dev.tuvalu.table.dormant.DormantTier;
 import java.util.List;
 
 /**
@@ -32,6 +41,9 @@ final class ShardRepair {
     private final RecoveryContext context;
     private final ShardDiagnosis diagnosis;
     private final ShardCopy copy;
+
+    /** The chunks whose dormant rows are lost. No step applies to them, so they are installed after the replay. */
+    private final List<SegmentChunk> partialChunks = new ArrayList<>();
 
     /** {@code copy} is unset, keeps optimizer state, and is used by the calling thread only. */
     ShardRepair(RecoveryContext context, ShardDiagnosis diagnosis, ShardCopy copy) {
@@ -93,7 +105,7 @@ final class ShardRepair {
             TrainerCopy trainer = diagnosis.getTrainerCopy().orElseThrow();
             for (int segment = 0; segment < state.getSegmentCount(); ) {
                 SegmentChunk chunk = trainer.fetchSegments(segment, state.getSegmentCount());
-                copy.installSegments(chunk);
+                installSegments(chunk);
                 segment += chunk.getSegmentsCount();
             }
         } else {
@@ -104,7 +116,11 @@ final class ShardRepair {
             log.readEntries(
                     0,
                     log.getEndOffset(),
-                    (_, entry) -> entry.map(ShardFormat::parseStep).ifPresent(this::applyStep));
+                    (_, entry) -> {
+ entry.map(ShardFormat::parseStep).ifPresent(this::applyStep);
+ waitForDisk();
+ });
+ partialChunks.forEach(copy::installSegments);
         }
         if (source == Source.REMAINS) {
             initializeMissingNetwork();
@@ -119,13 +135,45 @@ final class ShardRepair {
         }
     }
 
-    private void installChunk(ByteString chunk) {
+    private void installChunk(ByteString bytes) throws Exception {
         try {
-            copy.installSegments(ShardFormat.parseChunk(chunk));
+            SegmentChunk chunk = ShardFormat.parseChunk(bytes);
+            if (chunk.getDormantCount() == 0) {
+                copy.installSegments(chunk);
+            } else {
+                installWithAttachment(chunk);
+            }
         } catch (TuvaluException e) {
-            if (diagnosis.getCheckpoint().getLostFragmentCount() == 0) {
+            if (diagnosis.getCheckpoint().getLostFragmentCount() == 0 || e.getCode() == ErrorCode.UNAVAILABLE) {
                 throw e;
             }
+        }
+    }
+
+    private void installWithAttachment(SegmentChunk chunk) throws Exception {
+        Optional<ByteString> rows = diagnosis.getCheckpoint().readAttachment(DormantChunks.computeAttachmentKey(chunk));
+        if (rows.isPresent()) {
+            installSegments(new CheckpointChunks(copy, context.node().controlLoop()).splitRows(chunk, rows.get()));
+        } else if (diagnosis.getSource() == Source.REMAINS) {
+            partialChunks.add(chunk.toBuilder().clearDormant().build());
+        }
+    }
+
+    private void installSegments(SegmentChunk chunk) throws IOException {
+        try {
+            copy.installSegments(new DormantChunks(copy).stageRows(chunk).join());
+        } catch (CompletionException e) {
+            throw new IOException(Throwables.getRootCause(e).getMessage() + ". " + TemporaryDisk.ADVICE, e);
+        }
+    }
+
+    private void waitForDisk() throws IOException, InterruptedException {
+        DormantTier tier = copy.getDormantTier();
+        while (tier != null && (tier.isBacklogged() || tier.isDamaged())) {
+            if (!tier.getError().isEmpty()) {
+                throw new IOException(tier.getError() + ". " + TemporaryDisk.ADVICE);
+            }
+            Thread.sleep(MemoryGuard.DISK_POLL_INTERVAL);
         }
     }
 
@@ -151,11 +199,12 @@ final class ShardRepair {
     private void writeCheckpoint(long version) throws Exception {
         CheckpointWriter writer =
                 context.runOnLoop(context.openCheckpoints(StoredNames.getShardCheckpointName(copy.getShard()))::begin);
+        writer.disableRetention();
+        var chunks = new CheckpointChunks(copy, context.node().controlLoop());
         int segmentCount = copy.getState().getSegmentCount();
         for (int segment = 0; segment < segmentCount; ) {
-            SegmentChunk chunk = copy.exportChunk(segment, segmentCount, true);
-            context.runOnLoop(() -> writer.append(chunk.toByteString()));
-            segment += chunk.getSegmentsCount();
+            int firstSegment = segment;
+            segment += context.runOnLoop(() -> chunks.writeChunk(writer, firstSegment)).segmentCount();
         }
         context.runOnLoop(() -> writer.commit(version, version));
     }
