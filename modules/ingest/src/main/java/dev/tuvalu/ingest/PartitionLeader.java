@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>A batch is appended only if it is neither committed within the retry horizon nor waiting for its commit.
  *   <li>A batch of a source is appended only if it starts at that source's committed offset, which no pending batch changes.
  *   <li>A batch and its duplicates are acknowledged only after its commit.
- *   <li>A head is returned only after the commit of an append that began after the request.
+ *   <li>A head, or the source offset in a refusal, is returned only after the commit of an append that began after the request.
  *   <li>Events are truncated only below both the trained offset and the checkpoint's offset.
  * </ul>
  */
@@ -105,8 +105,11 @@ final class PartitionLeader {
             CompletableFuture<AppendBatchResponse> committed = original != null
                     ? original.response()
                     : CompletableFuture.completedFuture(createResponse(state.getEndOffset(), sourceOffset));
-            return committed.thenApply(
-                    response -> response.toBuilder().setDuplicate(true).build());
+            // A deposed leader's fingerprints stay valid, but its source offsets do not.
+            CompletableFuture<?> confirmed =
+                    SourceOffsets.hasSource(batch) ? readHead(/* isUrgent= */ true) : committed;
+            return committed.thenCombine(
+                    confirmed, (response, _) -> response.toBuilder().setDuplicate(true).build());
         }
         TuvaluException refusal = checkBudgets(batch);
         if (refusal != null) {
