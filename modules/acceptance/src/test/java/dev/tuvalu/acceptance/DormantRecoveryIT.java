@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import dev.tuvalu.log.proto.CheckpointLedger;
 import dev.tuvalu.log.proto.CheckpointMetadata;
 import dev.tuvalu.storage.StorageClient;
-import dev.tuvalu.log.proto.CheckpointLedger;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -24,7 +24,8 @@ class DormantRecoveryIT extends RecoveryFixture {
 
     @Override
     void prepareModel() {
-        BULK_USER_IDS.forEach(ids -> sendBatch(createBatch(ids).setBatchId("bulk-" + ids.getFirst()).build()));
+        BULK_USER_IDS.forEach(ids ->
+                sendBatch(createBatch(ids).setBatchId("bulk-" + ids.getFirst()).build()));
     }
 
     @Test
@@ -75,8 +76,13 @@ class DormantRecoveryIT extends RecoveryFixture {
     }
 
     private void deleteAttachment() throws IOException {
-        try (StorageClient client = StorageClient.connect(cluster.getLocalCluster().loadConfig())) {
-            ByteString value = client.getStorage().metadata().readLinearizable("/checkpoints/shard-0").join().value();
+        try (StorageClient client =
+                StorageClient.connect(cluster.getLocalCluster().loadConfig())) {
+            ByteString value = client.getStorage()
+                    .metadata()
+                    .readLinearizable("/checkpoints/shard-0")
+                    .join()
+                    .value();
             CheckpointLedger ledger = CheckpointMetadata.parseFrom(value).getLedgers(0);
             assertThat(ledger.getAttachmentKey()).isNotZero();
             client.getStorage().ledgers().delete(ledger.getLedgerId()).join();

@@ -52,6 +52,7 @@ class HealthIT {
                 "--set=cluster.partitions=2",
                 "--set=table.segments=4",
                 "--set=table.max_memory=8MiB",
+                "--set=table.max_disk=0",
                 "--set=node.max_warm_up=0s",
                 "--set=storage.repair_delay=2s");
         sendEvents(0, 1000);

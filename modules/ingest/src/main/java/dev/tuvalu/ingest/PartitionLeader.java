@@ -109,7 +109,8 @@ final class PartitionLeader {
             CompletableFuture<?> confirmed =
                     SourceOffsets.hasSource(batch) ? readHead(/* isUrgent= */ true) : committed;
             return committed.thenCombine(
-                    confirmed, (response, _) -> response.toBuilder().setDuplicate(true).build());
+                    confirmed,
+                    (response, _) -> response.toBuilder().setDuplicate(true).build());
         }
         TuvaluException refusal = checkBudgets(batch);
         if (refusal != null) {

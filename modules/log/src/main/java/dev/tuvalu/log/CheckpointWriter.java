@@ -69,7 +69,8 @@ public final class CheckpointWriter {
 
     /** Keeps an attachment of the committed checkpoint, and returns false if that has none with {@code key}. */
     public boolean retainAttachment(long key) {
-        Optional<CheckpointLedger> attachment = retainsAttachments ? CheckpointReader.findAttachment(replaced.value(), key) : Optional.empty();
+        Optional<CheckpointLedger> attachment =
+                retainsAttachments ? CheckpointReader.findAttachment(replaced.value(), key) : Optional.empty();
         attachment.ifPresent(this::addAttachment);
         return attachment.isPresent();
     }

@@ -2,6 +2,7 @@ package dev.tuvalu.simulation;
 
 import com.google.common.collect.ImmutableList;
 import dev.tuvalu.core.proto.Role;
+import dev.tuvalu.simulation.SimulatedDisk.Damage;
 import dev.tuvalu.testkit.FaultInjector;
 import dev.tuvalu.testkit.SimulatedProcess;
 import dev.tuvalu.testkit.Simulator;
@@ -9,7 +10,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import dev.tuvalu.simulation.SimulatedDisk.Damage;
 import java.util.random.RandomGenerator;
 
 /** Injects the faults that involve roles or many nodes, on top of the simulator's faults of single nodes and stores. */

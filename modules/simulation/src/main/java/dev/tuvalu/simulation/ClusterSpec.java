@@ -53,7 +53,11 @@ public record ClusterSpec(int ingestCount, int trainerCount, int replicaCount, L
                     "features.tags={id_type=string,max_ids=3}");
         }
         if (random.nextInt(4) == 0) {
-            return spec.withDormantRows().withOverrides(drawOverride(random, "table.max_rows", "0", "0", "3000"));
+            // These shards have about 300 KB, so the low donor rate gives a transfer of about a second.
+            return spec.withDormantRows()
+                    .withOverrides(
+                            drawOverride(random, "catch_up.donor_rate", "256KiB", "256MiB"),
+                            drawOverride(random, "table.max_rows", "0", "0", "3000"));
         }
         // One or two pages of rows per shard, at which two of three trainers cannot hold every standby.
         return random.nextInt(8) == 0

@@ -59,7 +59,9 @@ class DormantRowsTest {
         scenario.trainRange(0, 300);
         scenario.simulator.runFor(ofSeconds(5));
 
-        scenario.cluster.listNodes().forEach(node -> node.getDisk().damageFiles(damage, scenario.simulator.getRandom()));
+        scenario.cluster
+                .listNodes()
+                .forEach(node -> node.getDisk().damageFiles(damage, scenario.simulator.getRandom()));
         List.of(Role.TRAINER, Role.REPLICA).forEach(scenario::restartNodes);
         scenario.traffic.start();
         scenario.trainRange(0, ID_COUNT);
@@ -78,7 +80,8 @@ class DormantRowsTest {
         deleteIdleId(scenario, "user");
         scenario.simulator.runFor(ofSeconds(10));
 
-        assertThat(Sets.intersection(attachments, listCheckpointLedgers(scenario))).hasSize(1);
+        assertThat(Sets.intersection(attachments, listCheckpointLedgers(scenario)))
+                .hasSize(1);
     }
 
     @ParameterizedTest
@@ -110,8 +113,12 @@ class DormantRowsTest {
         scenario.cluster.getHistory().getSchema().features().forEach(feature -> deleteIdleId(scenario, feature.name()));
         scenario.simulator.runFor(ofSeconds(10));
 
-        assertThat(streamFiles(scenario).filter(DormantRowsTest::containsIdleId).count()).isZero();
-        assertThat(streamCheckpointEntries(scenario).filter(DormantRowsTest::containsIdleId).count()).isZero();
+        assertThat(streamFiles(scenario).filter(DormantRowsTest::containsIdleId).count())
+                .isZero();
+        assertThat(streamCheckpointEntries(scenario)
+                        .filter(DormantRowsTest::containsIdleId)
+                        .count())
+                .isZero();
     }
 
     @Test
@@ -124,6 +131,36 @@ class DormantRowsTest {
         assertThat(streamFiles(scenario).count()).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void nodeWithoutADiskDisablesDemotionOnlyWhileNoRowIsDormant(boolean hasDormantRows) {
+        Scenario scenario =
+                hasDormantRows ? startScenario() : Scenario.startIdle(ClusterSpec.DEFAULT.withDormantRows());
+        long rowCapacity = scenario.cluster.getView().getPlacement().getShardRowCapacity();
+
+        scenario.cluster.addNode(Role.REPLICA, "table.max_disk=0");
+        scenario.simulator.runFor(ofSeconds(10));
+
+        var placement = scenario.cluster.getView().getPlacement();
+        assertThat(placement.getShardMemoryCapacity() > 0).isEqualTo(hasDormantRows);
+        assertThat(placement.getShardRowCapacity() == rowCapacity).isEqualTo(hasDormantRows);
+    }
+
+    @Test
+    void rewrittenFilesLeakNeitherSpaceNorMemory() {
+        Scenario scenario = startScenario();
+        SimulatedNode replica = scenario.cluster.getNode("replica-0");
+        long tableBytes = replica.getAdmin().getStatus().getTableBytes();
+
+        for (int round = 0; round < 36; round++) {
+            scenario.trainRange(round % 12 * 100L, (round % 12 + 1) * 100L);
+        }
+        scenario.simulator.runFor(ofSeconds(5));
+
+        assertThat(replica.getDisk().getFiles().listFiles()).hasSize(4);
+        assertThat(replica.getAdmin().getStatus().getTableBytes()).isLessThan(tableBytes * 5 / 4);
+    }
+
     private static Scenario startScenario(String... overrides) {
         var scenario = Scenario.startIdle(ClusterSpec.DEFAULT
                 .withDormantRows()
@@ -134,7 +171,11 @@ class DormantRowsTest {
             scenario.trainRange(firstId, firstId + 100);
         }
         scenario.simulator.runFor(ofSeconds(6));
-        ShardStatus status = scenario.cluster.getNode(scenario.cluster.getView().getShard(0).getOwner()).getAdmin().getStatus().getShards(0);
+        ShardStatus status = scenario.cluster
+                .getNode(scenario.cluster.getView().getShard(0).getOwner())
+                .getAdmin()
+                .getStatus()
+                .getShards(0);
         assertThat(status.getDormantRowCount()).isGreaterThan(status.getRowCount() * 2 / 3);
         return scenario;
     }
@@ -145,7 +186,12 @@ class DormantRowsTest {
 
     private static long sumCounts(Scenario scenario, Role role, String meterName) {
         return scenario.cluster.listNodes(role).stream()
-                .mapToLong(node -> (long) node.getProcess().getContext().metrics().get(meterName).functionCounter().count())
+                .mapToLong(node -> (long) node.getProcess()
+                        .getContext()
+                        .metrics()
+                        .get(meterName)
+                        .functionCounter()
+                        .count())
                 .sum();
     }
 

@@ -23,6 +23,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ExportTest {
     private static final int DIMENSION = 64;
@@ -31,9 +33,12 @@ class ExportTest {
     private static final ClusterSpec SPEC =
             ClusterSpec.DEFAULT.withOverrides("cluster.shards=1", "table.segments=16", "model.dimension=" + DIMENSION);
 
-    @Test
-    void writesEveryRowAsOfOneVersionWhileEachPartIsAtALaterOne(@TempDir Path directory) throws IOException {
-        var scenario = Scenario.startIdle(SPEC);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void writesEveryRowAsOfOneVersionWhileEachPartIsAtALaterOne(boolean hasDisks, @TempDir Path directory)
+            throws IOException {
+        var scenario = Scenario.startIdle(
+                hasDisks ? SPEC.withOverrides("table.max_memory=700000", "table.max_disk=64MiB") : SPEC);
         scenario.trainRange(0, ID_COUNT);
         var parts = new ArrayList<ExportShardResponse>();
         var output = new StringWriter();
@@ -44,6 +49,7 @@ class ExportTest {
                 ShardTable table = downloader.downloadShard(0, request -> {
                     // Changes half of the rows that the previous round wrote, and inserts as many.
                     scenario.trainRange(ID_COUNT + 200L * (parts.size() - 1), ID_COUNT + 200L * (parts.size() + 1));
+                    scenario.trainRange(100L * parts.size(), 100L * (parts.size() + 1));
                     scenario.simulator.runFor(Duration.ofMillis(100));
                     parts.add(exportPart(scenario, request));
                     return parts.getLast();
@@ -56,6 +62,8 @@ class ExportTest {
 
         assertThat(parts.stream().map(ExportShardResponse::getVersion).distinct())
                 .hasSizeGreaterThan(2);
+        assertThat(getReplica(scenario).getAdmin().getStatus().getShards(0).getDormantRowCount() > ID_COUNT)
+                .isEqualTo(hasDisks);
         List<String> lines = output.toString().lines().skip(1).toList();
         assertThat(lines).hasSize(ID_COUNT + 200 * parts.size()).doesNotHaveDuplicates();
         lines.forEach(line -> assertCommittedRow(scenario, line, parts.getLast().getVersion()));

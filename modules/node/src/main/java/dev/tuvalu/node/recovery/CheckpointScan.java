@@ -1,16 +1,16 @@
 package dev.tuvalu.node.recovery;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.log.CheckpointStore;
 import dev.tuvalu.log.ChunkFragments;
 import dev.tuvalu.log.proto.CheckpointLedger;
 import dev.tuvalu.log.proto.CheckpointMetadata;
 import java.util.ArrayList;
-import java.util.Optional;
-import java.util.function.LongPredicate;
-import java.util.concurrent.atomic.AtomicLong;
-import com.google.common.collect.Iterables;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongPredicate;
 
 /** What can still be read of one committed checkpoint. One that does not exist has no fragments and the versions 0. */
 final class CheckpointScan {
@@ -59,14 +59,17 @@ final class CheckpointScan {
     /** Returns empty if any fragment of the attachment is lost. */
     Optional<ByteString> readAttachment(long attachmentKey) throws Exception {
         List<ByteString> contents = new ArrayList<>();
-        return readContents(key -> key == attachmentKey, contents::add) > 0 ? Optional.empty() : contents.stream().findFirst();
+        return readContents(key -> key == attachmentKey, contents::add) > 0
+                ? Optional.empty()
+                : contents.stream().findFirst();
     }
 
     /** Returns the number of lost fragments in the ledgers with the selected attachment keys. */
     private long readContents(LongPredicate isSelected, ContentConsumer consumer) throws Exception {
         var lostCount = new AtomicLong();
         List<ByteString> payloads = new ArrayList<>();
-        for (CheckpointLedger ledger : Iterables.filter(metadata.getLedgersList(), candidate -> isSelected.test(candidate.getAttachmentKey()))) {
+        for (CheckpointLedger ledger : Iterables.filter(
+                metadata.getLedgersList(), candidate -> isSelected.test(candidate.getAttachmentKey()))) {
             context.salvage().readEntries(ledger.getLedgerId(), 0, ledger.getEntryCount(), (_, fragment) -> {
                 if (fragment.isEmpty()) {
                     lostCount.incrementAndGet();

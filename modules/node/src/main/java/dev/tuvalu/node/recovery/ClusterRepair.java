@@ -10,13 +10,13 @@ import dev.tuvalu.shard.ShardCopy;
 import dev.tuvalu.shard.ShardStore;
 import dev.tuvalu.shard.proto.Step;
 import dev.tuvalu.table.TableMemory;
+import dev.tuvalu.table.dormant.DormantTier;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import java.util.Optional;
-import dev.tuvalu.table.dormant.DormantTier;
 import java.util.stream.Stream;
 
 /** One inspection of all logs and checkpoints, and the repair that follows from it. */

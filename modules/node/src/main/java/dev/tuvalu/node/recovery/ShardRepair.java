@@ -1,5 +1,6 @@
 package dev.tuvalu.node.recovery;
 
+import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
@@ -10,24 +11,23 @@ import dev.tuvalu.log.StoredNames;
 import dev.tuvalu.model.DenseNetwork;
 import dev.tuvalu.model.ModelSettings;
 import dev.tuvalu.node.recovery.ShardDiagnosis.Source;
+import dev.tuvalu.shard.CheckpointChunks;
 import dev.tuvalu.shard.DenseState;
+import dev.tuvalu.shard.DormantChunks;
 import dev.tuvalu.shard.LogPosition;
+import dev.tuvalu.shard.MemoryGuard;
 import dev.tuvalu.shard.ShardCopy;
 import dev.tuvalu.shard.ShardFormat;
 import dev.tuvalu.shard.ShardState;
 import dev.tuvalu.shard.SparseState;
 import dev.tuvalu.shard.proto.SegmentChunk;
 import dev.tuvalu.shard.proto.Step;
-import java.util.Optional;
-import java.util.ArrayList;
-import java.io.IOException;
-import java.util.concurrent.CompletionException;
-import com.google.common.base.Throwables;
-import dev.tuvalu.shard.CheckpointChunks;
-import dev.tuvalu.shard.DormantChunks;
-import dev.tuvalu.shard.MemoryGuard;
 import dev.tuvalu.table.dormant.DormantTier;
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletionException;
 
 /**
  * Replaces a shard's checkpoint and delta log by its best remaining state, at a version far above any that the lost
@@ -113,14 +113,11 @@ final class ShardRepair {
                 diagnosis.getCheckpoint().readChunks(this::installChunk);
             }
             LogScan log = diagnosis.getLog();
-            log.readEntries(
-                    0,
-                    log.getEndOffset(),
-                    (_, entry) -> {
- entry.map(ShardFormat::parseStep).ifPresent(this::applyStep);
- waitForDisk();
- });
- partialChunks.forEach(copy::installSegments);
+            log.readEntries(0, log.getEndOffset(), (_, entry) -> {
+                entry.map(ShardFormat::parseStep).ifPresent(this::applyStep);
+                waitForDisk();
+            });
+            partialChunks.forEach(copy::installSegments);
         }
         if (source == Source.REMAINS) {
             initializeMissingNetwork();
@@ -204,7 +201,8 @@ final class ShardRepair {
         int segmentCount = copy.getState().getSegmentCount();
         for (int segment = 0; segment < segmentCount; ) {
             int firstSegment = segment;
-            segment += context.runOnLoop(() -> chunks.writeChunk(writer, firstSegment)).segmentCount();
+            segment += context.runOnLoop(() -> chunks.writeChunk(writer, firstSegment))
+                    .segmentCount();
         }
         context.runOnLoop(() -> writer.commit(version, version));
     }

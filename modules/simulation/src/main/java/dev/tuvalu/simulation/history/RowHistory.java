@@ -132,7 +132,7 @@ final class RowHistory {
             var value = new RowValue(
                     weights.subList(index * rowLength, (index + 1) * rowLength), rows.getEventCounts()[index]);
             RowKey key = keys.get(index);
-values.put(key, dormant.resolveRow(key, rows.getPresence()[index] ? value : RowValue.ABSENT));
+            values.put(key, dormant.resolveRow(key, rows.getPresence()[index] ? value : RowValue.ABSENT));
         }
         return values;
     }
