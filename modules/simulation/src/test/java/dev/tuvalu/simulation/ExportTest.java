@@ -29,7 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ExportTest {
     private static final int DIMENSION = 64;
     private static final int CLIP_FEATURE = 1;
-    private static final int ID_COUNT = 3000;
+    private static final int ID_COUNT = 5000;
     private static final ClusterSpec SPEC =
             ClusterSpec.DEFAULT.withOverrides("cluster.shards=1", "table.segments=16", "model.dimension=" + DIMENSION);
 
