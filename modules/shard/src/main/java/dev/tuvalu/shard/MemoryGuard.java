@@ -1,5 +1,6 @@
 package dev.tuvalu.shard;
 
+import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.table.TableMemory;
 import dev.tuvalu.table.dormant.DormantTier;
 import java.time.Duration;
@@ -28,6 +29,7 @@ public final class MemoryGuard {
     public static final Duration DISK_POLL_INTERVAL = Duration.ofMillis(20);
 
     private static final Logger LOGGER = LoggerFactory.getLogger(MemoryGuard.class);
+    private static final Duration MEMORY_POLL_INTERVAL = Duration.ofMillis(250);
     private static final int LOADING_PERCENT = 98;
     private static final String TRAINER_ADVICE = "Add trainers or memory.";
     private static final String REPLICA_ADVICE = "Set serving.copies and add replicas, or add memory.";
@@ -44,6 +46,7 @@ public final class MemoryGuard {
     private final NodeBudget budget;
     private volatile boolean owned;
     private volatile String error = "";
+    private long refusedBytes;
 
     MemoryGuard(ShardCopy copy, NodeBudget budget) {
         this.copy = copy;
@@ -74,14 +77,15 @@ public final class MemoryGuard {
 
     /** Returns whether the copy may keep its state. Otherwise the caller must discard it. */
     public boolean permitsCopy() {
-        if (exceedsLimit()
+        if (exceedsLimit(0)
                 && copy.getState() instanceof SparseState sparse
                 && sparse.getTable().getRowCount() > 0) {
+            refusedBytes = sparse.getTable().estimateCompleteBytes();
             String message = ("Shard %d does not fit: it needs about %d bytes, and all tables already use %d bytes"
                             + " of table.max_memory = %d. %s")
                     .formatted(
                             copy.getShard(),
-                            sparse.getTable().estimateCompleteBytes(),
+                            refusedBytes,
                             budget.memory().getUsedBytes(),
                             budget.limitBytes(),
                             copy.hasOptimizerState() ? TRAINER_ADVICE : REPLICA_ADVICE);
@@ -97,9 +101,24 @@ public final class MemoryGuard {
         return true;
     }
 
-    private boolean exceedsLimit() {
+    /** Runs {@code action} once the discarded copy would fit, or after {@link #RELOAD_DELAY}, because its size is an estimate. */
+    public void waitForMemory(EventLoop scope, Runnable action) {
+        pollMemory(scope, scope.getNanos() + RELOAD_DELAY.toNanos(), action);
+    }
+
+    private void pollMemory(EventLoop scope, long deadlineNanos, Runnable action) {
+        scope.schedule(MEMORY_POLL_INTERVAL, () -> {
+            if (exceedsLimit(refusedBytes) && deadlineNanos - scope.getNanos() > 0) {
+                pollMemory(scope, deadlineNanos, action);
+            } else {
+                action.run();
+            }
+        });
+    }
+
+    private boolean exceedsLimit(long addedBytes) {
         long limitBytes = budget.limitBytes();
-        long usedBytes = budget.memory().getUsedBytes();
+        long usedBytes = budget.memory().getUsedBytes() + addedBytes;
         if (limitBytes == 0) {
             return false;
         }

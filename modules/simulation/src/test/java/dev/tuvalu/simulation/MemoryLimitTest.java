@@ -133,6 +133,9 @@ class MemoryLimitTest {
         assertWithinLimit(scenario, Role.TRAINER);
 
         lostTrainers.forEach(trainer -> trainer.getProcess().restart());
+        Token token = scenario.sendBatch(nextId - 1);
+        scenario.cluster.runUntil(
+                "every shard trains", () -> scenario.cluster.getHistory().isTrained(token), ofSeconds(10));
         scenario.verifyConvergence();
         assertThat(countOwnedRows(scenario)).isEqualTo(rowCount);
     }

@@ -7,7 +7,6 @@ import dev.tuvalu.core.proto.WriterState;
 import dev.tuvalu.core.runtime.Scope;
 import dev.tuvalu.core.storage.LedgerStore;
 import dev.tuvalu.log.LogWriter;
-import dev.tuvalu.shard.MemoryGuard;
 import dev.tuvalu.shard.ShardCopy;
 import dev.tuvalu.trainer.TrainerContext;
 import java.time.Duration;
@@ -152,7 +151,7 @@ public final class Ownership {
 
     private void awaitMemory() {
         stopWriting();
-        scope.schedule(MemoryGuard.RELOAD_DELAY, this::start);
+        copy.getMemoryGuard().waitForMemory(scope, this::start);
     }
 
     private void handleFailure(Throwable error) {
