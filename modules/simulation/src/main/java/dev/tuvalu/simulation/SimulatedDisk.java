@@ -34,7 +34,7 @@ public final class SimulatedDisk {
     private Duration maxDelay = NORMAL_DELAY;
 
     /** A simulated machine has no free space from which to derive {@code table.max_disk}. */
-    static boolean isEnabled(Config config) {
+    public static boolean isEnabled(Config config) {
         return !config.getString("table.max_disk").equals("auto");
     }
 

@@ -9,6 +9,7 @@ import com.google.common.collect.Multimap;
 import com.google.common.collect.Multiset;
 import dev.tuvalu.api.Fingerprint;
 import dev.tuvalu.api.v1.RowValues;
+import dev.tuvalu.simulation.SimulatedDisk;
 import dev.tuvalu.simulation.history.CommittedBatch;
 import dev.tuvalu.simulation.history.CommittedStep;
 import dev.tuvalu.simulation.history.CommittedStep.RowChange;
@@ -30,6 +31,9 @@ import java.util.stream.IntStream;
  * the step leaves the shard at its row limit. There, an operation evicts only if it allows eviction, and counts each row that it omits.
  */
 final class NoEarlyExpiry implements Invariant {
+    /** A summary has under 2 bytes per row, and the summaries may take over a fifth of {@code table.max_memory}. */
+    private static final int MAX_MEMORY_PER_DORMANT_ROW = 10;
+
     private final History history;
     private final Map<Integer, Long> omittedCountsByShard = new HashMap<>();
     private final long minEvictingRowCount;
@@ -51,6 +55,10 @@ final class NoEarlyExpiry implements Invariant {
         long minMemoryCapacity = settings.maxMemoryBytes() == 0
                 ? Long.MAX_VALUE
                 : settings.createLayout(history.getSchema(), false).computeRowCapacity(0);
+        if (SimulatedDisk.isEnabled(history.getConfig())) {
+            minMemoryCapacity +=
+                    settings.maxMemoryBytes() / history.getSchema().shardCount() / MAX_MEMORY_PER_DORMANT_ROW;
+        }
         this.minEvictingRowCount = Math.min(
                 minMemoryCapacity, settings.getMaxShardRows(history.getSchema().shardCount()));
     }
