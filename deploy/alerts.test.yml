@@ -185,6 +185,7 @@ tests:
       - { series: 'tuvalu_cluster_unhealthy{instance="a", cause="table_memory_exhausted"}', values: 1+0x60 }
       - { series: 'tuvalu_cluster_unhealthy{instance="a", cause="settings_differ"}', values: 1+0x60 }
       - { series: 'tuvalu_cluster_unhealthy{instance="a", cause="token_file_invalid"}', values: 1+0x60 }
+      - { series: 'tuvalu_cluster_unhealthy{instance="a", cause="drain_blocked"}', values: 1+0x60 }
       - { series: 'tuvalu_cluster_unhealthy{instance="a", cause="node_slow"}', values: 1+0x60 }
       # A node that is cut off from the controllers suppresses nothing.
       - { series: 'tuvalu_cluster_unhealthy{instance="b", cause="node_missing"}', values: NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN }
@@ -207,6 +208,7 @@ tests:
           - { labels: '{alertname="TuvaluTableMemoryExhausted"}', value: 1 }
           - { labels: '{alertname="TuvaluSettingsDiffer"}', value: 1 }
           - { labels: '{alertname="TuvaluTokenFileInvalid"}', value: 1 }
+          - { labels: '{alertname="TuvaluDrainBlocked"}', value: 1 }
 
   - name: a restart, a short repair and a rolling change of settings fire nothing
     interval: 15s

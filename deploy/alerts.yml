@@ -104,6 +104,13 @@ groups:
         annotations:
           summary: Nodes have a value of a shared setting that is not in effect
           runbook: Differing settings
+      - alert: TuvaluDrainBlocked
+        expr: max by (job) (tuvalu_cluster_unhealthy{cause="drain_blocked"} == 1)
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: No other node can take the work of a draining node
+          runbook: Blocked drain
       - alert: TuvaluTokenFileInvalid
         expr: max by (job) (tuvalu_cluster_unhealthy{cause="token_file_invalid"} == 1)
         for: 1m

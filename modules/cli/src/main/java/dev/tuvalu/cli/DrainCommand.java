@@ -108,7 +108,8 @@ final class DrainCommand extends Subcommand {
         if (!Polling.waitUntil(() -> client.drainNode().join().getDrained(), Duration.ofSeconds(timeoutSeconds))) {
             throw new TuvaluException(
                     ErrorCode.UNAVAILABLE,
-                    "%s still has work after --timeout=%d s; check that another node of its role can take it"
+                    ("%s still has work after --timeout=%d s; check that another node of its role can take it."
+                                    + " If its state is \"draining\", the drain continues until the node restarts")
                             .formatted(name, timeoutSeconds));
         }
     }

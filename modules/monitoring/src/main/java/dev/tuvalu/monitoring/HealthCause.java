@@ -16,6 +16,7 @@ public enum HealthCause {
     NODE_UNREACHABLE(Severity.DEGRADED),
     NODE_NOT_READY(Severity.DEGRADED),
     NODE_SLOW(Severity.DEGRADED),
+    DRAIN_BLOCKED(Severity.DEGRADED),
     STORAGE_READ_ONLY(Severity.DEGRADED),
     DISK_LOW(Severity.DEGRADED),
     LEDGERS_UNDER_REPLICATED(Severity.DEGRADED),

@@ -60,6 +60,7 @@ final class Verdict {
             checkNodeStates();
             checkStorageCount();
             checkRoles();
+            checkDrains();
             record.getProblemsList().forEach(this::addProblem);
             checkSettings();
         }
@@ -139,6 +140,18 @@ final class Verdict {
         }
         if (listReadyReplicas().isEmpty()) {
             messages.put(HealthCause.ROLE_UNAVAILABLE, "No replica is ready to score");
+        }
+    }
+
+    private void checkDrains() {
+        List<String> names = view.getPlacement().getMembersList().stream()
+                .filter(member -> member.getDraining() && !member.getStopping() && view.hasWork(member.getName()))
+                .filter(member -> view.listMembers(member.getRole()).stream().allMatch(Member::getDraining))
+                .map(Member::getName)
+                .toList();
+        if (!names.isEmpty()) {
+            messages.put(
+                    HealthCause.DRAIN_BLOCKED, "Draining, but no other node can take their work: " + joinNames(names));
         }
     }
 

@@ -125,7 +125,10 @@ record NodeAdmin(
 
     @Override
     public DrainResponse drainNode() {
-        membership.requestDrain();
+        // Without a successor, the drain would take effect whenever one joins, long after the caller has given up.
+        if (membership.hasSuccessor()) {
+            membership.requestDrain();
+        }
         return DrainResponse.newBuilder()
                 .setDrained(membership.isDrained() && !hasMovedCopy())
                 .build();
