@@ -1,10 +1,8 @@
 package dev.tuvalu.ingest;
 
-import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.ingest.proto.EventPosition;
 import dev.tuvalu.ingest.proto.PartitionHeader;
 import java.util.ArrayDeque;
-import java.util.List;
 
 /**
  * Measures the committed, untrained batches of one partition, from sampled positions of its log.
@@ -40,19 +38,15 @@ final class Backlog {
         return end.getSizeBytes() - trained.getSizeBytes();
     }
 
-    void addEntry(List<StoredBatch> batches) {
+    void addEntry(long batchBytes) {
         EventPosition lastSample = untrainedPositions.isEmpty() ? trained : untrainedPositions.getLast();
         if (untrainedPositions.size() < EXACT_POSITION_COUNT
                 || end.getSizeBytes() - lastSample.getSizeBytes() > sampleBytes) {
             untrainedPositions.add(end);
         }
-        long sizeBytes = end.getSizeBytes();
-        for (StoredBatch batch : batches) {
-            sizeBytes += batch.getSerializedSize();
-        }
         end = EventPosition.newBuilder()
                 .setOffset(end.getOffset() + 1)
-                .setSizeBytes(sizeBytes)
+                .setSizeBytes(end.getSizeBytes() + batchBytes)
                 .build();
     }
 

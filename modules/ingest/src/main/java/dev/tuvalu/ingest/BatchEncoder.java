@@ -22,10 +22,10 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Converts a validated request to the form in which the event log stores it. */
-final class BatchEncoder {
+public final class BatchEncoder {
     private BatchEncoder() {}
 
-    static StoredBatch encodeBatch(Schema schema, SendEventsRequest request) {
+    public static StoredBatch encodeBatch(Schema schema, SendEventsRequest request) {
         Column[] columns = sortColumns(schema, request);
         SendEventsRequest hashed = request.toBuilder()
                 .clearColumns()

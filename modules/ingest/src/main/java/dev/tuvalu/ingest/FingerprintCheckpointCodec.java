@@ -12,15 +12,28 @@ import java.util.List;
 final class FingerprintCheckpointCodec {
     private static final String FORMAT = "fingerprint checkpoint";
     private static final int FORMAT_VERSION = 3;
+    private static final int CHUNK_BYTES = 256 << 10;
 
     private FingerprintCheckpointCodec() {}
 
-    static ByteString encodeHeader(CommittedState state) {
+    static PartitionHeader encodeHeader(CommittedState state) {
         var header = PartitionHeader.newBuilder().setFormatVersion(FORMAT_VERSION);
         state.fingerprints().writeHeader(header);
         state.sources().writeHeader(header);
         state.backlog().writeHeader(header);
-        return header.build().toByteString();
+        return header.build();
+    }
+
+    /** Encodes the segments from {@code firstSegment}, until the chunk is full or the set ends. */
+    static FingerprintChunk encodeChunk(FingerprintSet set, int firstSegment) {
+        var chunk = FingerprintChunk.newBuilder();
+        int sizeBytes = 0;
+        for (int segment = firstSegment; segment < FingerprintSet.SEGMENT_COUNT && sizeBytes < CHUNK_BYTES; segment++) {
+            ByteString records = set.encodeSegment(segment);
+            chunk.addSegments(records);
+            sizeBytes += records.size();
+        }
+        return chunk.build();
     }
 
     static PartitionHeader decodeHeader(ByteString bytes) {

@@ -16,7 +16,6 @@ import org.slf4j.LoggerFactory;
  */
 final class FingerprintCheckpointer {
     private static final Logger LOGGER = LoggerFactory.getLogger(FingerprintCheckpointer.class);
-    private static final int CHUNK_BYTES = 256 << 10;
 
     /** Trades the events that a takeover replays against the share of storage bandwidth that checkpoints use. */
     private static final int REPLAY_BYTES_PER_CHECKPOINT_BYTE = 3;
@@ -76,7 +75,7 @@ final class FingerprintCheckpointer {
     }
 
     private void writeHeader(CheckpointWriter writer) {
-        ByteString header = FingerprintCheckpointCodec.encodeHeader(state);
+        ByteString header = FingerprintCheckpointCodec.encodeHeader(state).toByteString();
         writeSegmentsAfter(writer.append(header), writer, state.getEndOffset(), 0);
     }
 
@@ -94,15 +93,10 @@ final class FingerprintCheckpointer {
         } else if (firstSegment == FingerprintSet.SEGMENT_COUNT) {
             loop.onComplete(writer.commit(offset, offset), _ -> handleCommit(offset), this::handleFailure);
         } else {
-            var chunk = FingerprintChunk.newBuilder();
-            int segment = firstSegment;
-            int sizeBytes = 0;
-            while (segment < FingerprintSet.SEGMENT_COUNT && sizeBytes < CHUNK_BYTES) {
-                ByteString records = state.fingerprints().getSet().encodeSegment(segment++);
-                chunk.addSegments(records);
-                sizeBytes += records.size();
-            }
-            writeSegmentsAfter(writer.append(chunk.build().toByteString()), writer, offset, segment);
+            FingerprintChunk chunk =
+                    FingerprintCheckpointCodec.encodeChunk(state.fingerprints().getSet(), firstSegment);
+            writeSegmentsAfter(
+                    writer.append(chunk.toByteString()), writer, offset, firstSegment + chunk.getSegmentsCount());
         }
     }
 

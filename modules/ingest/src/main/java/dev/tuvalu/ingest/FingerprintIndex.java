@@ -26,8 +26,9 @@ final class FingerprintIndex {
     private final ArrayDeque<SecondCount.Builder> counts = new ArrayDeque<>();
     private final EventLoop loop;
     private final Supplier<Duration> retryHorizon;
-    private final long clockOriginNanos;
+    private long clockOriginNanos;
     private long size;
+    private int latestSecond;
     private int lastRoutingHashSecond;
 
     /** Restores the clock and the counts; the caller loads the segments of {@link #getSet}. */
@@ -63,7 +64,9 @@ final class FingerprintIndex {
 
     /** Adds the batches of one committed entry. Heartbeats have none, but keep expiry running. */
     void addBatches(List<StoredBatch> batches) {
-        int second = convertToSecond(getClockMillis());
+        // A standby's clock can be set back, and a fingerprint must not get a second that has expired.
+        latestSecond = Math.max(latestSecond, convertToSecond(getClockMillis()));
+        int second = latestSecond;
         long horizonSeconds = Math.ceilDiv(retryHorizon.get().toMillis(), MILLIS_PER_SECOND);
         expireBefore((int) Math.max(0, second - horizonSeconds));
         if (batches.isEmpty()) {
@@ -89,7 +92,12 @@ final class FingerprintIndex {
         counts.forEach(header::addCounts);
     }
 
-    private long getClockMillis() {
+    /** Sets the clock back to {@code maxClockMillis} if it is later. */
+    void limitClock(long maxClockMillis) {
+        clockOriginNanos += Math.max(0, getClockMillis() - maxClockMillis) * NANOS_PER_MILLI;
+    }
+
+    long getClockMillis() {
         return (loop.getNanos() - clockOriginNanos) / NANOS_PER_MILLI;
     }
 

@@ -37,6 +37,8 @@ import dev.tuvalu.ingest.proto.ConfirmOffsetResponse;
 import dev.tuvalu.ingest.proto.GetHeadsRequest;
 import dev.tuvalu.ingest.proto.GetHeadsResponse;
 import dev.tuvalu.ingest.proto.ListPartitionSourcesRequest;
+import dev.tuvalu.ingest.proto.ReadStateRequest;
+import dev.tuvalu.ingest.proto.ReadStateResponse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -81,7 +83,7 @@ public final class IngestNode implements IngestService {
         this.pendingBytes = new PendingBytes(settings.maxPendingBytes());
         for (int index = 0; index < context.schema().partitionCount(); index++) {
             var partition = new Partition(
-                    PartitionContext.create(index, context, cluster.getClock(), storage, settings, metrics));
+                    PartitionContext.create(index, context, cluster.getClock(), storage, settings, metrics), cluster);
             partitions.add(partition);
             batchRouters.add(new LeaderRouter(partition.getLoop(), cluster, settings.requestTimeout()));
         }
@@ -111,6 +113,7 @@ public final class IngestNode implements IngestService {
         transport.register(LeaderMethods.GET_HEADS, this::readLocalHeads);
         transport.register(LeaderMethods.LIST_SOURCES, this::listLocalSources);
 
+        transport.register(LeaderMethods.READ_STATE, this::readLocalState);
         transport.registerStream(
                 IngestMethods.FOLLOW_EVENTS,
                 (first, stream) -> partitions.get(first.getPartition()).acceptWorker(first, stream));
@@ -169,6 +172,11 @@ public final class IngestNode implements IngestService {
             }
         }
         return statuses;
+    }
+
+    /** Returns whether the node is still loading the fingerprints of a partition that another node leads. */
+    public boolean isLoadingStandbys() {
+        return partitions.stream().anyMatch(Partition::isLoadingStandby);
     }
 
     /** Returns why batches are refused for lack of disk space, or the empty string. */
@@ -270,7 +278,7 @@ public final class IngestNode implements IngestService {
                 if (assignment.getLeader().equals(context.name())) {
                     partition.assignLeadership(assignment.getEpoch());
                 } else {
-                    partition.revokeLeadership();
+                    partition.followLeader(assignment.getLeader());
                 }
                 router.handlePlacementChange();
             });
@@ -326,6 +334,11 @@ public final class IngestNode implements IngestService {
     private CompletableFuture<SourceList> listLocalSources(ListPartitionSourcesRequest request) {
         Partition partition = partitions.get(request.getPartition());
         return callOnLoop(partition.getLoop(), partition::listSources, Function.identity());
+    }
+
+    private CompletableFuture<ReadStateResponse> readLocalState(ReadStateRequest request) {
+        Partition partition = partitions.get(request.getPartition());
+        return callOnLoop(partition.getLoop(), () -> partition.readState(request), Function.identity());
     }
 
     private CompletableFuture<ConfirmOffsetResponse> confirmOffset(ConfirmOffsetRequest request) {

@@ -10,6 +10,8 @@ import dev.tuvalu.ingest.proto.ConfirmOffsetResponse;
 import dev.tuvalu.ingest.proto.GetHeadsRequest;
 import dev.tuvalu.ingest.proto.GetHeadsResponse;
 import dev.tuvalu.ingest.proto.ListPartitionSourcesRequest;
+import dev.tuvalu.ingest.proto.ReadStateRequest;
+import dev.tuvalu.ingest.proto.ReadStateResponse;
 
 /** The calls that partition leaders serve to other ingest nodes. */
 final class LeaderMethods {
@@ -24,6 +26,9 @@ final class LeaderMethods {
 
     static final RpcMethod<ListPartitionSourcesRequest, SourceList> LIST_SOURCES = new RpcMethod<>(
             "ListPartitionSources", ListPartitionSourcesRequest.parser(), SourceList.parser(), TrafficClass.STREAM);
+
+    static final RpcMethod<ReadStateRequest, ReadStateResponse> READ_STATE = new RpcMethod<>(
+            "ReadPartitionState", ReadStateRequest.parser(), ReadStateResponse.parser(), TrafficClass.BULK);
 
     private LeaderMethods() {}
 }

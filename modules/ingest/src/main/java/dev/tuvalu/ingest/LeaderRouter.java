@@ -20,7 +20,7 @@ import java.util.function.Function;
  * to one loop.
  */
 final class LeaderRouter {
-    private static final Duration MIN_BACKOFF = Duration.ofMillis(20);
+    private static final Duration MIN_BACKOFF = Duration.ofMillis(10);
 
     /** Every batch of an outage retries by itself, and a new leader does not wait for this delay. */
     private static final Duration MAX_BACKOFF = Duration.ofMillis(320);

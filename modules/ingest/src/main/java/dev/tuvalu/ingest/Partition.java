@@ -4,15 +4,19 @@ import dev.tuvalu.api.Backoff;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.SourceList;
+import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.core.proto.EventMessage;
 import dev.tuvalu.core.proto.EventRequest;
 import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.core.proto.WriterState;
 import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.core.runtime.LoopFutures;
 import dev.tuvalu.core.runtime.MessageStream;
 import dev.tuvalu.core.runtime.Scope;
 import dev.tuvalu.core.runtime.StreamListener;
 import dev.tuvalu.ingest.proto.AppendBatchResponse;
+import dev.tuvalu.ingest.proto.ReadStateRequest;
+import dev.tuvalu.ingest.proto.ReadStateResponse;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -29,7 +33,7 @@ import org.slf4j.LoggerFactory;
  *   <li>UNASSIGNED to RECOVERING: the placement names this node. A new epoch restarts the recovery.
  *   <li>RECOVERING to LEADING: the recovery succeeds and the first entry commits.
  *   <li>RECOVERING or LEADING to RECOVERING: the recovery or an append fails; the next attempt follows a backoff.
- *   <li>Any state to UNASSIGNED: the placement names another node.
+ *   <li>Any state to UNASSIGNED: the placement names another node, which the {@link PartitionStandby} then follows.
  * </ul>
  */
 final class Partition {
@@ -60,6 +64,7 @@ final class Partition {
     private final PartitionContext context;
     private final EventLoop loop;
     private final EventServer eventServer;
+    private final PartitionStandby standby;
     private final BacklogAge backlogAge = new BacklogAge();
     private long epoch;
     /** The latest failure since the last commit, or the empty string. */
@@ -72,12 +77,13 @@ final class Partition {
     private int failureCount;
     private volatile Progress progress = new Progress(State.UNASSIGNED, 0, OptionalLong.empty(), 0, 0, 0);
 
-    Partition(PartitionContext context) {
+    Partition(PartitionContext context, Cluster cluster) {
         this.context = context;
         this.loop = context.loop();
         this.backoff = new Backoff(MIN_BACKOFF, MAX_BACKOFF, loop.getRandom());
         this.attempt = new Scope(loop);
         this.eventServer = new EventServer(context);
+        this.standby = new PartitionStandby(context, cluster, eventServer.getWindow());
     }
 
     EventLoop getLoop() {
@@ -107,11 +113,22 @@ final class Partition {
         }
     }
 
-    void revokeLeadership() {
+    void followLeader(String otherLeader) {
         if (progress.state() != State.UNASSIGNED) {
             stopAttempt();
             resetProgress(State.UNASSIGNED);
         }
+        standby.followLeader(otherLeader);
+    }
+
+    /** Thread-safe. */
+    boolean isLoadingStandby() {
+        return progress.state() == State.UNASSIGNED && standby.isLoading();
+    }
+
+    CompletableFuture<ReadStateResponse> readState(ReadStateRequest request) {
+        return callLeader(currentLeader -> new LoopFutures(loop)
+                .mapValue(CompletableFuture.completedFuture(request), currentLeader.getState()::readForStandby));
     }
 
     CompletableFuture<AppendBatchResponse> appendBatch(StoredBatch batch) {
@@ -179,7 +196,7 @@ final class Partition {
     private void startRecovery() {
         // Repeated attempts that each read a little and then fail must not look like progress.
         boolean reportsProgress = failureCount <= 1;
-        recovery = PartitionRecovery.recoverPartition(context, epoch, eventServer, () -> {
+        recovery = PartitionRecovery.recoverPartition(context, epoch, eventServer, standby.removeState(), () -> {
             if (reportsProgress) {
                 publishRecovery(loop.getNanos());
             }

@@ -11,12 +11,14 @@ import dev.tuvalu.log.CheckpointReader;
 import dev.tuvalu.log.EntryWindow;
 import dev.tuvalu.log.LogWriter;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
- * One attempt to become a partition's leader. It loads the fingerprint checkpoint while it takes over the event log,
- * and then replays the events from exactly the checkpoint's offset. If the log does not contain that offset, another
+ * One attempt to become a partition's leader. It takes over the event log, and replays the events from exactly the
+ * offset of a standby's state, or else of the fingerprint checkpoint, which it loads meanwhile.
+ * If the log does not contain that offset, another
  * leader has acted in between, and the attempt fails: skipping an entry would forget its batches.
  */
 final class PartitionRecovery {
@@ -44,17 +46,39 @@ final class PartitionRecovery {
      * @param onProgress runs after each successful storage operation
      */
     static CompletableFuture<Result> recoverPartition(
-            PartitionContext context, long epoch, EventServer eventServer, Runnable onProgress) {
+            PartitionContext context,
+            long epoch,
+            EventServer eventServer,
+            Optional<CommittedState> standbyState,
+            Runnable onProgress) {
         EntryWindow<ByteString> window = eventServer.getWindow();
         var recovery = new PartitionRecovery(context, epoch, window, onProgress);
         recovery.continueAfter(recovery.takeover, writer -> eventServer.recordTakeover(writer.getNextOffset()));
-        recovery.continueAfter(
+        standbyState.ifPresentOrElse(recovery::continueStandbyState, recovery::loadCheckpoint);
+        return recovery.result;
+    }
+
+    private void continueStandbyState(CommittedState state) {
+        continueAfter(takeover, writer -> {
+            long minOffset =
+                    Math.max(writer.getStartOffset(), writer.getNextOffset() - CommittedState.MAX_STANDBY_LAG_ENTRIES);
+            if (state.getEndOffset() < minOffset || state.getEndOffset() > writer.getNextOffset()) {
+                loadCheckpoint();
+            } else {
+                window.reset(state.getEndOffset());
+                // The log is never truncated beyond the checkpoint.
+                replayEvents(new Result(writer, state, writer.getStartOffset()), List.of());
+            }
+        });
+    }
+
+    private void loadCheckpoint() {
+        continueAfter(
                 context.checkpoints().readLatest(),
                 checkpoint -> checkpoint.ifPresentOrElse(
-                        recovery::loadHeader,
-                        () -> recovery.awaitTakeover(
+                        this::loadHeader,
+                        () -> awaitTakeover(
                                 CommittedState.restoreHeader(context, PartitionHeader.getDefaultInstance(), window))));
-        return recovery.result;
     }
 
     private void loadHeader(CheckpointReader reader) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.ingest.proto.PartitionHeader;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 final class BacklogTest {
@@ -19,7 +18,7 @@ final class BacklogTest {
     void restoredSamplesAreFewAndNeverUnderestimate() {
         var original = new Backlog(BUDGET_BYTES, PartitionHeader.getDefaultInstance());
         for (int entry = 0; entry < ENTRY_COUNT; entry++) {
-            original.addEntry(List.of(BATCH));
+            original.addEntry(BATCH.getSerializedSize());
         }
         var header = PartitionHeader.newBuilder();
         original.writeHeader(header);
@@ -38,7 +37,7 @@ final class BacklogTest {
     void trainedOffsetBeyondEndDoesNotCoverLaterEntries() {
         var backlog = new Backlog(BUDGET_BYTES, PartitionHeader.getDefaultInstance());
         backlog.recordTrainedOffset(1000);
-        backlog.addEntry(List.of(BATCH));
+        backlog.addEntry(BATCH.getSerializedSize());
 
         assertThat(backlog.getTrainedOffset()).isZero();
         assertThat(backlog.getSizeBytes()).isEqualTo(ENTRY_BYTES);

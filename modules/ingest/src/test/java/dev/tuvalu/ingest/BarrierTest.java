@@ -12,6 +12,7 @@ import dev.tuvalu.ingest.IngestCluster.Node;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -76,6 +77,12 @@ final class BarrierTest {
     @Test
     void costDoesNotGrowWithCallers() {
         var cluster = new IngestCluster(1, 2, "cluster.partitions = 16");
+        var messageCount = new AtomicLong();
+        cluster.simulator.getNetwork().setMessageListener((_, target, methodName, _) -> {
+            if (target.equals("ingest-1") && !methodName.equals(LeaderMethods.READ_STATE.name())) {
+                messageCount.incrementAndGet();
+            }
+        });
         var ledgerConditions = cluster.simulator.getLedgerStore().getConditions();
         long initialOperationCount = ledgerConditions.getOperationCount();
         var responses = new ArrayList<CompletableFuture<TokenResponse>>();
@@ -98,11 +105,7 @@ final class BarrierTest {
                 });
         int maxRoundCount = 22;
         int maxProbeMessageCount = 10;
-        assertThat(cluster.simulator
-                        .getNetwork()
-                        .getTraffic(cluster.nodes.get(1).process)
-                        .receivedMessages())
-                .isLessThanOrEqualTo(maxRoundCount + maxProbeMessageCount);
+        assertThat(messageCount.get()).isLessThanOrEqualTo(maxRoundCount + maxProbeMessageCount);
         assertThat(ledgerConditions.getOperationCount() - initialOperationCount)
                 .isLessThanOrEqualTo(16L * maxRoundCount);
     }

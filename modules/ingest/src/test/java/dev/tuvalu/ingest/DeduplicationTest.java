@@ -16,14 +16,30 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 final class DeduplicationTest {
     private static final SendEventsRequest BATCH = createBatch(0);
 
+    private final boolean successorHasStandby;
     private IngestCluster cluster;
     private Node first;
     private Node second;
     private EventConsumer consumer;
+
+    DeduplicationTest(boolean successorHasStandby) {
+        this.successorHasStandby = successorHasStandby;
+    }
+
+    private void failOver(Node successor) {
+        if (!successorHasStandby) {
+            successor.process.crash();
+        }
+        cluster.failOver(successor);
+    }
 
     private void startCluster(String overrides) {
         cluster = new IngestCluster(
@@ -108,7 +124,7 @@ final class DeduplicationTest {
         assertThat(countCopiesAfterRetry(first)).isEqualTo(1);
 
         cluster.runForMillis(3000);
-        cluster.failOver(second);
+        failOver(second);
         assertThat(cluster.awaitFailure(second.ingest.sendEvents(createBatch(3))))
                 .hasMessageContaining("ingest.max_fingerprints");
 
@@ -135,7 +151,7 @@ final class DeduplicationTest {
         cluster.sendBatch(first, BATCH);
         for (Node successor : new Node[] {second, first, second}) {
             cluster.runForMillis(7000);
-            cluster.failOver(successor);
+            failOver(successor);
         }
         cluster.runForMillis(8000);
         assertThat(countCopiesAfterRetry(second)).isEqualTo(1);
@@ -151,7 +167,7 @@ final class DeduplicationTest {
         cluster.runForMillis(3000);
         first.process.crash();
         cluster.runForMillis(60_000);
-        cluster.failOver(second);
+        failOver(second);
 
         assertThat(countCopiesAfterRetry(second)).isEqualTo(1);
     }
@@ -168,7 +184,7 @@ final class DeduplicationTest {
         cluster.runForMillis(200);
         assertThat(cluster.simulator.getMetadataStore().listPaths()).contains("/checkpoints/fingerprints-0");
 
-        cluster.failOver(second);
+        failOver(second);
 
         assertThat(lost).isNotDone();
         assertThat(countCopiesAfterRetry(second)).isEqualTo(1);
@@ -182,7 +198,7 @@ final class DeduplicationTest {
         cluster.runForMillis(10_000);
         assertThat(readStartOffset()).isZero();
 
-        cluster.failOver(second);
+        failOver(second);
 
         assertThat(countCopiesAfterRetry(second)).isEqualTo(1);
     }
@@ -194,7 +210,7 @@ final class DeduplicationTest {
         cluster.runForMillis(5000);
         assertThat(readStartOffset()).isGreaterThan(token.getOffset(0));
 
-        cluster.failOver(second);
+        failOver(second);
 
         assertThat(countCopiesAfterRetry(second)).isEqualTo(1);
     }
@@ -203,6 +219,7 @@ final class DeduplicationTest {
     void startsAgainWhenLogWasTruncatedPastLoadedCheckpoint() {
         startCluster("");
         cluster.runForMillis(3000);
+        second.process.restart();
         // The successor loads a checkpoint, but cannot fence the log while the previous leader continues.
         second.gate.closePaths("/logs/");
         cluster.assignLeader(0, second);
@@ -223,6 +240,45 @@ final class DeduplicationTest {
     }
 
     @Test
+    void standbyTakesOverWithoutTheCheckpointWithin50Milliseconds() {
+        startCluster("");
+        second.process.crash();
+        List<SendEventsRequest> batches =
+                IntStream.range(0, 30_100).mapToObj(TestBatches::createBatch).toList();
+        cluster.awaitValue(LoopFutures.collectValues(batches.subList(0, 30_000).stream()
+                .map(first.ingest::sendEvents)
+                .toList()));
+        second.process.restart();
+        second.gate.closePaths("/checkpoints/");
+        cluster.publishPlacement();
+        // These arrive during the load of the three chunks, after it, and after the last poll.
+        batches.subList(30_000, batches.size()).forEach(batch -> cluster.sendBatch(first, batch));
+        long failureNanos = cluster.simulator.getNanos();
+
+        cluster.failOver(second);
+
+        assertThat(Duration.ofNanos(cluster.simulator.getNanos() - failureNanos))
+                .isLessThan(Duration.ofMillis(50));
+        cluster.awaitValue(LoopFutures.collectValues(
+                batches.stream().map(second.ingest::sendEvents).toList()));
+        assertThat(second.getCount("tuvalu.ingest.duplicates")).isEqualTo(batches.size());
+    }
+
+    @Test
+    void standbyThatIsBehindTheTruncatedLogLoadsTheCheckpoint() {
+        startCluster("");
+        cluster.runForMillis(1000);
+        cluster.simulator.getNetwork().setPartitioned(first.process, second.process, true);
+        Token token = cluster.sendBatch(first, BATCH);
+        cluster.runForMillis(5000);
+        assertThat(readStartOffset()).isGreaterThan(token.getOffset(0));
+
+        failOver(second);
+
+        assertThat(countCopiesAfterRetry(second)).isEqualTo(1);
+    }
+
+    @Test
     void restoresCheckpointOfSeveralChunks() {
         startCluster("");
         int batchCount = 30_000;
@@ -233,7 +289,7 @@ final class DeduplicationTest {
             cluster.awaitValue(LoopFutures.collectValues(responses));
             if (node.equals(first)) {
                 cluster.runForMillis(5000);
-                cluster.failOver(second);
+                failOver(second);
             }
         }
 

@@ -248,6 +248,7 @@ final class IngestNodeTest {
     void newLeaderServesAcknowledgedEntriesBeforeItHasLoadedTheFingerprints() {
         startCluster("");
         cluster.sendBatch(leader, createBatch(0));
+        follower.process.restart();
         follower.gate.closePaths("/checkpoints/");
 
         cluster.assignLeader(0, follower);
