@@ -37,8 +37,13 @@ import org.jspecify.annotations.Nullable;
  * ClientSettings#maxInFlightBytes} fails at once with {@code OVERLOADED}.
  */
 public final class TuvaluClient implements AutoCloseable {
-    /** Far above a normal acknowledgement, and well below the time that the cluster needs to replace a leader. */
-    private static final long INGEST_HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(300);
+    /** Above a normal acknowledgement. Another node has the batch before the cluster has replaced a paused leader. */
+    private static final long MIN_INGEST_HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(100);
+
+    private static final long MAX_INGEST_HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(300);
+
+    /** A large batch takes longer, and costs more to repeat. */
+    private static final long INGEST_HEDGE_DELAY_NANOS_PER_BYTE = 1000;
 
     /** The approximate memory of a call apart from its request. */
     private static final int CALL_OVERHEAD_BYTES = 2048;
@@ -111,7 +116,7 @@ public final class TuvaluClient implements AutoCloseable {
             return CompletableFuture.failedFuture(error);
         }
         CallPolicy<TokenResponse> policy =
-                createIngestPolicy((previous, unusedPending) -> selectLeader(routingHash, previous));
+                createIngestPolicy(request, (previous, unusedPending) -> selectLeader(routingHash, previous));
         return startCall(
                 ingestBytes,
                 policy,
@@ -225,16 +230,18 @@ public final class TuvaluClient implements AutoCloseable {
 
     private <R> CompletableFuture<R> callIngestNode(
             MessageLite request, Function<NodeCalls, CompletableFuture<R>> call) {
-        CallPolicy<R> policy = createIngestPolicy((previous, unusedPending) -> selectIngestNode(previous));
+        CallPolicy<R> policy = createIngestPolicy(request, (previous, unusedPending) -> selectIngestNode(previous));
         return startCall(ingestBytes, policy, CallListener.NONE, request, endpoint -> call.apply(endpoint.getNode()));
     }
 
-    private <R> CallPolicy<R> createIngestPolicy(EndpointSelector selector) {
+    private <R> CallPolicy<R> createIngestPolicy(MessageLite request, EndpointSelector selector) {
+        long hedgeDelayNanos =
+                MIN_INGEST_HEDGE_DELAY_NANOS + INGEST_HEDGE_DELAY_NANOS_PER_BYTE * request.getSerializedSize();
         return CallPolicy.createFixedPolicy(
                 "ingest node",
                 selector,
                 ingestBudget,
-                INGEST_HEDGE_DELAY_NANOS,
+                Math.min(hedgeDelayNanos, MAX_INGEST_HEDGE_DELAY_NANOS),
                 settings.ingestTimeout().toNanos());
     }
 

@@ -109,7 +109,7 @@ public final class Nodes implements AutoCloseable {
             ThreadPriorities.lowerShardLoopPriority(context.getShardLoops());
         }
         NodeServices services = switch (settings.role()) {
-            case INGEST -> assembler.startIngest(connectStorage(metrics));
+            case INGEST -> startIngest(assembler, connectStorage(metrics), warmUp);
             case TRAINER -> assembler.startTrainer(connectStorage(metrics), createTableMemory(context));
             default -> startReplica(assembler, createTableMemory(context), warmUp, metrics);
         };
@@ -125,6 +125,13 @@ public final class Nodes implements AutoCloseable {
                 .addResource(
                         LocalDisk.fromConfig(config, context.getShardLoops().getFirst()))
                 .getDisk());
+    }
+
+    private static NodeServices startIngest(RoleAssembler assembler, Storage storage, WarmUp warmUp) {
+        var isWarm = new AtomicBoolean();
+        NodeServices services = assembler.startIngest(storage, isWarm::get);
+        var _ = warmUp.compileBatchPath(services.admin()).whenComplete((_, _) -> isWarm.set(true));
+        return services;
     }
 
     private static NodeServices startReplica(

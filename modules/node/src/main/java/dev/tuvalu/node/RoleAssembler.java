@@ -103,14 +103,16 @@ public final class RoleAssembler {
         });
     }
 
-    public NodeServices startIngest(Storage storage) {
+    public NodeServices startIngest(Storage storage, BooleanSupplier isWarm) {
         var health = new StorageHealth(storage, context.controlLoop());
         var ingest = new IngestNode(context, cluster, health.getMonitoredStorage());
         health.start();
         NodeAdmin admin = joinCluster(new MemberRole(
                 ingest::start,
                 () -> health.isProbed() && ingest.isReady(),
-                () -> health.completeReport(ingest.createReport()),
+                () -> addPreparation(
+                        health.completeReport(ingest.createReport()),
+                        isWarm.getAsBoolean() && !ingest.isLoadingStandbys()),
                 () -> health.completeStatus(
                         StatusResponse.newBuilder().addAllPartitions(ingest.listPartitions()),
                         ingest.getDiskSpaceError()),
@@ -126,7 +128,9 @@ public final class RoleAssembler {
         NodeAdmin admin = joinCluster(new MemberRole(
                 trainer::start,
                 () -> health.isProbed() && trainer.isReady(),
-                () -> health.completeReport(trainer.getStore().addMemoryReport(trainer.createReport())),
+                () -> addPreparation(
+                        health.completeReport(trainer.getStore().addMemoryReport(trainer.createReport())),
+                        !trainer.hasLateStandby()),
                 () -> capacity.addCapacity(health.completeStatus(trainer.buildStatus(), /* diskSpaceError= */ "")),
                 trainer.getStore()));
         return new NodeServices(admin, null, null, trainer.getRowService());
@@ -145,6 +149,13 @@ public final class RoleAssembler {
                 () -> capacity.addCapacity(replica.buildStatus()),
                 replica.getStore()));
         return new NodeServices(admin, null, replica.getService(), replica.getRowService());
+    }
+
+    /** Until a node without work is prepared, it gets only the work that no other node can take. */
+    private NodeReport addPreparation(NodeReport report, boolean isPrepared) {
+        return isPrepared || cluster.getView().isWriterOrWorker(context.name())
+                ? report
+                : report.toBuilder().setStorageProbePending(true).build();
     }
 
     private NodeAdmin joinCluster(MemberRole role) {

@@ -140,7 +140,7 @@ public final class SimulatedNode {
         leaveCluster = assembler::leaveCluster;
         switch (member.getRole()) {
             case COORDINATOR -> assembler.startCoordinator(started.getStorage());
-            case INGEST -> services = assembler.startIngest(started.getStorage());
+            case INGEST -> services = assembler.startIngest(started.getStorage(), () -> isWarm);
             case TRAINER -> services = assembler.startTrainer(started.getStorage(), disk.createTableMemory(started));
             default -> services = assembler.startReplica(disk.createTableMemory(started), () -> isWarm);
         }

@@ -123,20 +123,25 @@ final class Scenario {
         var delays = new ArrayList<CompletableFuture<Duration>>();
         long endNanos = simulator.getNanos() + duration.toNanos();
         while (simulator.getNanos() < endNanos) {
-            long sentNanos = simulator.getNanos();
-            CompletableFuture<Token> acknowledged =
-                    traffic.sendBatch(requests.drawBatch(2).build());
-            for (SimulatedNode replica : replicas) {
-                delays.add(acknowledged
-                        .thenCompose(token -> awaitVisibility(replica, token))
-                        .thenApply(_ -> Duration.ofNanos(simulator.getNanos() - sentNanos)));
-            }
+            delays.addAll(measureVisibilities(replicas));
             simulator.runFor(ofMillis(simulator.getRandom().nextInt(1, 100)));
         }
         return delays.stream()
                 .map(delay -> cluster.awaitResult(delay, TIMEOUT))
                 .max(Comparator.naturalOrder())
                 .orElseThrow();
+    }
+
+    /** Sends one batch, and returns for each replica the time until it reflects that batch. */
+    List<CompletableFuture<Duration>> measureVisibilities(List<SimulatedNode> replicas) {
+        long sentNanos = simulator.getNanos();
+        CompletableFuture<Token> acknowledged =
+                traffic.sendBatch(requests.drawBatch(2).build());
+        return replicas.stream()
+                .map(replica -> acknowledged
+                        .thenCompose(token -> awaitVisibility(replica, token))
+                        .thenApply(_ -> Duration.ofNanos(simulator.getNanos() - sentNanos)))
+                .toList();
     }
 
     /** Scores on {@code getReplicas} every 20 ms on average until the traffic stops, and collects the failures. */

@@ -50,6 +50,7 @@ public final class TrainerNode {
     private final ShardStore store;
     private final DeltaLogServer logServer;
     private final Reachability reachability;
+    private final StandbyLagMonitor lagMonitor;
     private final ShardReader reader;
     private final QualityMonitor quality;
     private final Map<Integer, TrainerShard> shards = new ConcurrentSkipListMap<>();
@@ -72,7 +73,8 @@ public final class TrainerNode {
                 placement -> Stream.concat(
                         placement.getPartitionsList().stream().map(PartitionAssignment::getLeader),
                         placement.getShardsList().stream().map(ShardAssignment::getOwner)));
-        this.reader = new ShardReader(node, cluster, store, this::listPeers, (_, _) -> {});
+        this.lagMonitor = new StandbyLagMonitor(node.controlLoop(), store);
+        this.reader = new ShardReader(node, cluster, store, this::listPeers, lagMonitor::expectVersion);
     }
 
     public void start() {
@@ -89,6 +91,11 @@ public final class TrainerNode {
 
     public RowService getRowService() {
         return reader;
+    }
+
+    /** Returns whether a standby has recently been behind its owner. Runs on the control loop. */
+    public boolean hasLateStandby() {
+        return lagMonitor.hasLateCopy();
     }
 
     public ShardStore getStore() {

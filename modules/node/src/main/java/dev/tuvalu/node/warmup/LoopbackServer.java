@@ -3,7 +3,6 @@ package dev.tuvalu.node.warmup;
 import com.typesafe.config.Config;
 import com.typesafe.config.ConfigFactory;
 import dev.tuvalu.core.data.Schema;
-import dev.tuvalu.core.service.AdminService;
 import dev.tuvalu.frontend.FrontendSettings;
 import dev.tuvalu.frontend.NodeServices;
 import dev.tuvalu.frontend.PublicServer;
@@ -11,9 +10,10 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.net.InetAddress;
+import java.util.function.Supplier;
 
 /**
- * A second public server on a loopback port, which scores from a {@link ReplicaWorkload}, and its client. It uses the
+ * A second public server on a loopback port, which serves a synthetic workload, and its client. It uses the
  * node's API token and metrics of its own, and contacts no other process. Not thread-safe.
  */
 final class LoopbackServer implements AutoCloseable {
@@ -24,19 +24,17 @@ final class LoopbackServer implements AutoCloseable {
     private static final String HOST = InetAddress.getLoopbackAddress().getHostAddress();
 
     private final PrometheusMeterRegistry metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-    private final ReplicaWorkload workload;
     private final PublicServer server;
     private final SyntheticClient client;
 
-    LoopbackServer(Schema schema, Config nodeConfig, AdminService admin) {
+    LoopbackServer(Schema schema, Config nodeConfig, NodeServices services, Supplier<SyntheticRequest> createRequest) {
         Config config = OVERRIDES.withFallback(nodeConfig);
         var frontend = FrontendSettings.fromConfig(config, HOST, 0);
-        workload = new ReplicaWorkload(schema, config);
-        server = PublicServer.start(frontend, schema, metrics, new NodeServices(admin, null, workload, null));
-        client = new SyntheticClient(HOST, server.getPort(), frontend.security().readApiToken(), schema);
+        server = PublicServer.start(frontend, schema, metrics, services);
+        client = new SyntheticClient(HOST, server.getPort(), frontend.security().readApiToken(), createRequest);
     }
 
-    /** Sends a few scoring requests over gRPC and over HTTP, and throws if any fails. */
+    /** Sends a few requests over gRPC and over HTTP, and throws if any fails. */
     void runRound() {
         client.sendGrpcRequests();
         client.sendHttpRequests();
@@ -50,6 +48,5 @@ final class LoopbackServer implements AutoCloseable {
     public void close() {
         client.close();
         server.close();
-        workload.close();
     }
 }

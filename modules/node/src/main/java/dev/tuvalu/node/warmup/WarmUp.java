@@ -10,6 +10,7 @@ import com.typesafe.config.ConfigFactory;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.core.service.AdminService;
+import dev.tuvalu.frontend.NodeServices;
 import dev.tuvalu.model.learning.Evaluator;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
@@ -18,6 +19,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import javax.management.JMException;
 import javax.management.ObjectName;
 import org.slf4j.Logger;
@@ -25,7 +27,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs a role's work on synthetic rows until the JIT has compiled it. The vector code comes first, because it is several
- * hundred times slower before. While a replica loads its shards, it then calls a {@link LoopbackServer}; otherwise the
+ * hundred times slower before. While a replica or an ingest node loads, it then calls a {@link LoopbackServer}; otherwise the
  * compilers would compete with its first minutes of requests. See journal/warm-up.md.
  */
 public final class WarmUp {
@@ -79,11 +81,24 @@ public final class WarmUp {
      */
     public CompletableFuture<Void> compileRequestPath(AdminService admin, MeterRegistry metrics) {
         CompletableFuture<Void> compiled = config.getBoolean("node.warm_up_requests")
-                ? startPhase("request path", () -> callLoopbackServer(admin, metrics))
+                ? startPhase("request path", () -> sendScoreRequests(admin, metrics))
                 : completedFuture(null);
         return Runtime.getRuntime().availableProcessors() == 1
                 ? compiled.thenRun(ThreadPriorities::lowerCompilerPriority)
                 : compiled;
+    }
+
+    /** Compiles an ingest node's path from a batch to its log entry. */
+    public CompletableFuture<Void> compileBatchPath(AdminService admin) {
+        return config.getBoolean("node.warm_up_requests")
+                        && !schema.actionLabels().isEmpty()
+                ? startPhase(
+                        "batch path",
+                        () -> callLoopbackServer(
+                                new NodeServices(admin, new IngestWorkload(schema), null, null),
+                                new SyntheticRequests(schema)::drawBatch,
+                                () -> {}))
+                : completedFuture(null);
     }
 
     private CompletableFuture<Void> startPhase(String name, Runnable phase) {
@@ -112,14 +127,26 @@ public final class WarmUp {
         }
     }
 
-    /** The node has already joined, and a failure here only costs latency. */
-    private void callLoopbackServer(AdminService admin, MeterRegistry metrics) {
-        try (var server = new LoopbackServer(schema, config, admin)) {
-            repeatUntilCompiled(
+    private void sendScoreRequests(AdminService admin, MeterRegistry metrics) {
+        try (var workload = new ReplicaWorkload(schema, config)) {
+            callLoopbackServer(
+                    new NodeServices(admin, null, workload, null),
+                    new SyntheticRequests(schema)::drawScoreRequest,
                     () -> {
                         while (admin.isReady() && hasNewRequests(metrics) && hasTimeLeft()) {
                             Uninterruptibles.sleepUninterruptibly(TRAFFIC_PAUSE);
                         }
+                    });
+        }
+    }
+
+    /** The node has already joined, and a failure here only costs latency. */
+    private void callLoopbackServer(
+            NodeServices services, Supplier<SyntheticRequest> createRequest, Runnable beforeRound) {
+        try (var server = new LoopbackServer(schema, config, services, createRequest)) {
+            repeatUntilCompiled(
+                    () -> {
+                        beforeRound.run();
                         server.runRound();
                     },
                     IDLE_REQUEST_ROUNDS);

@@ -7,6 +7,7 @@ import com.typesafe.config.ConfigFactory;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.security.SecretFiles;
 import dev.tuvalu.core.service.AdminService;
+import dev.tuvalu.frontend.NodeServices;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.Map;
@@ -26,13 +27,21 @@ class LoopbackServerTest {
                 .withFallback(ConfigFactory.parseMap(
                         Map.of("security.api_token_file", secret.toString(), "table.segments", 4)))
                 .withFallback(ConfigFactory.load());
-        // Scoring needs only the readiness of the node.
+        // The requests need only the readiness of the node.
         var admin = (AdminService) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {AdminService.class}, (_, _, _) -> true);
 
-        try (var server = new LoopbackServer(Schema.fromConfig(config), config, admin)) {
+        Schema schema = Schema.fromConfig(config);
+        var requests = new SyntheticRequests(schema);
+        var ingestServices = new NodeServices(admin, new IngestWorkload(schema), null, null);
+
+        try (var workload = new ReplicaWorkload(schema, config);
+                var server = new LoopbackServer(
+                        schema, config, new NodeServices(admin, null, workload, null), requests::drawScoreRequest);
+                var ingestServer = new LoopbackServer(schema, config, ingestServices, requests::drawBatch)) {
             for (int round = 0; round < ROUND_COUNT; round++) {
                 server.runRound();
+                ingestServer.runRound();
             }
 
             assertThat(WarmUp.countScoringRequests(server.getMetrics()))

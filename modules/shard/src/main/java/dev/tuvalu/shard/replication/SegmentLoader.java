@@ -31,12 +31,16 @@ final class SegmentLoader {
 
     private static final Duration TARGET_CHUNK_LATENCY = Duration.ofMillis(250);
 
+    /** On a node that trains, importing takes at most this part of the loop's time, because an owner may share the loop. */
+    private static final double MAX_IMPORT_UTILIZATION = 0.25;
+
     private final ShardCopy copy;
     private final EventLoop scope;
     private final Cluster cluster;
     private final String receiver;
     private final Supplier<FollowRoute> route;
     private final PeerPenalties penalties;
+    private final DutyCycle importCycle;
     private int maxChunkSegments = 1;
 
     /** Creates a loader that runs until the copy is complete or {@code scope} is cancelled. */
@@ -46,6 +50,7 @@ final class SegmentLoader {
         this.cluster = cluster;
         this.receiver = receiver;
         this.route = route;
+        this.importCycle = new DutyCycle(MAX_IMPORT_UTILIZATION, scope.getNanos());
         this.penalties = new PeerPenalties(copy.getLoop()::getNanos, Duration.ofSeconds(1));
     }
 
@@ -93,8 +98,12 @@ final class SegmentLoader {
             maxChunkSegments = isSlow
                     ? Math.max(1, maxChunkSegments / 2)
                     : Math.max(maxChunkSegments, 2 * chunk.getSegmentsCount());
+            long startCpuNanos = scope.getCpuNanos();
             if (isLoading() && transfer.importChunk(chunk)) {
-                fetchSegments(firstSegment + chunk.getSegmentsCount(), endSegment, donor);
+                long busyNanos = cluster.getView().isWriterOrWorker(receiver) ? scope.getCpuNanos() - startCpuNanos : 0;
+                scope.scheduleAt(
+                        importCycle.recordWork(busyNanos, scope.getNanos()),
+                        () -> fetchSegments(firstSegment + chunk.getSegmentsCount(), endSegment, donor));
             } else {
                 retry.run();
             }

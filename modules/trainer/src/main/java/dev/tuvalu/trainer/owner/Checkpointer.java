@@ -9,6 +9,7 @@ import dev.tuvalu.log.LogWriter;
 import dev.tuvalu.log.StoredNames;
 import dev.tuvalu.shard.CheckpointChunks;
 import dev.tuvalu.shard.ShardCopy;
+import dev.tuvalu.shard.SparseState;
 import dev.tuvalu.trainer.TrainerContext;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
@@ -19,7 +20,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Writes an owner's checkpoints and truncates its delta log. Segments are copied between steps, one chunk at a time, so
  * training never pauses. A checkpoint competes with steps for the network and the disks, so it is written only as fast
- * as the log grows, or as fast as finishing within half of the interval requires. Confined to the copy's loop.
+ * as the log grows, or as fast as finishing within half of the interval requires. Each takeover aborts it, so it is
+ * faster by the factor by which the log has outgrown its limit. Confined to the copy's loop.
  */
 final class Checkpointer {
     private static final Logger LOGGER = LoggerFactory.getLogger(Checkpointer.class);
@@ -41,7 +43,8 @@ final class Checkpointer {
     private long startNanos;
     private long dueNanos;
     private long logBytes;
-    private long triggerBytes = MIN_TRIGGER_BYTES;
+    private long triggerBytes;
+    private double speedup = 1;
     private boolean running;
 
     /** The checkpoint that is being written, until its commit begins. */
@@ -61,6 +64,12 @@ final class Checkpointer {
         // A random first delay keeps the shards' checkpoints apart.
         this.dueNanos = loop.getNanos() + loop.getRandom().nextLong(intervalNanos);
         this.logBytes = logWriter.getRetainedBytes(logWriter.getStartOffset());
+        // The table's memory approximates the previous checkpoint. A lower limit would start one at every takeover.
+        this.triggerBytes = Math.max(
+                MIN_TRIGGER_BYTES,
+                copy.getState() instanceof SparseState sparse
+                        ? 2 * sparse.getTable().getSizeBytes()
+                        : 0);
     }
 
     static CheckpointStore createStore(TrainerContext context, ShardCopy copy) {
@@ -73,6 +82,7 @@ final class Checkpointer {
         logBytes += sizeBytes;
         if (!running && (loop.getNanos() - dueNanos >= 0 || logBytes >= triggerBytes || isDiskShort())) {
             running = true;
+            speedup = Math.max(1, (double) logBytes / triggerBytes);
             logBytes = 0;
             startNanos = loop.getNanos();
             dueNanos = startNanos + intervalNanos;
@@ -113,7 +123,7 @@ final class Checkpointer {
                 chunk -> {
                     int nextSegment = firstSegment + chunk.segmentCount();
                     long totalBytes = writtenBytes + chunk.writtenBytes();
-                    long nextChunkNanos = chunkStartNanos + computeChunkNanos(chunk, segmentCount);
+                    long nextChunkNanos = chunkStartNanos + (long) (computeChunkNanos(chunk, segmentCount) / speedup);
                     if (nextSegment == segmentCount) {
                         commitCheckpoint(writer, oldestVersion, newestVersion, totalBytes);
                     } else {

@@ -77,6 +77,12 @@ final class PushChannel {
 
     /** Opens a stream unless one to the placement's owner is open. */
     void applyPlacement() {
+        // A new owner refuses streams until it has the same placement.
+        stream.resetBackoff();
+        openStream();
+    }
+
+    private void openStream() {
         String owner = context.cluster().getView().getShard(shard).getOwner();
         if (!stream.getNode().equals(owner)) {
             rewindPushes();
@@ -135,7 +141,7 @@ final class PushChannel {
 
     private void retryStream() {
         rewindPushes();
-        stream.scheduleRetry(this::applyPlacement);
+        stream.scheduleRetry(this::openStream);
     }
 
     private void rewindPushes() {

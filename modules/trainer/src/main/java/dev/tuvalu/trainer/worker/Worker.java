@@ -67,6 +67,7 @@ public final class Worker {
         scope.execute(() -> {
             pusher.applyPlacement();
             if (started && !events.getNode().equals(getLeader())) {
+                events.resetBackoff();
                 followEvents();
             }
         });
