@@ -38,7 +38,7 @@ final class StepDeadline {
     /** Records the arrival of {@code stepCount} steps, the last of which has {@code newClockMillis}. */
     void recordSteps(int stepCount, long newClockMillis) {
         long advanceNanos = Math.clamp(
-                TimeUnit.MILLISECONDS.toNanos(newClockMillis - clockMillis), 0, 2 * stepCount * MAX_INTERVAL_NANOS);
+                TimeUnit.MILLISECONDS.toNanos(newClockMillis - clockMillis), 0, 2L * stepCount * MAX_INTERVAL_NANOS);
         clockMillis = newClockMillis;
         meanIntervalNanos += (advanceNanos / stepCount - meanIntervalNanos) / STEPS_PER_MEAN;
         long nowNanos = loop.getNanos();
