@@ -24,23 +24,23 @@ public record LatencySummary(
         List<Window> perSecond) {
     private static final int WINDOW_SECONDS = 10;
 
-    /** Latencies in milliseconds: null without samples, and infinite when an error or a timeout has that rank. */
+    /** Latencies in milliseconds: null without samples, and infinite when an error or a timeout has that rank. {@code successP99} omits those. */
     public record Percentiles(
             long count,
             long errors,
             @Nullable Double p50,
             @Nullable Double p99,
             @Nullable Double p999,
-            @Nullable Double max) {
+            @Nullable Double max, @Nullable Double successP99) {
         static Percentiles fromHistogram(Histogram histogram) {
             long infiniteMicros = histogram.lowestEquivalentValue(LatencySeries.INFINITE_MICROS);
-            return new Percentiles(
-                    histogram.getTotalCount(),
-                    histogram.getMaxValue() < infiniteMicros ? 0 : histogram.getCountAtValue(infiniteMicros),
+            long count = histogram.getTotalCount();
+long errorCount = histogram.getMaxValue() < infiniteMicros ? 0 : histogram.getCountAtValue(infiniteMicros);
+return new Percentiles(count, errorCount,
                     getMillis(histogram, 50),
                     getMillis(histogram, 99),
                     getMillis(histogram, 99.9),
-                    getMillis(histogram, 100));
+                    getMillis(histogram, 100), errorCount == count ? null : getMillis(histogram, 99.0 * (count - errorCount) / count));
         }
 
         private static @Nullable Double getMillis(Histogram histogram, double percentile) {
