@@ -3,13 +3,17 @@ package dev.tuvalu.microbenchmarks;
 import static com.google.common.base.Preconditions.checkState;
 import static dev.tuvalu.microbenchmarks.TableFixture.FEATURE;
 import static dev.tuvalu.microbenchmarks.TableFixture.STEP_ROW_COUNT;
+import static java.util.Objects.requireNonNull;
 
+import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import com.typesafe.config.Config;
 import com.typesafe.config.ConfigFactory;
 import dev.tuvalu.core.cluster.ClusterView;
 import dev.tuvalu.core.data.Schema;
+import dev.tuvalu.core.proto.DormantChanges;
 import dev.tuvalu.core.proto.Placement;
+import dev.tuvalu.node.disk.LocalDisk;
 import dev.tuvalu.shard.ShardFormat;
 import dev.tuvalu.shard.SparseState;
 import dev.tuvalu.shard.proto.Step;
@@ -21,6 +25,7 @@ import dev.tuvalu.table.StepEncoder;
 import dev.tuvalu.table.SyntheticUpdates;
 import dev.tuvalu.table.TableMemory;
 import dev.tuvalu.table.TableSettings;
+import dev.tuvalu.table.dormant.DormantTier;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,10 +36,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Times an empty replica's catch-up of one large shard over TCP, while the owner commits steps at a shard's peak rate.
- * The arguments are the row count and the value of {@code catch_up.donor_rate}. The two copies take 120 bytes per row.
+ * The arguments are the row count and the value of {@code catch_up.donor_rate}. The two copies take 120 bytes per row. Three
+ * further arguments add dormant rows, and make the replica a standby: their count, an empty directory, and the percentage of the files
+ * that the standby has already, as hard links.
  * Nothing is logged, because three copies of a 40 GB shard's logs and checkpoints exceed a usual machine's disk.
  */
 public final class CatchUpBenchmark {
@@ -43,18 +51,17 @@ public final class CatchUpBenchmark {
 
     private final long rowCount;
     private final LoopbackNode owner;
-    private final LoopbackNode replica;
+
     private final StepEncoder encoder;
     private final ShardTable emptyTable;
     private final SyntheticUpdates updates = new SyntheticUpdates(0.01f);
     private final SplittableRandom random = new SplittableRandom(1);
 
-    private CatchUpBenchmark(Config config, long rowCount) {
+    private CatchUpBenchmark(Config config, long rowCount, @Nullable Path dataDirectory) throws IOException {
         Schema schema = Schema.fromConfig(config);
         TableSettings settings = TableSettings.fromConfig(config);
         this.rowCount = rowCount;
-        owner = LoopbackNode.startNode("owner", config, true);
-        replica = LoopbackNode.startNode("replica", config, false);
+        owner = LoopbackNode.startNode("owner", config, true, dataDirectory);
         encoder = new StepEncoder(schema, settings);
         emptyTable = ShardTable.createEmpty(settings.createLayout(schema, true), new TableMemory());
     }
@@ -72,10 +79,50 @@ public final class CatchUpBenchmark {
                         "security.secret_file",
                         secretFile.toString()))
                 .withFallback(ConfigFactory.load());
-        var benchmark = new CatchUpBenchmark(config, Long.parseLong(arguments[0]));
+        Path directory = arguments.length > 2 ? Path.of(arguments[3]) : null;
+        var benchmark = new CatchUpBenchmark(config, Long.parseLong(arguments[0]), directory);
         benchmark.insertRows();
-        benchmark.measureCatchUp();
-        benchmark.compareDigests();
+        Path standbyDirectory = null;
+        if (directory != null) {
+            benchmark.insertDormantRows(Long.parseLong(arguments[2]));
+            standbyDirectory = linkFiles(directory, Integer.parseInt(arguments[4]));
+        }
+        long startNanos = System.nanoTime();
+        LoopbackNode replica = LoopbackNode.startNode("replica", config, directory != null, standbyDirectory);
+        benchmark.measureCatchUp(replica, startNanos);
+        benchmark.compareDigests(replica);
+    }
+
+    private static Path linkFiles(Path directory, int percentage) throws IOException {
+        Path standbyDirectory = directory.resolve("standby");
+        Path target = Files.createDirectories(standbyDirectory.resolve(LocalDisk.DIRECTORY_NAME));
+        List<Path> files = MoreFiles.listFiles(directory.resolve(LocalDisk.DIRECTORY_NAME));
+        for (Path file : files.subList(0, files.size() * percentage / 100)) {
+            // The empty file is the directory's lock.
+            if (Files.size(file) > 0) {
+                Files.createLink(target.resolve(file.getFileName()), file);
+            }
+        }
+        return standbyDirectory;
+    }
+
+    private void insertDormantRows(long dormantCount) {
+        DormantTier tier = requireNonNull(owner.copy().getDormantTier());
+        int segmentCount = getTable(owner).getLayout().segmentCount();
+        for (int segment = 0; segment < segmentCount; segment++) {
+            var changes = DormantChanges.newBuilder()
+                    .setSalt(random.nextLong())
+                    .setAddedRows(SegmentRows.createRows(
+                            tier.getShape(), FEATURE + 1, segment, segmentCount, (int) (dormantCount / segmentCount)));
+            owner.runOnLoop(() -> commitStep(Step.newBuilder().setDormant(changes)))
+                    .join();
+            while (tier.isBacklogged()) {
+                LockSupport.parkNanos(STEP_INTERVAL.toNanos());
+            }
+        }
+        IntStream.range(0, segmentCount)
+                .forEach(segment -> tier.getSegment(segment).computeDigest().join());
+        System.out.printf("the files have %.1f GB%n", (double) tier.getDisk().getUsedBytes() / 1e9);
     }
 
     /** Encodes each step against an empty table, so that it can overlap with the owner's applying the previous one. */
@@ -93,18 +140,17 @@ public final class CatchUpBenchmark {
         System.out.printf("inserted %d rows in %.0f s%n", rowCount, (System.nanoTime() - startNanos) / 1e9);
     }
 
-    private void measureCatchUp() {
+    private void measureCatchUp(LoopbackNode replica, long startNanos) {
         String ownerName = owner.member().getName();
         replica.cluster()
                 .updateView(new ClusterView(
                         Placement.newBuilder().addMembers(owner.member()).build()));
         var follower = new ShardFollower(replica.context(), replica.cluster(), replica.copy());
         var route = FollowRoute.createDirectRoute(ownerName);
-        long startNanos = System.nanoTime();
         replica.runOnLoop(() -> follower.updateRoute(route)).join();
         long stepCount = 0;
         long maxStepNanos = 0;
-        while (!isReplicaCurrent()) {
+        while (!isCurrent(replica)) {
             long dueNanos = startNanos + stepCount++ * STEP_INTERVAL.toNanos();
             LockSupport.parkNanos(dueNanos - System.nanoTime());
             owner.runOnLoop(this::commitUpdates).join();
@@ -113,10 +159,13 @@ public final class CatchUpBenchmark {
         double seconds = (System.nanoTime() - startNanos) / 1e9;
         System.out.printf(
                 "caught up in %.1f s: %.1fM rows/s under %.0f updates/s; the owner's slowest step took %d ms%n",
-                seconds, rowCount / seconds / 1e6, stepCount * STEP_ROW_COUNT / seconds, maxStepNanos / 1_000_000);
+                seconds,
+                getTable(owner).getRowCount() / seconds / 1e6,
+                stepCount * STEP_ROW_COUNT / seconds,
+                maxStepNanos / 1_000_000);
     }
 
-    private void compareDigests() {
+    private void compareDigests(LoopbackNode replica) {
         while (getPublishedVersion(replica) < getPublishedVersion(owner)) {
             LockSupport.parkNanos(STEP_INTERVAL.toNanos());
         }
@@ -125,15 +174,14 @@ public final class CatchUpBenchmark {
         IntStream.range(0, ownerTable.getLayout().segmentCount())
                 .parallel()
                 .forEach(segment -> checkState(
-                        ownerTable.digestSegment(segment).rowDigest()
-                                == replicaTable.digestSegment(segment).rowDigest(),
+                        computeDigest(ownerTable, segment) == computeDigest(replicaTable, segment),
                         "The copies differ in segment %s",
                         segment));
         System.out.printf("the digests of %d rows are equal%n", replicaTable.getRowCount());
     }
 
     /** The replica may still be applying the latest step. */
-    private boolean isReplicaCurrent() {
+    private boolean isCurrent(LoopbackNode replica) {
         return getPublishedVersion(replica) >= getPublishedVersion(owner) - 1;
     }
 
@@ -149,14 +197,24 @@ public final class CatchUpBenchmark {
     }
 
     private void commitStep(EncodedStep encoded) {
-        Step step = Step.newBuilder()
-                .setFormatVersion(ShardFormat.VERSION)
-                .setVersion(owner.copy().getVersion() + 1)
-                .addWatermarks(0)
-                .setRows(encoded.rows())
-                .setOptimizer(encoded.optimizer())
-                .build();
-        owner.copy().addStep(step);
+        commitStep(Step.newBuilder().setRows(encoded.rows()).setOptimizer(encoded.optimizer()));
+    }
+
+    private void commitStep(Step.Builder step) {
+        owner.copy()
+                .addStep(step.setFormatVersion(ShardFormat.VERSION)
+                        .setVersion(owner.copy().getVersion() + 1)
+                        .addWatermarks(0)
+                        .build());
+    }
+
+    private static long computeDigest(ShardTable table, int segment) {
+        return table.digestSegment(segment).rowDigest()
+                + requireNonNull(table.getDormantTier())
+                        .getSegment(segment)
+                        .computeDigest()
+                        .join()
+                        .rowDigest();
     }
 
     private static long getPublishedVersion(LoopbackNode node) {

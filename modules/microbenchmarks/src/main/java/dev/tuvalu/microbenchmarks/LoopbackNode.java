@@ -7,6 +7,7 @@ import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.LiveConfig;
 import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.core.security.SecuritySettings;
+import dev.tuvalu.node.disk.LocalDisk;
 import dev.tuvalu.shard.ShardCopy;
 import dev.tuvalu.shard.ShardStore;
 import dev.tuvalu.shard.replication.SegmentDonor;
@@ -15,17 +16,25 @@ import dev.tuvalu.table.TableMemory;
 import dev.tuvalu.transport.NettyTransport;
 import dev.tuvalu.transport.ThreadEventLoop;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** A copy of shard 0 on its own thread, which serves steps and segments on a loopback port, without logs or a controller. */
 record LoopbackNode(NodeContext context, Cluster cluster, Member member, ShardCopy copy) {
-    static LoopbackNode startNode(String name, Config config, boolean hasOptimizerState) {
+    static LoopbackNode startNode(String name, Config config, boolean hasOptimizerState, @Nullable Path dataDirectory)
+            throws IOException {
         var transport = NettyTransport.start("127.0.0.1", 0, SecuritySettings.fromConfig(config), 2);
         EventLoop loop = new ThreadEventLoop(name);
         var context = new NodeContext(
                 name, new LiveConfig(config), loop, List.of(loop), transport, new SimpleMeterRegistry());
-        var store = new ShardStore(context, new TableMemory(), hasOptimizerState);
+        var store = new ShardStore(
+                context,
+                new TableMemory(new LocalDisk(dataDirectory, OptionalLong.of(Long.MAX_VALUE), loop).getDisk()),
+                hasOptimizerState);
         StepServer.registerAcceptor(context.transport(), store::findCopy);
         SegmentDonor.registerHandler(context, store);
         Member member = Member.newBuilder()

@@ -216,7 +216,7 @@ public final class DormantLoader {
 
     private void scanIdleRows(ShardTable table, DormantTier tier, int evictionCount, Load load) {
         int segmentCount = table.getLayout().segmentCount();
-        long missingCount = evictionCount - idleRows.size();
+        long missingCount = (long) evictionCount - idleRows.size();
         double fraction =
                 Math.clamp((double) evictionCount / Math.max(1, tier.getRowCount()), 1.0 / ROWS_PER_IDLE_ROW, 1);
         for (int scan = 0; scan < segmentCount && missingCount > 0; scan++) {

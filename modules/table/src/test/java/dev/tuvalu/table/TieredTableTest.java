@@ -89,7 +89,7 @@ class TieredTableTest {
                 assertEqualRows();
             }
             assertThat(owner.getRowCount() - owner.getDormantRowCount())
-                    .isLessThanOrEqualTo(4 * new MemoryShare(MEMORY_CAPACITY, 4).getPeakCount());
+                    .isLessThanOrEqualTo(4L * new MemoryShare(MEMORY_CAPACITY, 4).getPeakCount());
         }
         assertThat(owner.getDormantRowCount()).isGreaterThan(5 * MEMORY_CAPACITY);
     }

@@ -31,16 +31,20 @@ public record LatencySummary(
             @Nullable Double p50,
             @Nullable Double p99,
             @Nullable Double p999,
-            @Nullable Double max, @Nullable Double successP99) {
+            @Nullable Double max,
+            @Nullable Double successP99) {
         static Percentiles fromHistogram(Histogram histogram) {
             long infiniteMicros = histogram.lowestEquivalentValue(LatencySeries.INFINITE_MICROS);
             long count = histogram.getTotalCount();
-long errorCount = histogram.getMaxValue() < infiniteMicros ? 0 : histogram.getCountAtValue(infiniteMicros);
-return new Percentiles(count, errorCount,
+            long errorCount = histogram.getMaxValue() < infiniteMicros ? 0 : histogram.getCountAtValue(infiniteMicros);
+            return new Percentiles(
+                    count,
+                    errorCount,
                     getMillis(histogram, 50),
                     getMillis(histogram, 99),
                     getMillis(histogram, 99.9),
-                    getMillis(histogram, 100), errorCount == count ? null : getMillis(histogram, 99.0 * (count - errorCount) / count));
+                    getMillis(histogram, 100),
+                    errorCount == count ? null : getMillis(histogram, 99.0 * (count - errorCount) / count));
         }
 
         private static @Nullable Double getMillis(Histogram histogram, double percentile) {

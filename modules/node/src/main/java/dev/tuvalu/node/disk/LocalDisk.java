@@ -37,7 +37,7 @@ public final class LocalDisk implements AutoCloseable {
     public static final String AUTOMATIC = "auto";
 
     private static final Logger LOGGER = LoggerFactory.getLogger(LocalDisk.class);
-    private static final String DIRECTORY_NAME = "dormant-rows";
+    public static final String DIRECTORY_NAME = "dormant-rows";
 
     /** The queue depth at which a solid-state disk gives most of its reads. The threads start with the first reads. */
     private static final int READ_THREAD_COUNT = 16;

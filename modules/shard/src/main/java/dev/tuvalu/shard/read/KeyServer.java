@@ -3,7 +3,6 @@ package dev.tuvalu.shard.read;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import com.google.common.collect.Maps;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowBatch;
@@ -53,8 +52,8 @@ final class KeyServer {
         }
         return awaitedVersions.isEmpty()
                 ? new Call(request, keys).readRows()
-                : CompletableFuture.allOf(Maps.transformEntries(awaitedVersions, this::awaitVersion)
-                                .values()
+                : CompletableFuture.allOf(awaitedVersions.entrySet().stream()
+                                .map(entry -> awaitVersion(entry.getKey(), entry.getValue()))
                                 .toArray(CompletableFuture<?>[]::new))
                         .thenComposeAsync(
                                 _ -> new Call(request, keys).readRows(),
