@@ -10,7 +10,6 @@ import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import com.google.common.io.MoreFiles;
 import com.sun.management.UnixOperatingSystemMXBean;
-import com.sun.nio.file.ExtendedOpenOption;
 import dev.tuvalu.core.storage.RowFiles;
 import java.io.EOFException;
 import java.io.IOException;
@@ -36,6 +35,8 @@ import org.slf4j.LoggerFactory;
  * writeback would delay the reads.
  */
 public final class DirectRowFiles implements RowFiles {
+    static final OpenOption DIRECT = loadDirectOption();
+
     private static final Logger LOGGER = LoggerFactory.getLogger(DirectRowFiles.class);
 
     private static final ThreadLocal<ByteBuffer> BUFFERS =
@@ -57,7 +58,7 @@ public final class DirectRowFiles implements RowFiles {
                 .build(new CacheLoader<>() {
                     @Override
                     public FileChannel load(String name) throws IOException {
-                        return FileChannel.open(directory.resolve(name), READ, ExtendedOpenOption.DIRECT);
+                        return FileChannel.open(directory.resolve(name), READ, DIRECT);
                     }
                 });
     }
@@ -77,7 +78,7 @@ public final class DirectRowFiles implements RowFiles {
     public void writeFile(String name, int pageCount, ObjIntConsumer<ByteBuffer> pageWriter) throws IOException {
         try (var channel = FileChannel.open(
                 directory.resolve(name),
-                Set.of(CREATE_NEW, WRITE, ExtendedOpenOption.DIRECT),
+                Set.of(CREATE_NEW, WRITE, DIRECT),
                 PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")))) {
             for (int start = 0; start < pageCount; start += MAX_READ_PAGES) {
                 int count = Math.min(MAX_READ_PAGES, pageCount - start);
@@ -118,6 +119,17 @@ public final class DirectRowFiles implements RowFiles {
     public void deleteFile(String name) throws IOException {
         Files.deleteIfExists(directory.resolve(name));
         channels.invalidate(name);
+    }
+
+    /** The JDK exports this option, but javac has a warning for its name that cannot be suppressed. */
+    private static OpenOption loadDirectOption() {
+        try {
+            return (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption")
+                    .getField("DIRECT")
+                    .get(null);
+        } catch (ReflectiveOperationException error) {
+            throw new LinkageError("The JVM lacks the module jdk.unsupported", error);
+        }
     }
 
     private static void closeChannel(FileChannel channel) {

@@ -5,7 +5,6 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import com.sun.nio.file.ExtendedOpenOption;
 import com.typesafe.config.Config;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.storage.RowFiles;
@@ -126,7 +125,7 @@ public final class LocalDisk implements AutoCloseable {
     }
 
     private static boolean isDirectDisk(Path file) {
-        try (var _ = FileChannel.open(file, READ, ExtendedOpenOption.DIRECT)) {
+        try (var _ = FileChannel.open(file, READ, DirectRowFiles.DIRECT)) {
             FileStore store = Files.getFileStore(file);
             return !store.type().equals("tmpfs") && RowFiles.PAGE_BYTES % store.getBlockSize() == 0;
         } catch (IOException | UnsupportedOperationException _) {
