@@ -44,11 +44,11 @@ import java.util.function.IntFunction;
  * <p>Confined to its loop, except for {@link #fetchKeys}.
  */
 final class KeyFetcher {
-    /** Allows a scorer 4,000 calls per second. See journal/active-set.md. */
-    private static final long NANOS_PER_CALL = 250_000;
+    /** Allows a scorer 1,600 calls per second. See journal/dormant-rows.md. */
+    private static final long NANOS_PER_CALL = 625_000;
 
-    /** Allows a holder 8,000 calls per second. */
-    private static final long NANOS_PER_SCORER = 125_000;
+    /** Allows a holder 4,000 calls per second. */
+    private static final long NANOS_PER_SCORER = 250_000;
 
     private static final int MAX_OPEN_CALLS_PER_HOLDER = 2;
     private static final int MAX_ATTEMPTS_PER_KEY = 4;
