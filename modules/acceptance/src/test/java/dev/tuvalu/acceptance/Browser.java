@@ -76,13 +76,8 @@ final class Browser implements AutoCloseable {
                                 .as(selector)));
     }
 
-    /** Waits for a verdict without reasons other than slow nodes, which the load of the test's machine can cause. */
-    void awaitVerdictWithoutFailures() {
-        awaitTexts(
-                "#verdict-title, #reasons li",
-                texts -> texts.satisfiesAnyOf(
-                        all -> assertThat(all).isEqualTo(List.of("The cluster is healthy")),
-                        all -> assertThat(all).hasSize(2).last().asString().contains("slower than their peers")));
+    void awaitHealthyVerdict() {
+        awaitTexts("#verdict-title, #reasons li", texts -> texts.containsExactly("The cluster is healthy"));
     }
 
     String evaluateAsJson(String expression) {

@@ -253,7 +253,7 @@ class HealthIT {
 
     private static void awaitRecovery() throws IOException {
         reopenPage();
-        browser.awaitVerdictWithoutFailures();
+        browser.awaitHealthyVerdict();
     }
 
     private static void reopenPage() throws IOException {

@@ -132,7 +132,7 @@ class MonitoringIT {
             }
             browser.awaitTexts("#events .legend li:last-child", texts -> texts.containsExactly("failed batches0"));
             browser.awaitTexts("#lag-map .fresh", texts -> texts.containsExactly("0", "1", "D", "0", "1", "D"));
-            browser.awaitVerdictWithoutFailures();
+            browser.awaitHealthyVerdict();
             browser.saveScreenshot("status-page");
             assertThat(browser.takeErrors()).isEmpty();
         }

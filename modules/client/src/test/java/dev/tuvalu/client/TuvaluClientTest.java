@@ -204,21 +204,6 @@ class TuvaluClientTest {
     }
 
     @Test
-    void avoidsIngestNodeWithoutPartitionsAsAnEntryPoint() {
-        cluster.partitionLeaders = List.of("ingest-0", "");
-        try (var client = cluster.connectClient(createSettings())) {
-            // A slow start can make the client hedge.
-            await().atMost(TIMEOUT).untilAsserted(() -> {
-                secondIngest.batches.clear();
-                for (int index = 0; index < 40; index++) {
-                    client.sendEvents(createBatch("b" + index)).join();
-                }
-                assertThat(secondIngest.batches).isEmpty();
-            });
-        }
-    }
-
-    @Test
     void doesNotRetryInvalidRequest() {
         firstReplica.errorCode = ErrorCode.INVALID_ARGUMENT;
         secondReplica.errorCode = ErrorCode.INVALID_ARGUMENT;

@@ -107,6 +107,7 @@ final class ClusterRecorder {
                 .filter(member -> !member.getDraining() || member.getStopping() || view.hasWork(member.getName()))
                 .map(member -> member.toBuilder()
                         .clearReady()
+                        .clearSlow()
                         .clearDraining()
                         .clearStopping()
                         .build())

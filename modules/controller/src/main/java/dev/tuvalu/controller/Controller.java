@@ -36,7 +36,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Every controller tracks liveness. The one that the stored placement names is <em>acting</em> while its view is
  * reliable and the metadata store responds. Another takes over when most nodes report that no acting controller responds to
- * them; a broken link between two controllers therefore changes nothing.
+ * them, or when it is an outlier; a broken link between two controllers therefore changes nothing.
  *
  * <p>A placement is published only after its compare-and-set, and its version is the stored version plus one, so each
  * version has one content even when two controllers act at once.
@@ -50,13 +50,13 @@ public final class Controller {
     /** Delays such as the stable delay end without a heartbeat changing, so planning is also periodic. */
     private static final Duration REPLAN_INTERVAL = Duration.ofMillis(200);
 
-    /** Every node downloads each version, so the interval between versions grows with the cluster. */
+    /** Every node downloads each version, so the interval between versions grows with the cluster. A failover does not wait. */
     private static final Duration WRITE_INTERVAL_PER_MEMBER = Duration.ofMillis(2);
 
     private static final Duration MIN_WRITE_INTERVAL = Duration.ofMillis(100);
 
-    /** A version that replaces a failed node may follow the previous version this many times sooner. */
-    private static final int URGENT_SPEEDUP = 8;
+    /** Suspicions that arrive within this time are evaluated together, which bounds the CPU time that they take. */
+    private static final Duration EVALUATION_DELAY_PER_MEMBER = Duration.ofNanos(20_000);
 
     private final NodeContext context;
     private final EventLoop loop;
@@ -69,13 +69,15 @@ public final class Controller {
     private final ClusterRecorder recorder;
     private final MembershipClient membership;
     private final HeartbeatResponder responder;
-    private final WriterQuarantine quarantine;
-    private final SlowNodeDetector slowNodes;
+    private final Cluster cluster;
+    private final FailureDetector detector;
 
     /** Null until the store has responded, because the startup grace must not elapse while the store starts. */
     private @Nullable LivenessTracker tracker;
 
     private boolean storeBusy;
+    private boolean hasNewSuspicion;
+    private long busyUntilNanos;
     private long storeIdleAtNanos;
     private long plannedAtNanos;
     private long writtenAtNanos;
@@ -94,8 +96,9 @@ public final class Controller {
         this.name = self.getName();
         this.controllerCount = controllerAddresses.size();
         this.settings = ControllerSettings.fromConfig(context.config());
-        this.quarantine = new WriterQuarantine(settings.failureTimeout());
-        this.slowNodes = new SlowNodeDetector(settings.failureTimeout());
+        this.cluster = cluster;
+        this.detector = new FailureDetector(settings);
+        this.busyUntilNanos = loop.getNanos();
         this.planner = context.liveConfig()
                 .followConfig(config -> new PlacementPlanner(
                         ControllerSettings.fromConfig(config),
@@ -107,8 +110,13 @@ public final class Controller {
                 () -> planner.get().settings().servingCopies());
         this.recorder = new ClusterRecorder(context.config(), settings.failureTimeout(), loop.getNanos());
         this.membership = new MembershipClient(context, cluster, self, controllerAddresses, reportSupplier);
-        this.responder = new HeartbeatResponder(loop::getNanos, membership, () -> acting && isNamed());
-        cluster.addListener(responder::sendHeldResponses);
+        this.responder = new HeartbeatResponder(
+                loop::getNanos, membership, () -> acting && isNamed(), () -> busyUntilNanos - loop.getNanos() > 0);
+        cluster.addListener(() -> {
+            if (isNamed()) {
+                responder.sendHeldResponses();
+            }
+        });
     }
 
     /** Returns the latest stored placement, for a command that runs beside the cluster. */
@@ -141,9 +149,22 @@ public final class Controller {
 
     private void handleHeartbeat(
             HeartbeatRequest request, long receivedNanos, CompletableFuture<HeartbeatResponse> response) {
-        slowNodes.recordHeartbeat(request, receivedNanos);
-        if (tracker != null) {
-            tracker.recordHeartbeat(request, loop.getNanos());
+        if (request.getReport().getReceivedEvents()) {
+            busyUntilNanos = receivedNanos + settings.replicaTimeout().toNanos();
+        }
+        LivenessTracker liveness = tracker;
+        if (liveness != null) {
+            liveness.recordHeartbeat(request, loop.getNanos());
+            if (!hasNewSuspicion
+                    && request.getProbeReportsList().stream()
+                            .anyMatch(report -> PeerProber.isSuspicious(report)
+                                    && !cluster.getView().isSlow(report.getSubject()))) {
+                hasNewSuspicion = true;
+                loop.schedule(
+                        EVALUATION_DELAY_PER_MEMBER.multipliedBy(
+                                membership.getPlan().placement().getMembersCount()),
+                        () -> evaluateNodes(liveness));
+            }
         }
         responder.respondToHeartbeat(request, receivedNanos, response);
     }
@@ -165,11 +186,17 @@ public final class Controller {
             plannedAtNanos = loop.getNanos();
             writtenAtNanos = loop.getNanos();
             runTick(tracker);
+        } else if (hasNewSuspicion) {
+            evaluateNodes(tracker);
         }
     }
 
     private void runTick(LivenessTracker liveness) {
         loop.schedule(settings.failureTimeout().dividedBy(TICKS_PER_TIMEOUT), () -> runTick(liveness));
+        evaluateNodes(liveness);
+    }
+
+    private void evaluateNodes(LivenessTracker liveness) {
         long nowNanos = loop.getNanos();
         Plan plan = membership.getPlan();
         liveness.expireNodes(plan.placement(), nowNanos);
@@ -179,28 +206,29 @@ public final class Controller {
         acting = isNamed()
                 && liveness.isReliable()
                 && nowNanos - storeIdleAtNanos <= settings.failureTimeout().toNanos();
-        if (!isNamed() && nowNanos - plannedAtNanos >= REPLAN_INTERVAL.toNanos()) {
-            // Every controller follows the slow nodes, so that a takeover does not return their work.
-            plannedAtNanos = nowNanos;
-            slowNodes.findSlowNodes(liveness.listLiveNodes(), nowNanos);
-        }
         if (storeBusy || !liveness.isReliable()) {
             return;
         }
-        boolean isDue = isNamed()
-                ? liveness.consumeChange() || nowNanos - plannedAtNanos >= REPLAN_INTERVAL.toNanos()
-                : plan.getVersion() == 0 || liveness.hasControllerTimedOut(plan.getVersion());
-        if (isDue) {
-            updatePlan(plan, liveness, nowNanos);
+        boolean isDue =
+                nowNanos - plannedAtNanos >= REPLAN_INTERVAL.toNanos() || (isNamed() && liveness.consumeChange());
+        boolean isVacant = !isNamed() && (plan.getVersion() == 0 || liveness.hasControllerTimedOut(plan.getVersion()));
+        if (!isDue && !isVacant && !hasNewSuspicion) {
+            return;
+        }
+        plannedAtNanos = isDue ? nowNanos : plannedAtNanos;
+        // Every controller follows the slow nodes, so that a takeover does not return their work.
+        List<LiveNode> nodes = liveness.listLiveNodes();
+        boolean hasNewSlowNode = detector.updateHealth(cluster.getView(), nodes, nowNanos);
+        // Without the reports of the new slow node, the other observers of its subjects may be a majority.
+        hasNewSuspicion = hasNewSlowNode;
+        if (isNamed()
+                ? isDue || hasNewSlowNode
+                : isVacant || detector.shouldReplace(plan.placement().getController(), name)) {
+            updatePlan(plan, liveness, nodes, nowNanos);
         }
     }
 
-    private void updatePlan(Plan plan, LivenessTracker liveness, long nowNanos) {
-        List<LiveNode> nodes = liveness.listLiveNodes();
-        Set<String> slowNames = slowNodes.findSlowNodes(nodes, nowNanos);
-        Set<String> quarantined = quarantine.updateQuarantines(plan.placement(), nodes, nowNanos);
-        nodes.forEach(node -> node.setSlow(slowNames.contains(node.getName())));
-        nodes.forEach(node -> node.cutOff = !node.isSlow() && quarantined.contains(node.getName()));
+    private void updatePlan(Plan plan, LivenessTracker liveness, List<LiveNode> nodes, long nowNanos) {
         Set<String> reserved = Streams.concat(
                         plan.assignments().stream().map(StoredAssignment::getReplica),
                         plan.placement().getShardsList().stream()
@@ -209,34 +237,23 @@ public final class Controller {
                         plan.placement().getShardsList().stream().flatMap(shard -> shard.getStandbysList().stream()))
                 .filter(liveness::isExpectedBack)
                 .collect(Collectors.toSet());
-        Plan next =
-                planner.get().computePlan(plan, new Observation(selectController(nodes, slowNames), nodes, reserved));
+        Plan next = planner.get().computePlan(plan, new Observation(name, nodes, reserved));
         next = capacityPlanner.addRowCapacity(plan, next, nodes, nowNanos);
         next = recorder.addRecord(plan.placement(), next, nodes, nowNanos);
         next = ChangeHistory.addChanges(plan.placement(), next, loop.getUnixMillis());
-        plannedAtNanos = nowNanos;
         long intervalNanos = Math.max(MIN_WRITE_INTERVAL.toNanos(), WRITE_INTERVAL_PER_MEMBER.toNanos() * nodes.size());
-        if (isUrgent(plan.placement(), next.placement())) {
-            intervalNanos /= URGENT_SPEEDUP;
-        }
-        if (nowNanos - writtenAtNanos >= intervalNanos && !next.equals(plan)) {
+        if (!next.equals(plan)
+                && (nowNanos - writtenAtNanos >= intervalNanos || isFailover(plan.placement(), next.placement()))) {
             writtenAtNanos = nowNanos;
             writePlan(plan, next.withVersion(plan.getVersion() + 1));
         }
     }
 
-    /** A slow controller names another one, which acts as soon as it learns of that placement. Probation alone is no reason, because two controllers that each had themselves on probation would alternate. */
-    private String selectController(List<LiveNode> nodes, Set<String> slowNames) {
-        boolean isSlow = slowNames.contains(name) && slowNodes.isOutlier(name);
-        return nodes.stream()
-                .filter(node -> isSlow && node.getMember().getRole() == Role.COORDINATOR && !node.isSlow())
-                .map(LiveNode::getName)
-                .findFirst()
-                .orElse(name);
-    }
-
-    private static boolean isUrgent(Placement previous, Placement next) {
+    private static boolean isFailover(Placement previous, Placement next) {
+        var previousView = new ClusterView(previous);
         return !previous.getController().equals(next.getController())
+                || next.getMembersList().stream()
+                        .anyMatch(member -> member.getSlow() && !previousView.isSlow(member.getName()))
                 || listRemoved(previous, next).stream().anyMatch(member -> member.getRole() != Role.REPLICA);
     }
 

@@ -14,6 +14,8 @@ public record ControllerSettings(
         Duration startupGrace,
         Duration replicaGrace,
         int servingCopies) {
+    static final int PROBES_PER_TIMEOUT = 50;
+
     private static final Duration MIN_DURATION = Duration.ofMillis(100);
     private static final int HEARTBEATS_PER_TIMEOUT = 7;
 
@@ -35,6 +37,10 @@ public record ControllerSettings(
 
     Duration getHeartbeatInterval(Role role) {
         return getTimeout(role).dividedBy(HEARTBEATS_PER_TIMEOUT);
+    }
+
+    Duration getProbeInterval() {
+        return failureTimeout.dividedBy(PROBES_PER_TIMEOUT);
     }
 
     private static Duration readDuration(Config config, String key) {

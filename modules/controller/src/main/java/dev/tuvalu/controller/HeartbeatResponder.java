@@ -11,8 +11,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
- * Responds to heartbeats. The acting controller holds each response until the node's next heartbeat or the next placement,
- * so a placement reaches every node without waiting for a heartbeat interval.
+ * Responds to heartbeats. Each response is held until the node's next heartbeat or this controller's next placement, so
+ * a placement reaches every node at once, also from a controller that has just taken over.
  */
 final class HeartbeatResponder {
     static final RpcMethod<HeartbeatRequest, HeartbeatResponse> HEARTBEAT =
@@ -23,22 +23,27 @@ final class HeartbeatResponder {
     private final LongSupplier clockNanos;
     private final MembershipClient membership;
     private final BooleanSupplier isActing;
+    private final BooleanSupplier isClusterBusy;
     private final Map<String, HeldResponse> heldResponses = new LinkedHashMap<>();
 
-    HeartbeatResponder(LongSupplier clockNanos, MembershipClient membership, BooleanSupplier isActing) {
+    HeartbeatResponder(
+            LongSupplier clockNanos,
+            MembershipClient membership,
+            BooleanSupplier isActing,
+            BooleanSupplier isClusterBusy) {
         this.clockNanos = clockNanos;
         this.membership = membership;
         this.isActing = isActing;
+        this.isClusterBusy = isClusterBusy;
     }
 
     void respondToHeartbeat(HeartbeatRequest request, long receivedNanos, CompletableFuture<HeartbeatResponse> future) {
         HeldResponse previous = heldResponses.remove(request.getMember().getName());
         if (previous != null) {
-            sendResponse(previous);
+            sendResponse(new HeldResponse(Long.MAX_VALUE, previous.receivedNanos(), previous.future()));
         }
         var response = new HeldResponse(request.getPlacementVersion(), receivedNanos, future);
-        if (isActing.getAsBoolean()
-                && request.getPlacementVersion() == membership.getPlan().getVersion()) {
+        if (request.getPlacementVersion() == membership.getPlan().getVersion()) {
             heldResponses.put(request.getMember().getName(), response);
         } else {
             sendResponse(response);
@@ -55,6 +60,7 @@ final class HeartbeatResponder {
         HeartbeatResponse.Builder response = HeartbeatResponse.newBuilder()
                 .setClusterId(membership.getClusterId())
                 .setActing(isActing.getAsBoolean())
+                .setClusterBusy(isClusterBusy.getAsBoolean())
                 .setPlacementVersion(version)
                 .setReceivedNanos(held.receivedNanos())
                 .setHeldNanos(clockNanos.getAsLong() - held.receivedNanos());

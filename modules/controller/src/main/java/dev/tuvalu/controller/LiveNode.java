@@ -1,23 +1,41 @@
 package dev.tuvalu.controller;
 
+import dev.tuvalu.controller.proto.HeartbeatRequest;
+import dev.tuvalu.controller.proto.ProbeReport;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.NodeReport;
+import dev.tuvalu.core.proto.Role;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.List;
 
 /** What the planners know about one live node. Instances are compared by identity. */
 final class LiveNode {
+    /** In every state but the first, the placement lists the node as slow. */
+    enum Health {
+        HEALTHY,
+        /** It has a symptom but makes progress, or is on probation. */
+        SLOW,
+        /** It makes no progress, so even a slow node may take its work. */
+        BLOCKED,
+        /** It has been blocked for {@code controller.replica_grace}, so it also loses its copies. */
+        CUT_OFF
+    }
+
     private final Member member;
     private final NodeReport report;
     private final Duration uptime;
     private final BitSet loadedShards = new BitSet();
-    private boolean slow;
-    boolean cutOff;
+    private final List<ProbeReport> probeReports;
+    private final boolean hasLaggedRecently;
+    private Health health = Health.HEALTHY;
 
     /** Creates a node that has sent heartbeats without a timeout or a restart for {@code uptime}. */
-    LiveNode(Member member, NodeReport report, Duration uptime) {
-        this.member = member;
-        this.report = report;
+    LiveNode(HeartbeatRequest heartbeat, Duration uptime, boolean hasLaggedRecently) {
+        this.member = heartbeat.getMember();
+        this.report = heartbeat.getReport();
+        this.probeReports = heartbeat.getProbeReportsList();
+        this.hasLaggedRecently = hasLaggedRecently;
         this.uptime = uptime;
         report.getLoadedShardsList().forEach(loadedShards::set);
     }
@@ -38,12 +56,33 @@ final class LiveNode {
         return member.getScorer();
     }
 
-    boolean isSlow() {
-        return slow || cutOff;
+    Role getRole() {
+        return member.getRole();
     }
 
-    void setSlow(boolean slow) {
-        this.slow = slow;
+    List<ProbeReport> getProbeReports() {
+        return probeReports;
+    }
+
+    boolean isSlow() {
+        return health != Health.HEALTHY;
+    }
+
+    Health getHealth() {
+        return health;
+    }
+
+    void setHealth(Health health) {
+        this.health = health;
+    }
+
+    /** Returns whether the node has loaded its copies, has recovered its logs, and keeps up with the owners. */
+    boolean isCurrent() {
+        return report.getReady() && !hasLaggedRecently;
+    }
+
+    boolean hasCurrentCopy(int shard) {
+        return hasLoaded(shard) && !report.getLaggingShardsList().contains(shard);
     }
 
     boolean hasUptime(Duration minUptime) {

@@ -2,6 +2,7 @@ package dev.tuvalu.controller;
 
 import dev.tuvalu.controller.proto.HeartbeatRequest;
 import dev.tuvalu.core.proto.Member;
+import dev.tuvalu.core.proto.NodeReport;
 import dev.tuvalu.core.proto.Placement;
 import dev.tuvalu.core.proto.Role;
 import java.time.Duration;
@@ -24,6 +25,7 @@ final class LivenessTracker {
         HeartbeatRequest heartbeat;
         long lastHeartbeatNanos;
         long aliveSinceNanos;
+        long laggingUntilNanos;
         boolean alive;
 
         NodeState(HeartbeatRequest heartbeat) {
@@ -65,10 +67,15 @@ final class LivenessTracker {
         }
         if (isRestart || !node.alive) {
             node.aliveSinceNanos = nowNanos;
+            node.laggingUntilNanos = nowNanos;
         }
-        changed |= !node.alive
+        if (heartbeat.getReport().getLaggingShardsCount() > 0) {
+            node.laggingUntilNanos = nowNanos + settings.stableDelay().toNanos();
+        }
+        changed = changed
+                || !node.alive
                 || !heartbeat.getMember().equals(node.heartbeat.getMember())
-                || !heartbeat.getReport().equals(node.heartbeat.getReport());
+                || !removeMeasurements(heartbeat.getReport()).equals(removeMeasurements(node.heartbeat.getReport()));
         node.heartbeat = heartbeat;
         node.lastHeartbeatNanos = nowNanos;
         node.alive = true;
@@ -111,9 +118,9 @@ final class LivenessTracker {
         return nodes.values().stream()
                 .filter(node -> node.alive)
                 .map(node -> new LiveNode(
-                        node.heartbeat.getMember(),
-                        node.heartbeat.getReport(),
-                        Duration.ofNanos(updatedAtNanos - node.aliveSinceNanos)))
+                        node.heartbeat,
+                        Duration.ofNanos(updatedAtNanos - node.aliveSinceNanos),
+                        node.laggingUntilNanos - updatedAtNanos > 0))
                 .toList();
     }
 
@@ -163,6 +170,14 @@ final class LivenessTracker {
                 && !hasElapsed(outageAtNanos, settings.startupGrace())
                 && !placement.getMembersList().stream().allMatch(this::isRecent);
         return connected;
+    }
+
+    private static NodeReport removeMeasurements(NodeReport report) {
+        return report.toBuilder()
+                .clearReceivedEvents()
+                .clearDiskWaitPercent()
+                .clearDiskServiceMicros()
+                .build();
     }
 
     private List<NodeState> listRecentVoters() {

@@ -41,7 +41,7 @@ public final class MembershipClient {
     private final Supplier<NodeReport> reportSupplier;
     private final ControllerSettings settings;
     private final ForeignCoordinators foreignCoordinators;
-    private final DelayMeter delayMeter;
+    private final PeerProber prober;
     private final HeartbeatRequest.Builder heartbeat = HeartbeatRequest.newBuilder();
     private final Map<String, String> ownSettings;
     private final Set<String> removedMembers = new ConcurrentSkipListSet<>();
@@ -69,7 +69,7 @@ public final class MembershipClient {
                 SharedSettings.listValues(context.liveConfig().getOwnConfig()), self.getRole());
         this.foreignCoordinators = new ForeignCoordinators(controllerAddresses.size());
         this.settings = ControllerSettings.fromConfig(context.config());
-        this.delayMeter = new DelayMeter(context, settings.getHeartbeatInterval(self.getRole()));
+        this.prober = new PeerProber(loop, cluster, settings, () -> sendHeartbeats(controllerAddresses));
     }
 
     /** Heartbeats carry {@code clusterId} themselves, so the context's transport must reach the nodes of any cluster. */
@@ -84,8 +84,8 @@ public final class MembershipClient {
                     .description("Time since an acting controller last responded to this node")
                     .baseUnit("seconds")
                     .register(context.metrics());
-            delayMeter.start();
-            sendHeartbeats();
+            prober.start(self.getName());
+            sendHeartbeatsPeriodically();
         });
     }
 
@@ -203,7 +203,12 @@ public final class MembershipClient {
         }
     }
 
-    private void sendHeartbeats() {
+    private void sendHeartbeatsPeriodically() {
+        sendHeartbeats(controllerAddresses);
+        loop.schedule(settings.getHeartbeatInterval(self.getRole()), this::sendHeartbeatsPeriodically);
+    }
+
+    private void sendHeartbeats(List<String> addresses) {
         NodeReport report = reportSupplier.get();
         long responseAgeNanos = loop.getNanos() - controllerResponseNanos;
         HeartbeatRequest request = heartbeat
@@ -214,14 +219,15 @@ public final class MembershipClient {
                         .setReady(report.getReady() && !stopRequested)
                         .putAllSettings(ownSettings)
                         .addAllRemovedMembers(removedMembers))
-                .setDelayNanos(delayMeter.measureDelayNanos())
+                .clearProbeReports()
+                .addAllProbeReports(prober.listReports())
                 .setSequence(heartbeat.getSequence() + 1)
                 .setPlacementVersion(getKnownVersion())
                 .setControllerTimedOut(responseAgeNanos
                         > VOTE_THRESHOLD * settings.failureTimeout().toNanos())
                 .build();
         long sentNanos = loop.getNanos();
-        for (String address : controllerAddresses) {
+        for (String address : addresses) {
             loop.onComplete(
                     context.transport()
                             .call(address, HeartbeatResponder.HEARTBEAT, request, settings.getTimeout(self.getRole())),
@@ -231,7 +237,6 @@ public final class MembershipClient {
                         LOGGER.debug("A heartbeat to {} failed: {}", address, error.getMessage());
                     });
         }
-        loop.schedule(settings.getHeartbeatInterval(self.getRole()), this::sendHeartbeats);
     }
 
     private void handleResponse(String address, HeartbeatResponse response, long sentNanos) {
@@ -241,12 +246,15 @@ public final class MembershipClient {
         }
         foreignCoordinators.removeCoordinator(address);
         long roundTripNanos = Math.max(0, loop.getNanos() - sentNanos - response.getHeldNanos());
-        if (!address.equals(self.getAddress())) {
-            delayMeter.recordRoundTrip(address, roundTripNanos);
+        if (response.getClusterBusy()) {
+            prober.recordBusyCluster();
         }
         if (response.getActing() && response.getPlacementVersion() >= plan.getVersion()) {
             cluster.getClock().recordSample(sentNanos, roundTripNanos, response.getReceivedNanos());
             controllerResponseNanos = loop.getNanos();
+        }
+        if (response.getStoredPlan().isEmpty()) {
+            return;
         }
         if (response.getPlacementVersion() > getKnownVersion()) {
             try {
@@ -256,6 +264,8 @@ public final class MembershipClient {
                 LOGGER.error("Keeping placement version {}: {}", plan.getVersion(), error.getMessage());
             }
         }
+        // The controller needs a pending request with which to send the next placement.
+        sendHeartbeats(List.of(address));
     }
 
     private long getKnownVersion() {

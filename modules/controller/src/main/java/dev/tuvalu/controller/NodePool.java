@@ -1,6 +1,7 @@
 package dev.tuvalu.controller;
 
 import com.google.common.collect.Maps;
+import dev.tuvalu.core.proto.Role;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -8,21 +9,23 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The live nodes of one role, in order of name, classified by the work that they may have. A drain is
+ * The live nodes of one role, in order of name, classified by the work that they may have. Being cut off or draining is
  * ignored when it would leave no node.
  *
  * @param usable may keep their work for now
  * @param eligible may keep their work indefinitely: usable and not draining
  * @param targets receive work that has no node
- * @param stable receive work that is moved for balance: eligible, not slow, alive for the stable delay, and proved to reach storage
+ * @param stable receive copies, and once they are current also work, for balance: eligible, not slow, alive for the stable delay, and proved to reach storage
  */
 record NodePool(
         Map<String, LiveNode> usable, Map<String, LiveNode> eligible, List<LiveNode> targets, List<LiveNode> stable) {
     /**
-     * Classifies the {@code usable} nodes, of which the {@code assigned} ones have work. While none has, the pool is empty as long
+     * Classifies {@code nodes}, of which the {@code assigned} ones have work. While none has, the pool is empty as long
      * as nodes are joining, so that the first node does not receive everything.
      */
-    static NodePool classifyNodes(List<LiveNode> usable, Set<String> assigned, ControllerSettings settings) {
+    static NodePool classifyNodes(List<LiveNode> nodes, Set<String> assigned, ControllerSettings settings) {
+        List<LiveNode> usable = preferNodes(
+                nodes, node -> node.getRole() == Role.REPLICA || node.getHealth() != LiveNode.Health.CUT_OFF);
 
         List<LiveNode> eligible = preferNodes(usable, node -> !node.getMember().getDraining());
         if (eligible.stream().allMatch(node -> node.getMember().getDraining())) {

@@ -58,6 +58,7 @@ final class OwnerBalancer {
                 String standby = holders.trainers.getLast().getName();
                 if (!holders.isSettled()
                         || !stableNames.contains(standby)
+                        || !holders.trainers.getLast().isCurrent()
                         || standby.equals(source)
                         || reachedBy.putIfAbsent(standby, holders) != null) {
                     continue;

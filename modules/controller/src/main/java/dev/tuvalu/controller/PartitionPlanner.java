@@ -29,9 +29,11 @@ final class PartitionPlanner {
                 partitionCounts.add(target);
             }
         }
-        if (!pool.stable().isEmpty()) {
+        List<LiveNode> current =
+                pool.stable().stream().filter(LiveNode::isCurrent).toList();
+        if (!current.isEmpty()) {
             String source = Collections.max(assigned, byCount);
-            String target = Collections.min(Lists.transform(pool.stable(), LiveNode::getName), byCount);
+            String target = Collections.min(Lists.transform(current, LiveNode::getName), byCount);
             if (partitionCounts.count(source) - partitionCounts.count(target) > 1) {
                 assigned.set(assigned.lastIndexOf(source), target);
             }

@@ -59,7 +59,7 @@ record PlacementPlanner(ControllerSettings settings, int shardCount, int partiti
         for (LiveNode node : observation.nodes()) {
             placement.addMembers(node.getMember().toBuilder()
                     .setReady(node.getReport().getReady())
-                    .setSlow(node.isSlow() && !node.cutOff)
+                    .setSlow(node.isSlow())
                     .setServingGroup(replicas.getServingGroup(node.getName())));
         }
         leaders = PartitionPlanner.assignPartitions(leaders, createPool(observation, Role.INGEST, leaders));
@@ -70,7 +70,9 @@ record PlacementPlanner(ControllerSettings settings, int shardCount, int partiti
         }
         // The pool omits live trainers while they are joining after an outage.
         Set<String> expectedNames = new HashSet<>(observation.reserved());
-        observation.listNodes(Role.TRAINER).forEach(trainer -> expectedNames.add(trainer.getName()));
+        observation.listNodes(Role.TRAINER).stream()
+                .filter(trainer -> !trainer.isSlow())
+                .forEach(trainer -> expectedNames.add(trainer.getName()));
         ShardPlanner.Result shardResult = ShardPlanner.assignShards(shards, trainers, expectedNames);
         placement.setStandbyError(shardResult.standbyError());
         for (int shard = 0; shard <= shardCount; shard++) {

@@ -2,6 +2,7 @@ package dev.tuvalu.controller;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import dev.tuvalu.controller.LiveNode.Health;
 import dev.tuvalu.core.proto.ShardAssignment;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -134,9 +135,11 @@ final class ShardPlanner {
     /** The slow trainer becomes a standby, so nothing is loaded now or when it has recovered. */
     private void replaceSlowOwner(ShardHolders holders) {
         if (holders.getOwner().isSlow()) {
-            holders.trainers.stream()
+            boolean isBlocked = holders.getOwner().getHealth() == Health.BLOCKED;
+            holders.listStaying().stream()
+                    .filter(trainer -> trainer.hasCurrentCopy(holders.shard))
                     .filter(trainer ->
-                            trainer.hasLoaded(holders.shard) && pool.stable().contains(trainer))
+                            pool.stable().contains(trainer) || (isBlocked && trainer.getHealth() == Health.SLOW))
                     .findFirst()
                     .ifPresent(standby -> promoteStandby(holders, standby));
         }

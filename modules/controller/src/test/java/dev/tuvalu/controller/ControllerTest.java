@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tuvalu.core.proto.PartitionAssignment;
 import dev.tuvalu.core.proto.Placement;
+import dev.tuvalu.core.proto.WriterState;
 import dev.tuvalu.testkit.SimulatedProcess;
 import dev.tuvalu.testkit.Simulator;
 import java.time.Duration;
@@ -49,7 +50,7 @@ final class ControllerTest {
                         || !listOwners(node.getPlacement()).contains("trainer-0")));
 
         System.out.printf("controllerFailsToo=%s failoverMillis=%d%n", controllerFailsToo, elapsed.toMillis());
-        assertThat(elapsed).isBetween(Duration.ofMillis(850), DETECTION_LIMIT);
+        assertThat(elapsed).isBetween(Duration.ofMillis(200), Duration.ofMillis(700));
     }
 
     @Test
@@ -166,11 +167,11 @@ final class ControllerTest {
     }
 
     @Test
-    void quarantinesOnlyTheWriterThatMostPeersCannotReach() {
-        List.of("trainer-1", "trainer-2").forEach(name -> {
-            fixture.nodes.get(name).symptoms.addUnreachableNodes("trainer-0");
-            fixture.nodes.get("trainer-0").symptoms.addUnreachableNodes(name);
-        });
+    void movesOnlyTheWorkOfTheWriterThatMostPeersCannotReach() {
+        List.of("trainer-1", "trainer-2", "ingest-0")
+                .forEach(name -> simulator
+                        .getNetwork()
+                        .setPartitioned(fixture.getProcess(name), fixture.getProcess("trainer-0"), true));
 
         assertThat(fixture.runUntil(() -> !listOwners(fixture.getPlacement()).contains("trainer-0")))
                 .isLessThan(DETECTION_LIMIT);
@@ -179,8 +180,13 @@ final class ControllerTest {
     }
 
     @Test
-    void doublesTheQuarantineOfWriterThatLosesStorageAgain() {
+    void doublesTheProbationOfWriterThatLosesStorageAgain() {
         var symptoms = fixture.nodes.get("ingest-0").symptoms;
+        for (int partition = 0; partition < initial.getPartitionsCount(); partition++) {
+            var writer = WriterState.newBuilder().setIndex(partition).setActive(true);
+            symptoms.addWriters(writer);
+            fixture.nodes.get("ingest-1").symptoms.addWriters(writer);
+        }
 
         for (long expectedSeconds : List.of(15, 30, 60)) {
             symptoms.setStorageStallMillis(1100);
@@ -196,11 +202,11 @@ final class ControllerTest {
     void returnsNoWorkToWriterThatStillCannotReachStorage() {
         fixture.nodes.get("ingest-0").symptoms.setStorageStallMillis(1100);
         fixture.runUntil(() -> !isLeader("ingest-0"));
-        Placement quarantined = fixture.getPlacement();
+        Placement moved = fixture.getPlacement();
 
         simulator.runFor(Duration.ofSeconds(60));
 
-        assertThat(fixture.getPlacement().getPartitionsList()).isEqualTo(quarantined.getPartitionsList());
+        assertThat(fixture.getPlacement().getPartitionsList()).isEqualTo(moved.getPartitionsList());
     }
 
     @Test

@@ -3,7 +3,9 @@ package dev.tuvalu.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.typesafe.config.ConfigFactory;
+import dev.tuvalu.controller.LiveNode.Health;
 import dev.tuvalu.controller.PlacementPlanner.Observation;
+import dev.tuvalu.controller.proto.HeartbeatRequest;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.NodeReport;
@@ -24,8 +26,10 @@ final class PlannerFixture {
 
     static final class Node {
         final Member.Builder member;
+        Health health = Health.HEALTHY;
         Duration uptime = Duration.ofMinutes(1);
         List<Integer> loadedShards = new ArrayList<>();
+        List<Integer> laggingShards = List.of();
         long maxTableBytes;
         List<String> removedMembers = List.of();
 
@@ -35,7 +39,6 @@ final class PlannerFixture {
     }
 
     final Map<String, Node> nodes = new TreeMap<>();
-    final Set<String> slowNames = new HashSet<>();
     final Set<String> reserved = new HashSet<>();
     long shardBytes;
     long nowNanos;
@@ -83,17 +86,21 @@ final class PlannerFixture {
     Placement planOnce() {
         List<LiveNode> liveNodes = nodes.values().stream()
                 .map(node -> new LiveNode(
-                        node.member.build(),
-                        NodeReport.newBuilder()
-                                .addAllLoadedShards(node.loadedShards)
-                                .setMaxTableBytes(node.maxTableBytes)
-                                .addAllRemovedMembers(node.removedMembers)
-                                .setReplicaShardBytes(shardBytes)
-                                .setTrainerShardBytes(shardBytes)
+                        HeartbeatRequest.newBuilder()
+                                .setMember(node.member)
+                                .setReport(NodeReport.newBuilder()
+                                        .setReady(true)
+                                        .addAllLaggingShards(node.laggingShards)
+                                        .addAllLoadedShards(node.loadedShards)
+                                        .setMaxTableBytes(node.maxTableBytes)
+                                        .addAllRemovedMembers(node.removedMembers)
+                                        .setReplicaShardBytes(shardBytes)
+                                        .setTrainerShardBytes(shardBytes))
                                 .build(),
-                        node.uptime))
+                        node.uptime,
+                        !node.laggingShards.isEmpty()))
                 .toList();
-        liveNodes.forEach(node -> node.setSlow(slowNames.contains(node.getName())));
+        liveNodes.forEach(node -> node.setHealth(nodes.get(node.getName()).health));
         Plan previous = plan;
         plan = planner.computePlan(previous, new Observation(CONTROLLER, liveNodes, reserved));
         plan = capacityPlanner.addRowCapacity(previous, plan, liveNodes, nowNanos);

@@ -7,6 +7,8 @@ import static dev.tuvalu.controller.PlacementQueries.listTrainerCopies;
 import static dev.tuvalu.controller.PlacementQueries.listTrainers;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tuvalu.controller.LiveNode.Health;
+import dev.tuvalu.core.cluster.ClusterView;
 import dev.tuvalu.core.proto.PartitionAssignment;
 import dev.tuvalu.core.proto.Placement;
 import dev.tuvalu.core.proto.Role;
@@ -48,7 +50,7 @@ final class WriterPlacementTest {
         switch (fault) {
             case "fails" -> fixture.nodes.remove("trainer-3");
             case "restarts" -> fixture.addNode("trainer-3").loadedShards = List.of();
-            default -> fixture.slowNames.add("trainer-3");
+            default -> fixture.addNode("trainer-3").health = Health.SLOW;
         }
 
         Placement after = fixture.planOnce();
@@ -70,12 +72,46 @@ final class WriterPlacementTest {
                 fixture.reserved.add(fixture.nodes.remove("trainer-0").member.getName());
             case "stops" ->
                 fixture.addNode("trainer-0").member.setDraining(true).setStopping(true);
-            default -> fixture.slowNames.add("trainer-0");
+            default -> fixture.addNode("trainer-0").health = Health.BLOCKED;
         }
 
         assertThat(fixture.converge()).isZero();
         assertThat(listOwners(fixture.getPlacement())).doesNotContain("trainer-0");
         assertThat(listAssignedShards(fixture.getPlacement(), "trainer-0")).isEqualTo(shards);
+    }
+
+    @Test
+    void rebuildsTheCopiesOfTrainerThatStaysCutOff() {
+        int copyCount = listAssignedShards(createCluster(3), "trainer-0").size();
+        fixture.addNode("trainer-0").health = Health.CUT_OFF;
+
+        assertThat(fixture.converge()).isEqualTo(copyCount);
+    }
+
+    @Test
+    void returnsWorkOnlyToCurrentTrainer() {
+        List<Integer> shards = listAssignedShards(createCluster(3), "trainer-0");
+        PlannerFixture.Node trainer = fixture.addNode("trainer-0");
+        trainer.health = Health.SLOW;
+        fixture.converge();
+        trainer.health = Health.HEALTHY;
+        trainer.laggingShards = shards.subList(0, 1);
+        fixture.converge();
+        assertThat(new ClusterView(fixture.getPlacement()).isWriterOrWorker("trainer-0"))
+                .isFalse();
+
+        trainer.laggingShards = List.of();
+        assertThat(fixture.converge()).isZero();
+        assertBalanced(fixture.getPlacement());
+    }
+
+    @Test
+    void slowOwnerKeepsShardWhoseStandbyLags() {
+        ShardAssignment before = createCluster(3).getShards(0);
+        fixture.addNode(before.getOwner()).health = Health.SLOW;
+        fixture.addNode(before.getStandbys(0)).laggingShards = List.of(0);
+
+        assertThat(fixture.planOnce().getShards(0)).isEqualTo(before);
     }
 
     @Test

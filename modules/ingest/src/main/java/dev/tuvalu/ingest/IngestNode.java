@@ -17,7 +17,6 @@ import dev.tuvalu.api.v1.UpdateSourcesRequest;
 import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.core.cluster.ClusterView;
 import dev.tuvalu.core.cluster.IngestMethods;
-import dev.tuvalu.core.cluster.Reachability;
 import dev.tuvalu.core.data.RowOperations;
 import dev.tuvalu.core.proto.NodeReport;
 import dev.tuvalu.core.proto.PartitionAssignment;
@@ -46,6 +45,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -72,7 +72,7 @@ public final class IngestNode implements IngestService {
     private final BarrierRounds barriers;
     private final BarrierRounds proofBarriers;
     private final OperationSequencer sequencer;
-    private final Reachability reachability;
+    private final AtomicBoolean hasReceivedEvents = new AtomicBoolean();
     private final TokenMerger tokenMerger;
 
     public IngestNode(NodeContext context, Cluster cluster, Storage storage) {
@@ -97,10 +97,6 @@ public final class IngestNode implements IngestService {
                 partitions.size(),
                 settings.requestTimeout(),
                 batch -> routeBatch(batch).thenApply(AppendBatchResponse::getOffset));
-        this.reachability = new Reachability(
-                context,
-                cluster,
-                placement -> placement.getPartitionsList().stream().map(PartitionAssignment::getLeader));
         this.tokenMerger = new TokenMerger(cluster, partitions.size());
     }
 
@@ -124,7 +120,6 @@ public final class IngestNode implements IngestService {
         cluster.addListener(this::applyPlacement);
         controlLoop.execute(this::applyPlacement);
         controlLoop.execute(diskAdmission::updatePeriodically);
-        reachability.start();
     }
 
     /** Returns whether every partition has a live leader, and this node has recovered those that it leads. */
@@ -151,7 +146,7 @@ public final class IngestNode implements IngestService {
                         .filter(partition -> partition.getProgress().state() != State.UNASSIGNED)
                         .map(Partition::describeWriter)
                         .toList())
-                .addAllUnreachableNodes(reachability.listUnreachableNodes())
+                .setReceivedEvents(hasReceivedEvents.getAndSet(false))
                 .setStorageStallMillis(TimeUnit.NANOSECONDS.toMillis(stallNanos))
                 .build();
     }
@@ -195,6 +190,7 @@ public final class IngestNode implements IngestService {
         } catch (TuvaluException error) {
             return CompletableFuture.failedFuture(error);
         }
+        hasReceivedEvents.set(true);
         StoredBatch batch = BatchEncoder.encodeBatch(context.schema(), request);
         int index = selectPartition(batch);
         return routeBatch(batch)

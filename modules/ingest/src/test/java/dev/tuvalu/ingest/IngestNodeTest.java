@@ -159,22 +159,6 @@ final class IngestNodeTest {
     }
 
     @Test
-    void reportsLeaderThatIsCutOffForOverOneSecond() {
-        startCluster("");
-        cluster.runForMillis(1000);
-        cluster.simulator.getNetwork().setBlocked(leader.process, follower.process, true);
-        cluster.runForMillis(990);
-        assertThat(follower.ingest.createReport().getUnreachableNodesList()).isEmpty();
-        cluster.runForMillis(300);
-        assertThat(follower.ingest.createReport().getUnreachableNodesList()).containsExactly("ingest-0");
-
-        cluster.simulator.getNetwork().heal();
-        cluster.runForMillis(300);
-
-        assertThat(follower.ingest.createReport().getUnreachableNodesList()).isEmpty();
-    }
-
-    @Test
     void keepsAcknowledgingWhileMetadataStoreIsUnavailable() {
         startCluster("");
         cluster.simulator.getMetadataStore().getConditions().setUnavailable(true);

@@ -79,16 +79,6 @@ final class ClusterTransport implements Transport {
         }
     }
 
-    @Override
-    public long countSentPackets() {
-        return transport.countSentPackets();
-    }
-
-    @Override
-    public long countRetransmissions() {
-        return transport.countRetransmissions();
-    }
-
     private <Q extends MessageLite, R extends MessageLite> RpcMethod<Q, R> qualifyMethod(RpcMethod<Q, R> method) {
         return new RpcMethod<>(
                 qualifiedNames.computeIfAbsent(method.name(), name -> name + "@" + clusterId),

@@ -128,9 +128,7 @@ public final class RoleAssembler {
         NodeAdmin admin = joinCluster(new MemberRole(
                 trainer::start,
                 () -> health.isProbed() && trainer.isReady(),
-                () -> addPreparation(
-                        health.completeReport(trainer.getStore().addMemoryReport(trainer.createReport())),
-                        !trainer.hasLateStandby()),
+                () -> health.completeReport(trainer.getStore().addMemoryReport(trainer.createReport())),
                 () -> capacity.addCapacity(health.completeStatus(trainer.buildStatus(), /* diskSpaceError= */ "")),
                 trainer.getStore()));
         return new NodeServices(admin, null, null, trainer.getRowService());

@@ -19,8 +19,11 @@ import java.util.stream.Collectors;
 final class RecoveryMonitor {
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
 
-    /** Includes the startup grace, during which a controller cannot publish what it has already observed. */
-    private static final Duration SETTLE_PERIOD = Duration.ofSeconds(10);
+    /** Covers a probe's timeout, and then the window in which observers count that wait. */
+    private static final Duration SETTLE_PERIOD = Duration.ofSeconds(5);
+
+    /** The traffic must continue for this long, so that {@code NoFlapping} is checked under load. */
+    static final Duration LOAD_PERIOD = SETTLE_PERIOD.plusSeconds(3);
 
     private static final Duration MAX_RECOVERY = Duration.ofSeconds(15);
 

@@ -58,7 +58,7 @@ public final class SeededRun {
         simulator.runFor(FAULT_PERIOD);
         faults.stopFaults();
         new RecoveryMonitor(cluster).checkPeriodically();
-        simulator.runFor(Duration.ofSeconds(2));
+        simulator.runFor(RecoveryMonitor.LOAD_PERIOD);
         new Convergence(cluster).verifyConvergence(traffic);
         return new Result(
                 simulator.getEventCount(),

@@ -193,10 +193,11 @@ class HealthTest {
         scenario.awaitStableCluster();
 
         List<ClusterRecord.Change> changes = collectOverview().getChangesList().reversed().stream()
-                .dropWhile(change -> !change.getMessage().equals("Missing: trainer-1"))
+                .dropWhile(change -> !change.getMessage().equals("Slow: trainer-1"))
                 .toList();
 
         assertThat(changes.get(1).getMessage()).startsWith("Shards moved from trainer-1 to ");
+        assertThat(changes).extracting(ClusterRecord.Change::getMessage).contains("Missing: trainer-1");
         assertThat(changes)
                 .filteredOn(change -> change.getMessage().equals("No longer missing: trainer-1"))
                 .first()

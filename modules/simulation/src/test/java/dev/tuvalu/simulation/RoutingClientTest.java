@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Tests the retry policy of the production client against the production roles. */
@@ -31,6 +32,23 @@ class RoutingClientTest implements CallListener {
     @Override
     public void recordFailedAttempt(ErrorCode code) {
         extraAttemptCount++;
+    }
+
+    @Test
+    void avoidsIngestNodeWithoutPartitionsAsAnEntryPoint() {
+        var onePartition = Scenario.startIdle(ClusterSpec.DEFAULT.withOverrides("cluster.partitions=1"));
+        List<String> methodNames = new ArrayList<>();
+        onePartition.network.setMessageListener((_, _, methodName, _) -> methodNames.add(methodName));
+        LongStream.range(0, 40).forEach(onePartition::sendBatch);
+        assertThat(methodNames).as("without routing").anyMatch(name -> name.startsWith("AppendBatch"));
+
+        onePartition.traffic.enableBatchRouting();
+        // The late duplicates of those batches also go to random nodes.
+        onePartition.simulator.runFor(Duration.ofSeconds(11));
+        methodNames.clear();
+        LongStream.range(0, 40).forEach(onePartition::sendBatch);
+
+        assertThat(methodNames).noneMatch(name -> name.startsWith("AppendBatch"));
     }
 
     @Test

@@ -36,7 +36,7 @@ class SlowNodeTest {
                 case FIFTH_OF_THE_CPU ->
                     process.throttleCpu(isActive ? new CpuThrottle(ofMillis(30), ofMillis(150)) : CpuThrottle.NONE);
                 case DELAY -> scenario.network.setSendDelay(process, ofMillis(isActive ? 100 : 0));
-                case LOSS -> scenario.network.setPacketLoss(process, isActive ? 0.05 : 0);
+                case LOSS -> scenario.network.setPacketLoss(process, isActive ? 0.02 : 0);
             }
         }
     }

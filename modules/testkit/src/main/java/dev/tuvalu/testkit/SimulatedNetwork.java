@@ -44,7 +44,6 @@ public final class SimulatedNetwork {
         boolean isolated;
         double retransmissionProbability;
         long sendDelayNanos;
-        long retransmittedMessages;
         long sentMessages;
         long sentBytes;
         long receivedMessages;
@@ -158,14 +157,6 @@ public final class SimulatedNetwork {
         return getEndpoint(sourceAddress).isRequestDropped.test(request);
     }
 
-    long countSentPackets(String address) {
-        return getEndpoint(address).sentMessages;
-    }
-
-    long countRetransmissions(String address) {
-        return getEndpoint(address).retransmittedMessages;
-    }
-
     Simulator getSimulator() {
         return simulator;
     }
@@ -202,7 +193,6 @@ public final class SimulatedNetwork {
         long delayNanos = simulator.getRandom().nextLong(minDelayNanos, maxDelayNanos + 1);
         delayNanos += source.sendDelayNanos;
         if (source.retransmissionProbability > 0 && simulator.drawBoolean(source.retransmissionProbability)) {
-            source.retransmittedMessages++;
             delayNanos += SimulatedStream.RETRANSMISSION_DELAY.toNanos();
         }
         Link link = source.links.get(targetAddress);

@@ -138,16 +138,6 @@ final class SimulatedTransport implements Transport {
         }
     }
 
-    @Override
-    public long countSentPackets() {
-        return network.countSentPackets(address);
-    }
-
-    @Override
-    public long countRetransmissions() {
-        return network.countRetransmissions(address);
-    }
-
     EventLoop getIoLoop() {
         return ioLoop;
     }

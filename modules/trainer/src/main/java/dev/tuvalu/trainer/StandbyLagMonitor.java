@@ -1,44 +1,41 @@
 package dev.tuvalu.trainer;
 
 import dev.tuvalu.core.runtime.EventLoop;
-import dev.tuvalu.core.runtime.Timing;
 import dev.tuvalu.shard.ShardSnapshot;
 import dev.tuvalu.shard.ShardStore;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 
-/** Finds complete copies that are behind their owners, whose takeover would have to replay the log. Confined to the control loop. */
+/** Finds the standbys that are behind their owners, whose takeover would start with a replay. Confined to the control loop. */
 final class StandbyLagMonitor {
-    private static final Duration MAX_STEP_DELAY = Duration.ofMillis(100);
-
-    /** Spans several reads of the heads. */
-    private static final Duration MIN_TIMELY_DURATION = Timing.MAX_HEARTBEAT_INTERVAL.multipliedBy(4);
+    private static final Duration MAX_LAG = Duration.ofMillis(100);
 
     private final EventLoop loop;
     private final ShardStore store;
-    private long lateUntilNanos;
+
+    /** For each shard, a version that its owner confirmed at least {@link #MAX_LAG} ago. */
+    private final Map<Integer, Long> dueVersions = new HashMap<>();
 
     StandbyLagMonitor(EventLoop loop, ShardStore store) {
         this.loop = loop;
         this.store = store;
-        this.lateUntilNanos = loop.getNanos();
     }
 
     void expectVersion(int shard, long head) {
         if (isBehind(shard, head)) {
-            loop.schedule(MAX_STEP_DELAY, () -> {
-                if (isBehind(shard, head)) {
-                    lateUntilNanos = loop.getNanos() + MIN_TIMELY_DURATION.toNanos();
-                }
-            });
+            loop.schedule(MAX_LAG, () -> dueVersions.put(shard, head));
+        } else {
+            dueVersions.remove(shard);
         }
     }
 
-    boolean hasLateCopy() {
-        return lateUntilNanos - loop.getNanos() > 0;
+    boolean isLagging(int shard) {
+        return isBehind(shard, dueVersions.getOrDefault(shard, 0L));
     }
 
-    private boolean isBehind(int shard, long head) {
+    private boolean isBehind(int shard, long version) {
         ShardSnapshot snapshot = store.findSnapshot(shard);
-        return snapshot != null && snapshot.version() < head;
+        return snapshot != null && snapshot.version() < version;
     }
 }

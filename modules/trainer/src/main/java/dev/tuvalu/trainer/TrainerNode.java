@@ -6,9 +6,7 @@ import dev.tuvalu.api.v1.PartitionStatus;
 import dev.tuvalu.api.v1.StatusResponse;
 import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.core.cluster.ClusterView;
-import dev.tuvalu.core.cluster.Reachability;
 import dev.tuvalu.core.proto.NodeReport;
-import dev.tuvalu.core.proto.PartitionAssignment;
 import dev.tuvalu.core.proto.ShardAssignment;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.LoopBalancer;
@@ -36,7 +34,6 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * A trainer: runs the workers, owners and standbys that the placement assigns to it. Placement changes and reports run
@@ -49,7 +46,8 @@ public final class TrainerNode {
     private final NodeContext node;
     private final ShardStore store;
     private final DeltaLogServer logServer;
-    private final Reachability reachability;
+    private final TableMemory memory;
+    private final DiskSampler diskSampler;
     private final StandbyLagMonitor lagMonitor;
     private final ShardReader reader;
     private final QualityMonitor quality;
@@ -67,19 +65,14 @@ public final class TrainerNode {
                 node.liveConfig().followConfig(ModelSettings::fromConfig));
         this.store = new ShardStore(node, memory, true);
         this.logServer = new DeltaLogServer(node.transport());
-        this.reachability = new Reachability(
-                node,
-                cluster,
-                placement -> Stream.concat(
-                        placement.getPartitionsList().stream().map(PartitionAssignment::getLeader),
-                        placement.getShardsList().stream().map(ShardAssignment::getOwner)));
+        this.memory = memory;
+        this.diskSampler = new DiskSampler(node.getNanos());
         this.lagMonitor = new StandbyLagMonitor(node.controlLoop(), store);
         this.reader = new ShardReader(node, cluster, store, this::listPeers, lagMonitor::expectVersion);
     }
 
     public void start() {
         reader.start();
-        reachability.start();
         StepServer.registerAcceptor(node.transport(), store::findCopy);
         SegmentDonor.registerHandler(node, store);
         registerQualityGauge("tuvalu.model.auc", "AUC", Quality::auc);
@@ -91,11 +84,6 @@ public final class TrainerNode {
 
     public RowService getRowService() {
         return reader;
-    }
-
-    /** Returns whether a standby has recently been behind its owner. Runs on the control loop. */
-    public boolean hasLateStandby() {
-        return lagMonitor.hasLateCopy();
     }
 
     public ShardStore getStore() {
@@ -114,7 +102,14 @@ public final class TrainerNode {
     }
 
     public NodeReport createReport() {
-        return NodeReport.newBuilder()
+        boolean isOwnerWaiting = shards.values().stream()
+                .map(TrainerShard::getOwnership)
+                .anyMatch(ownership -> ownership != null && ownership.isWaitingForDisk());
+        memory.getDisk()
+                .ifPresent(disk -> diskSampler.recordSample(
+                        isOwnerWaiting, disk.isBusy(), disk.getReadCount(), disk.getWrittenBytes(), node.getNanos()));
+        return diskSampler
+                .addEstimates(NodeReport.newBuilder())
                 .setReady(isReady())
                 .addAllWriters(shards.values().stream()
                         .map(TrainerShard::getOwnership)
@@ -122,7 +117,8 @@ public final class TrainerNode {
                         .map(Ownership::describeWriter)
                         .toList())
                 .addAllLoadedShards(store.listCompleteShards())
-                .addAllUnreachableNodes(reachability.listUnreachableNodes())
+                .addAllLaggingShards(
+                        shards.keySet().stream().filter(lagMonitor::isLagging).toList())
                 .setStorageStallMillis(shards.values().stream()
                         .map(TrainerShard::getOwnership)
                         .mapToLong(ownership -> ownership == null ? 0 : ownership.getFailingMillis())

@@ -135,16 +135,6 @@ public final class NettyTransport implements Transport, MeterBinder, AutoCloseab
         methods.registerAcceptor(method, acceptor);
     }
 
-    @Override
-    public long countSentPackets() {
-        return TcpStatistics.countSentPackets();
-    }
-
-    @Override
-    public long countRetransmissions() {
-        return TcpStatistics.countRetransmissions();
-    }
-
     /** Registers the counters {@code tuvalu.transport.sent}, {@code received} and {@code rejected}. */
     @Override
     public void bindTo(MeterRegistry registry) {

@@ -33,10 +33,4 @@ public interface Transport {
 
     <Q extends MessageLite, R extends MessageLite> void registerStream(
             RpcMethod<Q, R> method, StreamAcceptor<Q, R> acceptor);
-
-    /** Returns the total of the packets that this machine has sent again after a loss. */
-    long countRetransmissions();
-
-    /** Returns the number of sent packets to which {@link #countRetransmissions} relates. */
-    long countSentPackets();
 }

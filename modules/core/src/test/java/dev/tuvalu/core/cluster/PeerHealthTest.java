@@ -51,14 +51,7 @@ class PeerHealthTest {
 
     @Test
     void neverQuarantinesTheOnlyPeer() {
-        health.recordFailure(0);
-        assertThat(runFor(STEP_MILLIS, 500)).isEmpty();
-    }
-
-    @Test
-    void quarantinesFailedPeerAtOnce() {
-        health.recordFailure(0);
-        assertThat(runFor(STEP_MILLIS, 2, 2)).containsExactly(0);
+        assertThat(runFor(3_000, 500)).isEmpty();
     }
 
     private Set<Integer> runFor(long durationMillis, long... delayMillis) {
@@ -66,7 +59,7 @@ class PeerHealthTest {
         Set<Integer> quarantined = Set.of();
         for (long endMillis = nowMillis + durationMillis; nowMillis < endMillis; nowMillis += STEP_MILLIS) {
             group.forEach(peer -> health.recordDelay(peer, delayMillis[peer] * 1_000_000, nowMillis * 1_000_000));
-            quarantined = health.updateQuarantines(group, nowMillis * 1_000_000);
+            quarantined = health.updateSlowPeers(group, nowMillis * 1_000_000);
         }
         return quarantined;
     }

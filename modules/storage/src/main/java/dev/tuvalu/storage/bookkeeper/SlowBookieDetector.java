@@ -46,8 +46,7 @@ final class SlowBookieDetector {
         long nowNanos = clockNanos.getAsLong();
         pendingSinceNanos.keySet().retainAll(registered);
         pendingSinceNanos.forEach((bookie, sinceNanos) -> appends.recordDelay(bookie, nowNanos - sinceNanos, nowNanos));
-        return Sets.union(
-                appends.updateQuarantines(registered, nowNanos), probes.updateQuarantines(registered, nowNanos));
+        return Sets.union(appends.updateSlowPeers(registered, nowNanos), probes.updateSlowPeers(registered, nowNanos));
     }
 
     /** Returns the statistics logger for BookKeeper's client, which reveals each bookie's responses in no other way. */

@@ -66,7 +66,7 @@ final class CoordinatorHealthMonitor implements AutoCloseable {
     private void publishReport() throws Exception {
         long nowNanos = System.nanoTime();
         probers.forEach(prober -> prober.reportDelay(nowNanos));
-        Set<String> slowPeers = health.updateQuarantines(peers, nowNanos);
+        Set<String> slowPeers = health.updateSlowPeers(peers, nowNanos);
         VersionedValue stored = await(metadata.read(SlowCoordinators.PATH));
         var reports = SlowCoordinators.decodeReports(stored.value());
         if (reports.isSlow(self, peers.size() + 1)) {

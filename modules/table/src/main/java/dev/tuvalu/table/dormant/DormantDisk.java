@@ -92,6 +92,11 @@ public final class DormantDisk {
         return writtenBytes.sum();
     }
 
+    /** Returns whether a read or a write is waiting or running. */
+    public boolean isBusy() {
+        return queuedReadCount.get() > 0 || pendingBytes.get() > 0;
+    }
+
     /** Returns whether a further request should be refused, because its reads would only wait. */
     public boolean isOverloaded() {
         return queuedReadCount.get() >= MAX_QUEUED_READS;

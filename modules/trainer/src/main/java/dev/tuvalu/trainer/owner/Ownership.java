@@ -72,13 +72,17 @@ public final class Ownership {
                 .build();
     }
 
-    /** Returns the time since the first of the current run of failures, or since the disk has delayed the steps, or 0. */
-    public long getFailingMillis() {
+    public boolean isWaitingForDisk() {
         ShardOwner owner = deltaLog.getOwner();
-        OptionalLong since = active && owner != null ? owner.getDiskWaitStartNanos() : failingSinceNanos;
+        return owner != null && owner.isWaitingForDisk();
+    }
+
+    /** Returns the time since the first of the current run of failures, or 0. */
+    public long getFailingMillis() {
+        OptionalLong since = failingSinceNanos;
         return since.isEmpty()
                 ? 0
-                : TimeUnit.NANOSECONDS.toMillis(copy.getLoop().getNanos() - since.getAsLong()) / (active ? 5 : 1);
+                : TimeUnit.NANOSECONDS.toMillis(copy.getLoop().getNanos() - since.getAsLong());
     }
 
     void start() {

@@ -29,7 +29,6 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -91,7 +90,7 @@ final class ShardOwner {
     /** The step's rows are being read from the disk, so the builder takes no gradients. */
     private boolean preparing;
 
-    private volatile OptionalLong diskWaitStartNanos = OptionalLong.empty();
+    private volatile boolean waitingForDisk;
 
     /** Creates the owner of a copy that is at the end of the writer's log. */
     ShardOwner(TrainerContext context, ShardCopy copy, LogWriter writer, Consumer<Throwable> onFailure) {
@@ -168,9 +167,9 @@ final class ShardOwner {
         scheduleStep();
     }
 
-    /** Returns since when the steps have been waiting for the disk. Thread-safe. */
-    OptionalLong getDiskWaitStartNanos() {
-        return diskWaitStartNanos;
+    /** Thread-safe. */
+    boolean isWaitingForDisk() {
+        return waitingForDisk;
     }
 
     long getCommittedVersion() {
@@ -190,14 +189,9 @@ final class ShardOwner {
     private void updateThrottle() {
         int replicaCount = context.cluster().getView().getShard(copy.getShard()).getReplicasCount();
         boolean isDiskBacklogged = copy.isDiskBacklogged();
-        recordDiskWait(preparing || isDiskBacklogged);
+        waitingForDisk = preparing || isDiskBacklogged;
         inbox.setThrottled(throttle.isThrottling(replicaCount, scope.getNanos()) || isDiskBacklogged);
         drainInbox();
-    }
-
-    private void recordDiskWait(boolean isWaiting) {
-        diskWaitStartNanos =
-                isWaiting ? OptionalLong.of(diskWaitStartNanos.orElse(scope.getNanos())) : OptionalLong.empty();
     }
 
     private void drainInbox() {
@@ -224,7 +218,7 @@ final class ShardOwner {
         if (!eventPushNanos.isEmpty() || hasOperation) {
             return trigger.getDueNanos(context.getTickInterval(), builder.isFull() || hasOperation);
         }
-        if (diskWaitStartNanos.isPresent() || copy.isComputingDigest() || hasUncommittedFirstPush()) {
+        if (waitingForDisk || copy.isComputingDigest() || hasUncommittedFirstPush()) {
             return lastStepNanos + EARLY_STEP_INTERVAL.toNanos();
         }
         // All idle logs append at the same tick, so that each storage node syncs its journal once for them.
@@ -260,7 +254,7 @@ final class ShardOwner {
             appendPreparedStep(operation);
         } else {
             preparing = true;
-            recordDiskWait(true);
+            waitingForDisk = true;
             // A read also fails if its file is replaced while it waits. The next attempt detects damage.
             scope.onComplete(
                     preparation,
@@ -271,7 +265,7 @@ final class ShardOwner {
 
     private void appendPreparedStep(@Nullable RowOperation operation) {
         preparing = false;
-        recordDiskWait(copy.isDiskBacklogged());
+        waitingForDisk = copy.isDiskBacklogged();
 
         Step.Builder next = Step.newBuilder()
                 .setFormatVersion(ShardFormat.VERSION)

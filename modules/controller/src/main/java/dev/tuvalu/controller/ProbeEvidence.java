@@ -1,0 +1,168 @@
+package dev.tuvalu.controller;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
+import com.google.common.math.Quantiles;
+import com.google.common.math.Stats;
+import dev.tuvalu.controller.proto.ProbeReport;
+import dev.tuvalu.core.proto.Role;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
+import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
+
+/**
+ * The latest probe reports of all live nodes. A symptom needs several observers, so a faulty one accuses nobody. Each limit
+ * rises with the same measure on the other links, so a cluster that is evenly slow, loaded or lossy has no outlier.
+ */
+final class ProbeEvidence {
+    private static final int BASELINE_FACTOR = 2;
+
+    /** With 2% loss, a node's links have about 12 losses in a window, apart from those with its worst peer. */
+    private static final int MIN_LOSS_COUNT = 5;
+
+    /** One and a half failure timeouts, after which a node that has failed altogether is no longer alive. */
+    private static final int BROKEN_LINK_TICKS = 3 * ControllerSettings.PROBES_PER_TIMEOUT / 2;
+
+    private record Link(LiveNode observer, LiveNode subject, ProbeReport report) {
+        LiveNode getPeer(LiveNode node) {
+            return node.equals(subject) ? observer : subject;
+        }
+
+        Stream<LiveNode> streamNodes() {
+            return Stream.of(subject, observer);
+        }
+    }
+
+    private final List<Link> links = new ArrayList<>();
+
+    /** The links of each node, in both directions, apart from those whose peer is an outlier. */
+    private final ListMultimap<LiveNode, Link> linksByNode = ArrayListMultimap.create();
+
+    private final Set<String> outlierNames;
+
+    /** The reports by and about the previous {@code outlierNames} say nothing about other nodes. */
+    ProbeEvidence(List<LiveNode> nodes, Set<String> outlierNames) {
+        this.outlierNames = outlierNames;
+        Map<String, LiveNode> nodesByName = Maps.uniqueIndex(nodes, LiveNode::getName);
+        for (LiveNode observer : nodes) {
+            for (ProbeReport report : observer.getProbeReports()) {
+                LiveNode subject = nodesByName.get(report.getSubject());
+                if (subject != null) {
+                    var link = new Link(observer, subject, report);
+                    links.add(link);
+                    link.streamNodes()
+                            .filter(node -> !isOutlier(link.getPeer(node)))
+                            .forEach(node -> linksByNode.put(node, link));
+                }
+            }
+        }
+    }
+
+    boolean isUnresponsive(LiveNode node) {
+        int excessTicks = findMajorityValue(node, ProbeReport::getWaitTicks) - PeerProber.SUSPICION_TICKS;
+        return findMajorityValue(node, report -> report.getFailed() ? 1 : 0) > 0
+                || (excessTicks >= 0
+                        && excessTicks
+                                >= computeAllowance(node, ProbeReport::getMaxWaitTicks, Quantiles.median()::compute));
+    }
+
+    /** Returns whether the node's observers wait for it during most of the time. */
+    boolean isLate(LiveNode node) {
+        int excessTicks = findMajorityValue(node, ProbeReport::getLateTicks) - PeerProber.SHORT_WINDOW_TICKS / 2;
+        return excessTicks > 0 && excessTicks > computeAllowance(node, ProbeReport::getLateTicks, Stats::meanOf);
+    }
+
+    boolean isLossy(LiveNode node) {
+        Multiset<LiveNode> lossesByPeer = HashMultiset.create();
+        linksByNode
+                .get(node)
+                .forEach(link ->
+                        lossesByPeer.add(link.getPeer(node), link.report().getLossCount()));
+        int worstPeerCount = lossesByPeer.entrySet().stream()
+                .mapToInt(Multiset.Entry::getCount)
+                .max()
+                .orElse(0);
+        int excessCount = lossesByPeer.size() - worstPeerCount - MIN_LOSS_COUNT;
+        // Small counts vary more than times do, so the allowance is doubled.
+        return excessCount >= 0
+                && excessCount
+                        >= 2
+                                * linksByNode.get(node).size()
+                                * computeAllowance(node, ProbeReport::getLossCount, Stats::meanOf);
+    }
+
+    /** Returns ingest nodes and trainers among the {@code candidates}, without which the others reach each other. */
+    List<LiveNode> findCutOffNodes(Set<LiveNode> candidates, Predicate<LiveNode> isPreferred) {
+        List<Link> waiting = new ArrayList<>(links);
+        waiting.removeIf(link -> link.report().getWaitTicks() < PeerProber.SUSPICION_TICKS
+                || !link.streamNodes()
+                        .allMatch(node -> candidates.contains(node)
+                                && (node.getRole() == Role.INGEST || node.getRole() == Role.TRAINER)));
+        List<LiveNode> cutOffNodes = new ArrayList<>();
+        while (waiting.stream().anyMatch(link -> link.report().getWaitTicks() >= BROKEN_LINK_TICKS)) {
+            List<LiveNode> ends = waiting.stream().flatMap(Link::streamNodes).toList();
+            LiveNode worst = Collections.max(
+                    ends,
+                    Comparator.<LiveNode>comparingInt(HashMultiset.create(ends)::count)
+                            .thenComparing(isPreferred::test));
+            cutOffNodes.add(worst);
+            waiting.removeIf(link -> link.streamNodes().anyMatch(worst::equals));
+        }
+        return cutOffNodes;
+    }
+
+    List<String> describeLinks(LiveNode node) {
+        return linksByNode.get(node).stream()
+                .map(link -> "%s>%s wait=%d late=%d losses=%d"
+                        .formatted(
+                                link.observer().getName(),
+                                link.subject().getName(),
+                                link.report().getWaitTicks(),
+                                link.report().getLateTicks(),
+                                link.report().getLossCount()))
+                .toList();
+    }
+
+    /** Returns the highest value that most of the node's observers, and at least two, have reached. */
+    private int findMajorityValue(LiveNode node, ToIntFunction<ProbeReport> measure) {
+        int[] values = linksByNode.get(node).stream()
+                .filter(link -> link.subject().equals(node))
+                .map(Link::report)
+                .mapToInt(measure)
+                .sorted()
+                .toArray();
+        return values.length < 2 ? 0 : values[(values.length - 1) / 2];
+    }
+
+    /** Returns a multiple of the other links' average: of all, or of those to the node's role, whichever is higher. */
+    private double computeAllowance(
+            LiveNode node, ToIntFunction<ProbeReport> measure, ToDoubleFunction<int[]> average) {
+        List<Link> others = links.stream()
+                .filter(link -> link.streamNodes().noneMatch(end -> end.equals(node) || isOutlier(end)))
+                .toList();
+        return BASELINE_FACTOR
+                * Stream.of(
+                                others.stream(),
+                                others.stream().filter(link -> link.subject().getRole() == node.getRole()))
+                        .map(selected ->
+                                selected.map(Link::report).mapToInt(measure).toArray())
+                        .filter(values -> values.length > 0)
+                        .mapToDouble(average)
+                        .max()
+                        .orElse(0);
+    }
+
+    private boolean isOutlier(LiveNode node) {
+        return outlierNames.contains(node.getName());
+    }
+}
