@@ -1,0 +1,68 @@
+# One failure detector
+
+## Problem
+
+A failed writer kept its work for the heartbeat timeout of 1 s. A slow one was found by its self-reported delay, and a cut-off one by
+a third mechanism. In five minutes of a preload on 4-core VMs without any fault, the second marked nodes about ten times, at 22 to 46 ms,
+and the third declared two trainers cut off. Those discarded their tables, which can now have 50 GB per shard.
+
+## Options
+
+| Signal | Result |
+|---|---|
+| Lateness of pushes, steps and event messages | Not built. In that preload a healthy loop was busy for 100 to 300 ms per step, and single commits took 2.5 s. No limit near 250 ms separates that from a pause. A node without work also sends nothing that shows its recovery. |
+| Faster heartbeats | Not built. Their cost concentrates on three coordinators, and they do not cross the links between writers. |
+| **Probes by up to four peers, to which the I/O threads respond** | Chosen. They share the data path's machines, links and receiving threads, but not its queues. |
+
+One probe is in flight per link, so a lost packet should cost TCP's 200 ms, which the 100 ms stalls of a shared host do not reach. Waits are counted
+in the observer's own ticks, which gives Lifeguard's local health without further code. As in Rapid, most observers must agree.
+
+Storage and disks are outside the probes. A storage stall is now the time without any successful append, and no longer the age of the oldest.
+For disks, the owner's waiting time was rejected as the only signal: the slowest of equal saturated disks throttles the workers, so it does all of the waiting.
+Busy time per operation is compared too.
+
+A suspected trainer only exchanges roles with its standbys, and an absent one stays assigned for `controller.replica_grace`. The price is
+that its shards have one trainer's copy for those 20 s.
+
+## The first half of a takeover
+
+| Stage | Before | Now | Floor |
+|---|---|---|---|
+| Fault to suspicion | 857 to 1,000 ms | 220 to 240 ms; up to 20 ms and a round trip after a connection closes | The longest harmless stall; half a round trip after a close |
+| Report to the controllers | | Half a round trip | The same |
+| Evaluation | Up to 50 ms of polling | 20 µs per member, to batch reports | 0 |
+| Spacing of placements | Up to 12 ms, or 250 ms at 1,000 nodes | 0 | 0 |
+| Compare-and-set | One ZooKeeper write | The same | Two round trips and an fsync |
+| Delivery | Half a round trip, but up to a heartbeat interval for a second version or a new controller | Half a round trip | The same |
+
+From the suspicion, that is the floor of three round trips and an fsync, or four when the controller's session is on a ZooKeeper follower.
+
+| Fault | Simulator, until every node has the placement | Real processes, until the controller's decision |
+|---|--:|--:|
+| Kill | 16 to 44 ms | 201 ms |
+| Pause | 224 to 241 ms | 248 and 243 ms |
+| Isolation | 223 to 241 ms | |
+| 20 ms of CPU in every 100 | 265 to 308 ms | 555 ms, with the start of the throttling script |
+| 100 ms of delay | 265 to 283 ms; before, 988 to 1,434 | |
+| 2% loss | 0.9 to 2.2 s; before, 1.1 to 17 | |
+
+The first column is `FailureDetectorTest`: ten seeds at a round trip of 2 ms. With `-Dseeds=2 -Dseconds=600`, equal loss, delay or throttling
+on all nodes marked none. The second is one local run at 300,000 events/s, on 32 shared cores at a load near 35. It marked no other node, also in its
+preload of 5 million rows. The paused trainer's shards had new owners after 394 to 426 ms. The killed trainer's probes waited nine ticks before they failed,
+probably because the kernel frees a process's memory before it closes its sockets.
+
+## Wrong guesses
+
+- **That a suspicion could start at 200 ms, and that every wait counts as lateness.** With 2% loss on all nodes, each retransmission caused extra
+  heartbeats, and a replica was marked within ten minutes. The limit is now 220 ms, and waits as long as a retransmission count only as losses.
+- **That placements were already pushed.** Only the acting controller held responses, and each only once per heartbeat. A failover together with the
+  controller took 297 ms, and ten paused replicas 383 ms. Every controller now holds a response, and a node renews it after each placement. Both are under 250 ms.
+- **That idle probes could have a fixed period.** An intermittently throttled trainer got its work back; 440 ms is nearly three of its 150 ms periods. A random period fixed that.
+- **That the code would shrink.** The change added about 1,090 lines of source and removed 770, and five classes became six. The additions include
+  the disk signal and the rules for returning work.
+
+## What remains
+
+- A data loop that hangs in a process that still responds is not detected.
+- Loss was not tried on real sockets, nor the disk signal on a real slow disk. The probes' CPU time, 200 calls a second per node, was not measured.
+- Storage nodes and ZooKeeper servers send no heartbeats. Their callers still time them with `PeerHealth`, which shares only the probation rules.
