@@ -19,7 +19,10 @@ import dev.tuvalu.shard.SparseState;
 import dev.tuvalu.shard.proto.Step;
 import dev.tuvalu.shard.replication.FollowRoute;
 import dev.tuvalu.shard.replication.ShardFollower;
+import dev.tuvalu.table.DormantInput;
+import dev.tuvalu.table.DormantLoader;
 import dev.tuvalu.table.EncodedStep;
+import dev.tuvalu.table.RowLimit;
 import dev.tuvalu.table.ShardTable;
 import dev.tuvalu.table.StepEncoder;
 import dev.tuvalu.table.SyntheticUpdates;
@@ -30,6 +33,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -53,6 +57,7 @@ public final class CatchUpBenchmark {
     private final LoopbackNode owner;
 
     private final StepEncoder encoder;
+    private final DormantLoader loader;
     private final ShardTable emptyTable;
     private final SyntheticUpdates updates = new SyntheticUpdates(0.01f);
     private final SplittableRandom random = new SplittableRandom(1);
@@ -63,6 +68,7 @@ public final class CatchUpBenchmark {
         this.rowCount = rowCount;
         owner = LoopbackNode.startNode("owner", config, true, dataDirectory);
         encoder = new StepEncoder(schema, settings);
+        loader = new DormantLoader(schema, random);
         emptyTable = ShardTable.createEmpty(settings.createLayout(schema, true), new TableMemory());
     }
 
@@ -109,6 +115,7 @@ public final class CatchUpBenchmark {
     private void insertDormantRows(long dormantCount) {
         DormantTier tier = requireNonNull(owner.copy().getDormantTier());
         int segmentCount = getTable(owner).getLayout().segmentCount();
+        long previousBytes = owner.memory().getUsedBytes();
         for (int segment = 0; segment < segmentCount; segment++) {
             var changes = DormantChanges.newBuilder()
                     .setSalt(random.nextLong())
@@ -122,7 +129,10 @@ public final class CatchUpBenchmark {
         }
         IntStream.range(0, segmentCount)
                 .forEach(segment -> tier.getSegment(segment).computeDigest().join());
-        System.out.printf("the files have %.1f GB%n", (double) tier.getDisk().getUsedBytes() / 1e9);
+        System.out.printf(
+                "the files have %.1f GB, and a dormant row takes %.2f B of memory%n",
+                (double) tier.getDisk().getUsedBytes() / 1e9,
+                (double) (owner.memory().getUsedBytes() - previousBytes) / (double) tier.getRowCount());
     }
 
     /** Encodes each step against an empty table, so that it can overlap with the owner's applying the previous one. */
@@ -193,7 +203,10 @@ public final class CatchUpBenchmark {
     private EncodedStep encodeStep(ShardTable table, LongStream ids) {
         updates.getKeys().clear();
         ids.forEach(id -> updates.getKeys().add(FEATURE, id));
-        return encoder.encodeStep(table, updates, 0, random);
+        var limit = new RowLimit(table.getRowCount(), Long.MAX_VALUE, Long.MAX_VALUE);
+        DormantInput input =
+                loader.loadForTraining(table, updates.getKeys(), 0, limit).join();
+        return encoder.encodeStep(table, updates, input, 0, random);
     }
 
     private void commitStep(EncodedStep encoded) {
