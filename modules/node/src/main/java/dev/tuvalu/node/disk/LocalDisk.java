@@ -62,14 +62,17 @@ public final class LocalDisk implements AutoCloseable {
     public LocalDisk(@Nullable Path dataDirectory, OptionalLong maxBytes, EventLoop timers) throws IOException {
         RowFiles files = new NoRowFiles();
         long limitBytes = 0;
-        if (dataDirectory != null && !maxBytes.equals(OptionalLong.of(0))) {
+        boolean isEnabled = !maxBytes.equals(OptionalLong.of(0));
+        if (dataDirectory != null && (isEnabled || Files.exists(dataDirectory.resolve(DIRECTORY_NAME)))) {
             Path directory = Files.createDirectories(
                     dataDirectory.resolve(DIRECTORY_NAME),
                     PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
             Path lockFile = directory.resolve("lock");
             lockChannel = FileChannel.open(lockFile, CREATE, WRITE);
             checkArgument(lockChannel.tryLock() != null, "Another node uses node.data_directory = %s", dataDirectory);
-            if (isDirectDisk(lockFile)) {
+            if (!isEnabled) {
+                deleteRowFiles(directory);
+            } else if (isDirectDisk(lockFile)) {
                 files = new DirectRowFiles(directory);
                 limitBytes = maxBytes.isPresent() ? maxBytes.getAsLong() : computeDefaultLimit(List.of(dataDirectory));
             } else {
@@ -79,6 +82,7 @@ public final class LocalDisk implements AutoCloseable {
                         MAX_DISK_KEY,
                         directory);
                 LOGGER.warn("{} is not on a disk with direct I/O, so all rows must fit in table.max_memory", directory);
+                deleteRowFiles(directory);
             }
         }
         disk = new DormantDisk(
@@ -121,6 +125,15 @@ public final class LocalDisk implements AutoCloseable {
     public void close() throws IOException {
         if (lockChannel != null) {
             lockChannel.close();
+        }
+    }
+
+    /** Deletes the files of an earlier process, from which no step would erase a deleted ID. */
+    private static void deleteRowFiles(Path directory) throws IOException {
+        try (var files = Files.newDirectoryStream(directory, "*.rows")) {
+            for (Path file : files) {
+                Files.delete(file);
+            }
         }
     }
 

@@ -28,6 +28,18 @@ class LocalDiskTest {
     }
 
     @Test
+    void limitOfZeroDeletesTheFilesOfAnEarlierProcess() throws IOException {
+        Path rowDirectory = Files.createDirectory(directory.resolve("dormant-rows"));
+        Path rowFile = Files.createFile(rowDirectory.resolve("0-0-0000000000000001-0.rows"));
+        Path otherFile = Files.createFile(rowDirectory.resolve("notes.txt"));
+
+        new LocalDisk(directory, OptionalLong.of(0), timers).close();
+
+        assertThat(rowFile).doesNotExist();
+        assertThat(otherFile).exists();
+    }
+
+    @Test
     void directoryIsPrivateAndOpensAgainAfterClose() throws IOException {
         new LocalDisk(directory, OptionalLong.empty(), timers).close();
 
