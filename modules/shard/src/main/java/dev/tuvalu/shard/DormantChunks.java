@@ -40,6 +40,18 @@ public record DormantChunks(ShardCopy copy) {
         return endSegment;
     }
 
+    /** Returns the size of the rows that {@link #addRows} adds. */
+    public long computeRowBytes(SegmentChunk chunk, Set<Long> omittedGenerations, boolean withOptimizer) {
+        DormantTier tier = copy.getDormantTier();
+        long rowCount = chunk.getDormantList().stream()
+                .filter(image -> !omittedGenerations.contains(image.getGeneration()))
+                .mapToLong(DormantImage::getGenerationRowCount)
+                .sum();
+        return tier == null
+                ? 0
+                : rowCount * tier.getShape().withOptimizerState(withOptimizer).getRowBytes();
+    }
+
     /** Reads the rows of a chunk that was exported since the copy's last step. */
     public CompletableFuture<SegmentChunk> addRows(
             SegmentChunk chunk, Set<Long> omittedGenerations, boolean withOptimizer) {

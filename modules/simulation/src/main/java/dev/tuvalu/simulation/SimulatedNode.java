@@ -9,6 +9,7 @@ import com.typesafe.config.ConfigFactory;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.StatusResponse;
+import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.core.cluster.ClusterView;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.Role;
@@ -39,7 +40,7 @@ public final class SimulatedNode {
     private @Nullable NodeServices services;
     private boolean isWarm = true;
     private Supplier<CompletableFuture<Void>> leaveCluster = () -> completedFuture(null);
-    private Supplier<ClusterView> view = () -> ClusterView.EMPTY;
+    private @Nullable Cluster cluster;
 
     SimulatedNode(Simulator simulator, Config config, String name, Role role, List<String> coordinators) {
         this.member = Member.newBuilder()
@@ -87,7 +88,12 @@ public final class SimulatedNode {
 
     /** Returns the latest placement that the node has received. */
     public ClusterView getView() {
-        return view.get();
+        return cluster == null ? ClusterView.EMPTY : cluster.getView();
+    }
+
+    /** Returns the latest start's client of the internal calls. */
+    public Cluster getCluster() {
+        return requireNonNull(cluster);
     }
 
     /** Returns the administrative calls of the latest start; a coordinator has none. */
@@ -136,7 +142,7 @@ public final class SimulatedNode {
 
     private void startRole(SimulatedProcess started) {
         var assembler = new RoleAssembler(started.getContext(), member, coordinators);
-        view = assembler.getCluster()::getView;
+        cluster = assembler.getCluster();
         leaveCluster = assembler::leaveCluster;
         switch (member.getRole()) {
             case COORDINATOR -> assembler.startCoordinator(started.getStorage());

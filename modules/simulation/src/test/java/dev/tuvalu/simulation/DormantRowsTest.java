@@ -7,12 +7,18 @@ import com.google.common.collect.Sets;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.ShardStatus;
+import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.core.proto.Role;
+import dev.tuvalu.shard.ShardMethods;
+import dev.tuvalu.shard.proto.FetchSegmentsRequest;
 import dev.tuvalu.simulation.SimulatedDisk.Damage;
 import dev.tuvalu.testkit.SimulatedLedgerStore;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -67,6 +73,30 @@ class DormantRowsTest {
         scenario.trainRange(0, ID_COUNT);
 
         scenario.verifyConvergence();
+    }
+
+    @Test
+    void donorRefusesConcurrentRequestsThatWouldTimeOutInItsQueue() {
+        Scenario scenario = startScenario("catch_up.donor_rate=64KiB");
+        scenario.cluster.getNode("replica-0").getDisk().setMaxDelay(ofSeconds(1));
+        Cluster receiver = scenario.cluster.getNode("replica-1").getCluster();
+        var request = FetchSegmentsRequest.newBuilder()
+                .setEndSegment(1)
+                .setMaxSegments(1)
+                .setReceiver("replica-1")
+                .build();
+
+        var responses = Stream.generate(
+                        () -> receiver.call("replica-0", ShardMethods.FETCH_SEGMENTS, request, ofSeconds(10)))
+                .limit(200)
+                .toList();
+        scenario.simulator.runFor(ofSeconds(11));
+
+        assertThat(responses)
+                .anyMatch(response -> response.isDone() && !response.isCompletedExceptionally())
+                .filteredOn(CompletableFuture::isCompletedExceptionally)
+                .extracting(response -> ((TuvaluException) response.exceptionNow()).getCode())
+                .containsOnly(ErrorCode.OVERLOADED);
     }
 
     @Test

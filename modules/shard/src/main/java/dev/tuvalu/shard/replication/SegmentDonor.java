@@ -104,11 +104,15 @@ public final class SegmentDonor {
         }
         SegmentChunk exported =
                 copy.exportChunk(request.getFirstSegment(), endSegment, request.getWithOptimizer(), activeRowLimit);
+        // Precedes the disk read, so that the requests that arrive during the read see this chunk in the queue.
+        long sendNanos = reserveSendTime(
+                copy.getLoop().getNanos(),
+                exported.getSerializedSize()
+                        + dormant.computeRowBytes(exported, localGenerations, request.getWithOptimizer()));
         copy.getLoop()
                 .onComplete(
                         dormant.addRows(exported, localGenerations, request.getWithOptimizer()),
                         chunk -> {
-                            long sendNanos = reserveSendTime(copy.getLoop().getNanos(), chunk.getSerializedSize());
                             if (chunk.getSegmentsCount() == request.getEndSegment() - request.getFirstSegment()) {
                                 leases.releaseLease(request.getShard(), request.getReceiver());
                             }
@@ -118,7 +122,7 @@ public final class SegmentDonor {
                         result::completeExceptionally);
     }
 
-    private long reserveSendTime(long nowNanos, int sizeBytes) {
+    private long reserveSendTime(long nowNanos, long sizeBytes) {
         long durationNanos = TimeUnit.SECONDS.toNanos(sizeBytes) / bytesPerSecond;
         return nextSendNanos.updateAndGet(next -> (next - nowNanos > 0 ? next : nowNanos) + durationNanos)
                 - durationNanos;
