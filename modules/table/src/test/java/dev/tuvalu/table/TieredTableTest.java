@@ -13,10 +13,12 @@ import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowBatch;
 import dev.tuvalu.core.data.RowOperations;
 import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.core.storage.RowFiles;
 import dev.tuvalu.table.dormant.DormantDisk;
 import dev.tuvalu.table.dormant.DormantDisk.Limits;
 import dev.tuvalu.table.dormant.DormantDisk.Threads;
 import dev.tuvalu.table.dormant.DormantRead;
+import dev.tuvalu.table.dormant.DormantSegment;
 import dev.tuvalu.table.dormant.DormantTier;
 import dev.tuvalu.testkit.SimulatedRowFiles;
 import dev.tuvalu.testkit.Simulator;
@@ -129,6 +131,22 @@ class TieredTableTest {
 
         assertThat(ownerFiles.getContents()).hasSize(4);
         assertEqualRows();
+    }
+
+    @Test
+    void flippedBitFailsTheReadAndMarksTheTableAsDamaged() {
+        Lists.partition(ALL_KEYS, 1000).forEach(this::trainKeys);
+        simulator.runFor(Duration.ofSeconds(5));
+        ownerFiles
+                .getContents()
+                .values()
+                .forEach(content -> content[content.length - RowFiles.PAGE_BYTES + Long.BYTES] ^= 1);
+
+        var scan = owner.getDormantTier().scanRows(0, 0, DormantSegment.MAX_HASH, rows -> rows);
+        simulator.runFor(Duration.ofSeconds(1));
+
+        assertThat(scan).isCompletedExceptionally();
+        assertThat(owner.getDormantTier().isDamaged()).isTrue();
     }
 
     @Test

@@ -8,12 +8,13 @@ import java.nio.ByteOrder;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.ObjIntConsumer;
 
-/** A directory in memory, which outlasts its node's processes. A simulation runs on one thread. */
+/** A directory in memory, which outlasts its node's processes. Thread-safe. */
 public final class SimulatedRowFiles implements RowFiles {
-    private final NavigableMap<String, byte[]> contentsByName = new TreeMap<>();
-    private boolean isFull;
+    private final NavigableMap<String, byte[]> contentsByName = new ConcurrentSkipListMap<>();
+    private volatile boolean isFull;
 
     @Override
     public Map<String, Long> listFiles() {
