@@ -48,6 +48,10 @@ the timeout instead.
 An abstaining server receives a snapshot, which leaves a gap in its transaction log. That was rare and is now the rule, so no peer
 catches up from a log file any more.
 
+A promotion restarts the election, which also became the rule, and exposed a race. The cancelled election sets ZooKeeper's current vote to
+null, and the next one changes the server's state just before it sets the vote. A message from the third server in that interval killed the
+receiver thread, so that server never joined. `GuardedQuorumPeer` therefore ignores a null vote.
+
 ## Compaction after a corrupt size
 
 | Option | Result |

@@ -41,7 +41,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <!-- The scenarios are single-threaded, so a large machine runs them beside the random seeds. -->
-          <forkCount>0.1C</forkCount>
+          <forkCount>0.25C</forkCount>
         </configuration>
       </plugin>
     </plugins>

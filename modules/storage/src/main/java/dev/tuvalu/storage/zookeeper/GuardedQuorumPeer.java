@@ -20,6 +20,7 @@ import org.apache.zookeeper.server.quorum.Election;
 import org.apache.zookeeper.server.quorum.Leader;
 import org.apache.zookeeper.server.quorum.QuorumCnxManager;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.server.quorum.Vote;
 import org.apache.zookeeper.server.quorum.auth.QuorumAuth;
 import org.apache.zookeeper.server.quorum.auth.SaslQuorumAuthLearner;
 import org.apache.zookeeper.server.quorum.auth.SaslQuorumAuthServer;
@@ -136,6 +137,17 @@ final class GuardedQuorumPeer extends QuorumPeer {
     /** Withdraws this server's current proposal, and proposes again with its real transaction ID. */
     void restartElection() {
         restartLeaderElection(null, getQuorumVerifier());
+    }
+
+    /**
+     * An election that {@link #restartElection} cancels returns a null vote. ZooKeeper's receiver thread dereferences
+     * the current vote, and after an exception there this server would never respond to an election message again.
+     */
+    @Override
+    public synchronized void setCurrentVote(@Nullable Vote vote) {
+        if (vote != null) {
+            super.setCurrentVote(vote);
+        }
     }
 
     @Override
