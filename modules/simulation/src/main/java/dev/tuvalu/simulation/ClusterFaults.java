@@ -24,6 +24,7 @@ final class ClusterFaults {
         JOIN
     }
 
+    private static final ImmutableList<Damage> DAMAGES = ImmutableList.copyOf(Damage.values());
     private static final ImmutableList<Role> ROLES =
             ImmutableList.of(Role.INGEST, Role.TRAINER, Role.REPLICA, Role.COORDINATOR);
     private static final Duration MAX_SEND_DELAY = Duration.ofSeconds(40);
@@ -100,7 +101,7 @@ final class ClusterFaults {
             case 0 -> disk.getFiles().setFull(true);
             case 1 -> disk.setMaxDelay(Duration.ofMillis(random.nextBoolean() ? 100 : 3000));
             default -> {
-                disk.damageFiles(Damage.values()[random.nextInt(Damage.values().length)], random);
+                disk.damageFiles(DAMAGES.get(random.nextInt(DAMAGES.size())), random);
                 if (random.nextBoolean()) {
                     node.getProcess().restart();
                 }
