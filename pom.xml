@@ -198,6 +198,8 @@
           <argLine>${runtime.flags}</argLine>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <!-- Most test classes are single-threaded, and a module's tests delay the build of its dependents. -->
+          <forkCount>0.16C</forkCount>
         </configuration>
       </plugin>
       <plugin>

@@ -63,7 +63,7 @@
         <configuration>
           <argLine>${runtime.flags} --add-opens=java.base/java.io=ALL-UNNAMED</argLine>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
-          <forkCount>0.16C</forkCount>
+          <forkCount>0.22C</forkCount>
           <environmentVariables>
             <!-- Several clusters run at once, and each of their nodes could otherwise grow to 2 GB. -->
             <TUVALU_JAVA_OPTS>-Xmx1g</TUVALU_JAVA_OPTS>

@@ -34,16 +34,4 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
-
-  <build>
-    <plugins>
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <!-- The scenarios are single-threaded, so a large machine runs them beside the random seeds. -->
-          <forkCount>0.25C</forkCount>
-        </configuration>
-      </plugin>
-    </plugins>
-  </build>
 </project>
