@@ -31,6 +31,7 @@ final class PlannerFixture {
         List<Integer> loadedShards = new ArrayList<>();
         List<Integer> laggingShards = List.of();
         long maxTableBytes;
+        long maxDiskBytes;
         List<String> removedMembers = List.of();
 
         Node(String name) {
@@ -44,20 +45,27 @@ final class PlannerFixture {
     long nowNanos;
     private final int shardCount;
     private final int partitionCount;
+    private final Map<String, ?> settings;
     private PlacementPlanner planner;
     private RowCapacityPlanner capacityPlanner;
     private Plan plan = Plan.EMPTY;
     private int loadCount;
 
     PlannerFixture(int shardCount, int partitionCount, int servingCopies) {
+        this(shardCount, partitionCount, servingCopies, Map.of());
+    }
+
+    PlannerFixture(int shardCount, int partitionCount, int servingCopies, Map<String, ?> settings) {
         this.shardCount = shardCount;
         this.partitionCount = partitionCount;
+        this.settings = settings;
         setServingCopies(servingCopies);
         addNode(CONTROLLER);
     }
 
     void setServingCopies(int servingCopies) {
         var config = ConfigFactory.parseMap(Map.of("serving.copies", servingCopies, "cluster.shards", shardCount))
+                .withFallback(ConfigFactory.parseMap(settings))
                 .withFallback(ConfigFactory.load());
         planner = new PlacementPlanner(ControllerSettings.fromConfig(config), shardCount, partitionCount);
         capacityPlanner = new RowCapacityPlanner(
@@ -93,6 +101,7 @@ final class PlannerFixture {
                                         .addAllLaggingShards(node.laggingShards)
                                         .addAllLoadedShards(node.loadedShards)
                                         .setMaxTableBytes(node.maxTableBytes)
+                                        .setMaxDiskBytes(node.maxDiskBytes)
                                         .addAllRemovedMembers(node.removedMembers)
                                         .setReplicaShardBytes(shardBytes)
                                         .setTrainerShardBytes(shardBytes))

@@ -1,5 +1,6 @@
 package dev.tuvalu.controller;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tuvalu.controller.PlannerFixture.Node;
@@ -18,13 +19,16 @@ class RowCapacityTest {
 
     @Test
     void clusterOfTheSizingPageHoldsTwentyBillionRows() {
-        var large = new PlannerFixture(1024, 64, 2);
-        large.addNodes("trainer", 410);
-        large.addNodes("replica", 230);
-        large.nodes.forEach(
-                (name, node) -> node.maxTableBytes = name.startsWith("trainer") ? 11_100_000_000L : 12_800_000_000L);
+        var large = new PlannerFixture(32, 32, 6, Map.of("table.segments", 8192));
+        large.addNodes("trainer", 32);
+        large.addNodes("replica", 48);
+        large.nodes.forEach((name, node) -> {
+            boolean isTrainer = name.startsWith("trainer");
+            node.maxTableBytes = isTrainer ? 11_100_000_000L : 12_800_000_000L;
+            node.maxDiskBytes = isTrainer ? 150_000_000_000L : 200_000_000_000L;
+        });
 
-        assertThat(1024 * large.planOnce().getShardRowCapacity()).isGreaterThan(22_000_000_000L);
+        assertThat(32 * large.planOnce().getShardRowCapacity()).isGreaterThan(22_000_000_000L);
     }
 
     @ParameterizedTest
