@@ -195,7 +195,8 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <argLine>${runtime.flags}</argLine>
+          <!-- Each fork's heap could otherwise grow to a quarter of the machine's memory. -->
+          <argLine>${runtime.flags} -XX:ErgoHeapSizeLimit=12g</argLine>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <!-- Most test classes are single-threaded, and a module's tests delay the build of its dependents. -->
