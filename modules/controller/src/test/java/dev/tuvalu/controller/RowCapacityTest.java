@@ -1,12 +1,12 @@
 package dev.tuvalu.controller;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tuvalu.controller.PlannerFixture.Node;
 import dev.tuvalu.core.proto.ShardAssignment;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
