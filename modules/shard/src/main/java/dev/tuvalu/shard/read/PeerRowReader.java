@@ -27,6 +27,8 @@ public final class PeerRowReader {
     private static final int MAX_HEDGE_BURST = 256;
     private static final int MIN_HEDGES_PER_SECOND = 20;
 
+    private static final Duration HEDGE_RETRY_INTERVAL = Duration.ofMillis(25);
+
     /** A paused peer looks like one that waits for a token, but a token is normally reflected within this time. */
     private static final Duration MAX_UNHEDGED_WAIT = Duration.ofMillis(500);
 
@@ -160,18 +162,28 @@ public final class PeerRowReader {
                         () -> finishCall(false));
                 Duration unhedgedWait = Comparators.min(wait, MAX_UNHEDGED_WAIT);
                 hedgeTimer = loop.schedule(
-                        sendDelay.plus(unhedgedWait).plus(hedgeDelay), () -> hedgeCall(unhedgedWait.equals(wait)));
+                        sendDelay.plus(unhedgedWait).plus(hedgeDelay),
+                        () -> hedgeCall(unhedgedWait.equals(wait), /* needsBudget= */ true));
                 hedgeBudget.recordCall();
                 openCallCount++;
             }
 
-            private void hedgeCall(boolean isOverdue) {
-                if (!finished && hedgeBudget.tryAcquireAttempt()) {
+            private void hedgeCall(boolean isOverdue, boolean needsBudget) {
+                if (finished) {
+                    return;
+                }
+                if (!needsBudget || hedgeBudget.tryAcquireAttempt()) {
                     if (isOverdue) {
                         // Later reads avoid the peer until it responds, so a paused peer needs few hedges.
                         penalties.penalizePeer(peer);
                     }
                     callNextPeers();
+                } else {
+                    // Ordinary delays exhaust the budget, and a call to a failed peer must not then wait for its
+                    // timeout.
+                    hedgeTimer = loop.schedule(
+                            HEDGE_RETRY_INTERVAL,
+                            () -> hedgeCall(isOverdue, !cluster.getView().isSlow(peer)));
                 }
             }
 

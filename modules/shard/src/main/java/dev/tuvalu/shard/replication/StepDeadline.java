@@ -16,6 +16,11 @@ final class StepDeadline {
     private static final int STEPS_PER_TIMEOUT = 4;
     private static final int STEPS_PER_MEAN = 16;
 
+    /** All streams of a saturated replica are late, so expiries are rate-limited, or their probes would add to its load. */
+    private static final long NANOS_PER_EXPIRY = TimeUnit.MILLISECONDS.toNanos(250);
+
+    private static final int MAX_EXPIRY_BURST = 8;
+
     private final EventLoop loop;
     private final Runnable onExpiry;
     private EventLoop.Timer timer = () -> {};
@@ -23,11 +28,13 @@ final class StepDeadline {
     private long meanIntervalNanos = MAX_INTERVAL_NANOS;
     private long clockMillis;
     private long deadlineNanos;
+    private long nextExpiryNanos;
 
     /** After {@code onExpiry} has run, it runs again only after a further step or restart. */
     StepDeadline(EventLoop loop, Runnable onExpiry) {
         this.loop = loop;
         this.onExpiry = onExpiry;
+        this.nextExpiryNanos = loop.getNanos();
     }
 
     void restartTimeout() {
@@ -51,10 +58,11 @@ final class StepDeadline {
     }
 
     private void scheduleCheck() {
-        if (timerNanos.isEmpty() || timerNanos.getAsLong() - deadlineNanos > 0) {
+        long checkNanos = deadlineNanos + Math.max(0, nextExpiryNanos - deadlineNanos);
+        if (timerNanos.isEmpty() || timerNanos.getAsLong() - checkNanos > 0) {
             timer.cancel();
-            timer = loop.scheduleAt(deadlineNanos, this::checkDeadline);
-            timerNanos = OptionalLong.of(deadlineNanos);
+            timer = loop.scheduleAt(checkNanos, this::checkDeadline);
+            timerNanos = OptionalLong.of(checkNanos);
         }
     }
 
@@ -64,6 +72,9 @@ final class StepDeadline {
             scheduleCheck();
         } else {
             deadlineNanos = loop.getNanos() + getTimeoutNanos();
+            nextExpiryNanos = loop.getNanos()
+                    + Math.max(nextExpiryNanos - loop.getNanos(), -MAX_EXPIRY_BURST * NANOS_PER_EXPIRY)
+                    + NANOS_PER_EXPIRY;
             onExpiry.run();
         }
     }

@@ -62,6 +62,22 @@ class PeerRowReaderTest {
     }
 
     @Test
+    void hedgesCallsToASlowNodeBeyondTheBudget() {
+        addPeer("paused", _ -> new CompletableFuture<>());
+        addPeer("healthy", Duration.ZERO, 8);
+        var placement = cluster.getView().getPlacement().toBuilder();
+        placement.setVersion(placement.getVersion() + 1).getMembersBuilder(0).setSlow(true);
+        cluster.updateView(new ClusterView(placement.build()));
+        for (int index = 0; index < 1000; index++) {
+            startRead(Mode.FRESH);
+        }
+
+        simulator.runFor(ofMillis(200));
+
+        assertThat(outcomes).hasSize(1000);
+    }
+
+    @Test
     void callsAPeerLastAfterItHasFailed() {
         addPeer("failing", _ -> failedFuture(new TuvaluException(ErrorCode.UNAVAILABLE, "No copy")));
         addPeer("healthy", Duration.ZERO, 8);
@@ -95,11 +111,16 @@ class PeerRowReaderTest {
     }
 
     private RowRead readShards(Mode mode) {
+        RowRead read = startRead(mode);
+        simulator.runFor(ofMillis(200));
+        return read;
+    }
+
+    private RowRead startRead(Mode mode) {
         var read = new RowRead(context.schema());
         LongStream.range(0, 16).forEach(id -> read.getKeys().add(0, id));
         read.begin(ReadOptions.DEFAULT, false, context.getNanos());
         reader.readShards(read, mode, outcomes::add);
-        simulator.runFor(ofMillis(200));
         return read;
     }
 
