@@ -17,6 +17,9 @@ public record TrainerBudget(int maxBatchEvents, long resendBufferBytes, long sta
 
     private static final int MAX_BATCH_EVENTS = 8192;
 
+    /** With less, a worker with small batches waits for each commit, and cannot drain a backlog. */
+    private static final long MIN_RESEND_BUFFER_BYTES = 16 << 10;
+
     /** A row's keys, weights and float gradients, in arrays that grow by doubling, relative to its size in a step. */
     private static final int BUFFER_BYTES_PER_STEP_BYTE = 10;
 
@@ -37,7 +40,9 @@ public record TrainerBudget(int maxBatchEvents, long resendBufferBytes, long sta
                 workerHeapBytes / HEAP_PER_BATCH_BUFFERS / MAX_BATCHES_IN_FLIGHT / BUFFER_BYTES_PER_STEP_BYTE);
         return new TrainerBudget(
                 Math.clamp(batchStepBytes / RequestLimits.computeMaxStepBytes(schema, 1), 1, MAX_BATCH_EVENTS),
-                Math.min(settings.resendBufferBytes(), workerHeapBytes / HEAP_PER_RESEND_BUFFERS),
+                Math.max(
+                        MIN_RESEND_BUFFER_BYTES,
+                        Math.min(settings.resendBufferBytes(), workerHeapBytes / HEAP_PER_RESEND_BUFFERS)),
                 workerHeapBytes / HEAP_PER_STALL_BUFFERS,
                 Math.max(1, stepBytes / RequestLimits.computeMaxStepRowBytes(schema)));
     }
