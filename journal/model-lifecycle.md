@@ -60,3 +60,8 @@ fields, and the search for retained rows. Nothing was tuned.
 The first test deleted an ID, restarted each storage node at once, and failed: one node still had the ID in its *new* entry log minutes
 later. The restart must have preceded the deletion of the ID's ledgers, while a journal replay, a repair or a compaction could still copy an entry. The documented stages are
 therefore sequential. BookKeeper closes its files by size only, so an idle cluster needed [a timed rollover](deletion-record.md#idle-disks).
+
+## Speed at 10M rows
+
+`scripts/benchmarks/snapshot.sh 10000000` on 12 cores of a busy machine, before restores were logged: a snapshot took 6.6, 8.7 and 15.4 s, and a restore 15.8, 16.4
+and 21.1 s. The scoring p99 at 50 requests/s stayed between 5 and 15 ms. I stopped the later restore of 206M rows after 325 s, without a profile.
