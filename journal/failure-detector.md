@@ -66,3 +66,28 @@ probably because the kernel frees a process's memory before it closes its socket
 - A data loop that hangs in a process that still responds is not detected.
 - Loss was not tried on real sockets, nor the disk signal on a real slow disk. The probes' CPU time, 200 calls a second per node, was not measured.
 - Storage nodes and ZooKeeper servers send no heartbeats. Their callers still time them with `PeerHealth`, which shares only the probation rules.
+
+## At the peak
+
+Two runs on 350 cores; both audits passed. Before the detector, a killed trainer cost 2.0 s of freshness, a slow one 1.6 s, and a killed ingest node 1.4 s of
+acknowledgements. Those figures are from other machines.
+
+The first run had 110 s without a fault, whose median second had a p99 of 102 ms for freshness, 32 ms for acknowledgements and 24 ms for scoring. A bug in my script then ran all of its
+pauses and kills at once, on every coordinator and ingest node. Acknowledgements were normal again after 63 s. Its partitions were on time:
+
+| Cut off | Worst second, s |
+|---|---|
+| A trainer | Freshness 2.0, 1.9 |
+| An ingest node | Acknowledgement 0.56, 0.46 |
+| A storage node | Freshness 0.17, 0.14, 0.95 |
+| A coordinator | Freshness 0.17, 0.13, 0.14 |
+| Ten replicas | Freshness 0.17, 0.25, 0.27 |
+
+- **A trainer's shard had a new owner 0.1 s after the detection, but freshness equaled the pull timeout.** Pulls are hedged after one tick, which is about their mean, so I inferred an empty
+  hedge budget. A refused hedge is now retried, and needs no budget once the peer is slow. One of the second run's six cut-offs and pauses still took 2.0 s, so a cause remains.
+- **Without a fault, scoring once collapsed for 10 s** on all replicas, while they changed 500 sources per second. I do not know the trigger. Each late stream could probe its sources 25 times per second,
+  which adds load to a saturated replica, so probes are now limited. The second run had a stricter form of that limit, which failed `RackFailureTest`, and no collapse.
+- **A preload causes 400 changes of source per second,** because every replica is late. It took 116 and 132 s, against 88 s in release 0.1.0 on 474 cores. This is not fixed.
+
+The [second run](../docs/performance-cluster.md#failures-at-peak) had one cascade. After an ingest node was paused, the probes of two others became late, presumably from its load and the clients' retries, and each lost its partitions in turn.
+Late responses should not move work while a peer of the same role is out. Apart from that and five replicas before the load, the log of one coordinator has no node that was marked without a fault.
