@@ -44,3 +44,8 @@ No run has shown a lost, doubled or wrong value. All seven defects concern liven
   repeated when the placement changes.
 - A startup limit of 4 s, tried to shorten `ScaleTest`, failed at 1,000 nodes, where placements are at least 2 s apart.
   The original limit of 10 s is back.
+
+## A resend buffer of one byte
+
+Seeds 848, 902, 1977 and 2006 failed `BoundedRecovery`. Each drew steps of 3 KiB and a resend buffer of one byte, with which seed 848 trained 170 events/s, less than its traffic.
+Adding 10 ms per event to the bound passed, but loosened it, so I rejected that. The buffer now has at least 16 KiB, and all 2,048 seeds pass. No seed covers a worker that waits for each small batch any more.
