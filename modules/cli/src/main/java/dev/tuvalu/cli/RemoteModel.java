@@ -45,13 +45,13 @@ final class RemoteModel implements ClusterModel, AutoCloseable {
         this(endpoint, timeout, 1);
     }
 
-    RemoteModel(ClusterEndpoint endpoint, Duration timeout, int operationsPerRound) {
+    RemoteModel(ClusterEndpoint endpoint, Duration timeout, int windowSize) {
         this.settings = endpoint.createCommandSettingsBuilder()
                 .setIngestTimeout(timeout)
                 .build();
         this.connection = new GrpcConnection(endpoint.seedUrls(), settings);
         this.timeout = timeout;
-        this.sender = new OperationSender(connection, timeout, operationsPerRound);
+        this.sender = new OperationSender(connection, connection::sendOperation, timeout, windowSize);
     }
 
     @Override

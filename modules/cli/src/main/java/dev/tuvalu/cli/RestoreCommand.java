@@ -18,7 +18,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "restore", description = "Replaces the model of a running cluster with a snapshot.")
 final class RestoreCommand extends Subcommand {
-    private static final int OPERATIONS_PER_ROUND = 16;
+    /** The unacknowledged operations. At 200 ms per acknowledgement, this permits about 1.6M rows/s of dimension 16. */
+    private static final int WINDOW_SIZE = 24;
 
     @Parameters(paramLabel = "DIRECTORY", description = "The output of \"tuvalu snapshot\".")
     private Path directory = Path.of("");
@@ -59,7 +60,7 @@ final class RestoreCommand extends Subcommand {
             otherClusters.add(new SnapshotFiles(deletionDirectory).readLifecycle());
         }
         var options = new ModelRestorer.Options(allowEviction, allowUnrecordedDeletions, rewindSources, otherClusters);
-        try (var model = new RemoteModel(cluster.resolveEndpoint(), timeout.getTimeout(), OPERATIONS_PER_ROUND)) {
+        try (var model = new RemoteModel(cluster.resolveEndpoint(), timeout.getTimeout(), WINDOW_SIZE)) {
             printResult(new ModelRestorer(model, snapshot, options, new SecureRandom()).restoreModel());
             snapshot.getSources()
                     .ifPresentOrElse(

@@ -4,6 +4,8 @@ import static dev.tuvalu.loadgen.connection.Calls.checkAvailable;
 import static dev.tuvalu.loadgen.connection.Calls.retryUntilSuccess;
 import static dev.tuvalu.loadgen.connection.Calls.waitForResult;
 
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.Column;
 import dev.tuvalu.api.v1.RowsRequest;
 import dev.tuvalu.api.v1.RowsResponse;
@@ -13,7 +15,7 @@ import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.loadgen.connection.ClusterConnection;
 import java.time.Duration;
-import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -52,26 +54,33 @@ public final class Visibility {
 
     /** The same for the events of {@code token}. */
     public long[] waitForToken(String token, Duration timeout) {
-        return retryUntilSuccess(timeout, () -> {
-            List<Topology.Node> replicas = connection.listReadyNodes("replica");
-            checkAvailable(!replicas.isEmpty(), "No replica is ready");
-            return replicas.stream()
-                    .map(replica -> readVersions(replica, token))
-                    .toList()
-                    .getFirst();
-        });
+        return retryUntilSuccess(timeout, () -> waitForResult(checkToken(token)));
     }
 
-    private long[] readVersions(Topology.Node replica, String token) {
-        RowsResponse rows = waitForResult(connection.getRows(
-                replica, createEveryShardRequest(token, MAX_WAIT).build()));
+    /** Makes one attempt of {@link #waitForToken}, with concurrent calls to all replicas. */
+    public CompletableFuture<long[]> checkToken(String token) {
+        return connection.listReadyNodes("replica").stream()
+                .map(replica -> readVersions(replica, token))
+                .reduce((first, second) -> first.thenCombine(second, (versions, _) -> versions))
+                .orElseGet(() -> CompletableFuture.failedFuture(
+                        new TuvaluException(ErrorCode.UNAVAILABLE, "No replica is ready")));
+    }
+
+    private CompletableFuture<long[]> readVersions(Topology.Node replica, String token) {
         // Only scoring reads the dense shard.
         ScoreRequest.Builder request =
                 ScoreRequest.newBuilder().setMinToken(token).setMaxWaitMs((int) MAX_WAIT.toMillis());
         topology.getFeaturesList()
                 .forEach(feature -> request.addColumns(
                         Column.newBuilder().setFeature(feature.getName()).addIds(0)));
-        ScoreResponse scores = waitForResult(connection.scoreCandidates(replica, request.build()));
+        return connection
+                .getRows(replica, createEveryShardRequest(token, MAX_WAIT).build())
+                .thenCombine(
+                        connection.scoreCandidates(replica, request.build()),
+                        (rows, scores) -> extractVersions(replica, rows, scores));
+    }
+
+    private long[] extractVersions(Topology.Node replica, RowsResponse rows, ScoreResponse scores) {
         checkAvailable(
                 rows.getTokenReflected() && scores.getTokenReflected(),
                 "The acknowledged events are not visible on %s",

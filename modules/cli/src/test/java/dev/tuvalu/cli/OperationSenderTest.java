@@ -1,0 +1,98 @@
+package dev.tuvalu.cli;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.reflect.Reflection;
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.Token;
+import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.api.v1.RowOperation;
+import dev.tuvalu.api.v1.RowsResponse;
+import dev.tuvalu.api.v1.ScoreResponse;
+import dev.tuvalu.api.v1.Topology;
+import dev.tuvalu.loadgen.audit.Visibility;
+import dev.tuvalu.loadgen.connection.ClusterConnection;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+
+class OperationSenderTest {
+    private static final int WINDOW_SIZE = 3;
+    private static final List<String> REPLICAS = List.of("replica-0", "replica-1", "replica-2");
+
+    private int sentCount;
+
+    @Test
+    void sendsOneWindowAfterAnUnacknowledgedOperation() {
+        var sender = new OperationSender(
+                createConnection(_ -> createRowsResponse(true)),
+                _ -> ++sentCount == 5
+                        ? CompletableFuture.failedFuture(new TuvaluException(ErrorCode.INVALID_ARGUMENT, "refused"))
+                        : completedFuture(Token.of(0, sentCount).encode()),
+                Duration.ZERO,
+                WINDOW_SIZE);
+
+        assertThatThrownBy(() -> sendOperations(sender)).hasMessageContaining("refused");
+        assertThat(sentCount).isEqualTo(4 + WINDOW_SIZE);
+    }
+
+    @Test
+    void stopsSendingWhileOneReplicaFailsItsVisibilityChecks() {
+        var sender = new OperationSender(
+                createConnection(replica -> createRowsResponse(!replica.equals("replica-1"))),
+                _ -> completedFuture(Token.of(0, ++sentCount).encode()),
+                Duration.ZERO,
+                WINDOW_SIZE);
+
+        assertThatThrownBy(() -> sendOperations(sender)).hasMessageContaining("not visible on replica-1");
+        assertThat(sentCount).isEqualTo(3 * WINDOW_SIZE);
+    }
+
+    @Test
+    void checksAllReplicasConcurrentlyAndWaitsForTheLast() {
+        var responses = new ArrayList<CompletableFuture<RowsResponse>>();
+        CompletableFuture<long[]> check = new Visibility(createConnection(_ -> {
+                    responses.add(new CompletableFuture<>());
+                    return responses.getLast();
+                }))
+                .checkToken("token");
+
+        assertThat(responses).hasSameSizeAs(REPLICAS);
+        for (CompletableFuture<RowsResponse> response : responses) {
+            assertThat(check).isNotDone();
+            response.complete(createRowsResponse(true).join());
+        }
+        assertThat(check).isCompleted();
+    }
+
+    private static void sendOperations(OperationSender sender) {
+        for (int index = 0; index < 10 * WINDOW_SIZE; index++) {
+            sender.sendOperation(RowOperation.getDefaultInstance());
+        }
+    }
+
+    private static CompletableFuture<RowsResponse> createRowsResponse(boolean isReflected) {
+        return completedFuture(
+                RowsResponse.newBuilder().setTokenReflected(isReflected).build());
+    }
+
+    private static ClusterConnection createConnection(Function<String, CompletableFuture<RowsResponse>> readRows) {
+        var topology = Topology.newBuilder().setShardCount(1);
+        topology.addFeaturesBuilder().setName("user");
+        REPLICAS.forEach(name -> topology.addNodesBuilder().setName(name));
+        return Reflection.newProxy(ClusterConnection.class, (_, method, arguments) -> switch (method.getName()) {
+            case "getTopology" -> topology.build();
+            case "listReadyNodes" -> topology.getNodesList();
+            case "getRows" -> readRows.apply(((Topology.Node) arguments[0]).getName());
+            case "scoreCandidates" ->
+                completedFuture(
+                        ScoreResponse.newBuilder().setTokenReflected(true).build());
+            default -> throw new UnsupportedOperationException(method.getName());
+        });
+    }
+}
