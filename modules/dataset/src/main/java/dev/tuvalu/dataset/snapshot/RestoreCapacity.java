@@ -49,14 +49,16 @@ record RestoreCapacity(Snapshot snapshot, RestorePlan plan, DeletionSet deletion
 
     private long[] countRowsByShard(int shardCount) throws IOException {
         var rowCounts = new long[shardCount];
-        snapshot.readOperations("Counting", operation -> {
+        snapshot.readOperationsConcurrently("Counting", operation -> {
             for (UnaryOperator<RowOperation> pass : plan.listPasses()) {
                 KeyBatch keys = RowOperations.decodeKeys(deletions
                         .removeDeletedRows(plan.getTargetSchema(), pass.apply(operation))
                         .getWrittenRows()
                         .getKeys());
-                for (int index = 0; index < keys.getSize(); index++) {
-                    rowCounts[keys.getShard(index, shardCount)]++;
+                synchronized (rowCounts) {
+                    for (int index = 0; index < keys.getSize(); index++) {
+                        rowCounts[keys.getShard(index, shardCount)]++;
+                    }
                 }
             }
         });

@@ -26,6 +26,7 @@ import java.util.stream.IntStream;
 
 /** A snapshot directory whose files all have their recorded checksums. */
 public final class Snapshot {
+
     private final Path directory;
     private final SnapshotFiles files;
     private final ModelLifecycle lifecycle;
@@ -57,12 +58,13 @@ public final class Snapshot {
     /** Reads every file once. Throws {@link IOException} if the snapshot is incomplete, damaged or of a newer format. */
     public static Snapshot openSnapshot(Path directory) throws IOException {
         var snapshot = new Snapshot(directory);
-        try (var progress = new Progress("Verifying", snapshot.shardFiles.size(), " files", 1)) {
-            for (String name : snapshot.shardFiles) {
+        try (var progress = Progress.createLoggedProgress("Verifying", snapshot.shardFiles.size(), " files", 1)) {
+            ShardTasks.runForEachShard(snapshot.shardFiles.size(), shard -> {
+                String name = snapshot.shardFiles.get(shard);
                 snapshot.files.verifyChecksum(
                         name, MoreFiles.asByteSource(directory.resolve(name)).hash(Hashing.sha256()));
                 progress.addCount(1);
-            }
+            });
         }
         return snapshot;
     }
@@ -93,10 +95,27 @@ public final class Snapshot {
 
     /** Passes on the sparse shards' operations, one of each shard in turn, so that all owners work at the same time. */
     public void readOperations(String taskName, Consumer<RowOperation> consumer) throws IOException {
-        try (var closer = Closer.create();
-                var progress = new Progress(taskName, getRowCount(), "k rows", 1000)) {
+        try (var progress = createRowProgress(taskName)) {
+            readFiles(shardFiles, progress, consumer);
+        }
+    }
+
+    /** Passes on the sparse shards' operations in any order. {@code consumer} must be thread-safe. */
+    void readOperationsConcurrently(String taskName, Consumer<RowOperation> consumer) throws IOException {
+        try (var progress = createRowProgress(taskName)) {
+            ShardTasks.runForEachShard(
+                    shardFiles.size(), shard -> readFiles(List.of(shardFiles.get(shard)), progress, consumer));
+        }
+    }
+
+    private Progress createRowProgress(String taskName) {
+        return Progress.createLoggedProgress(taskName, getRowCount(), "k rows", 1000);
+    }
+
+    private void readFiles(List<String> names, Progress progress, Consumer<RowOperation> consumer) throws IOException {
+        try (var closer = Closer.create()) {
             var inputs = new ArrayDeque<Map.Entry<String, HashingInputStream>>();
-            for (String name : shardFiles) {
+            for (String name : names) {
                 var bytes = new BufferedInputStream(
                         closer.register(Files.newInputStream(directory.resolve(name))), 1 << 16);
                 inputs.add(Map.entry(name, new HashingInputStream(Hashing.sha256(), bytes)));

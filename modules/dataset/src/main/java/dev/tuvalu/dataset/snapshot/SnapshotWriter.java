@@ -6,7 +6,6 @@ import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import com.google.common.hash.HashingOutputStream;
 import com.google.common.io.MoreFiles;
-import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.TextFormat;
 import com.typesafe.config.ConfigRenderOptions;
 import com.typesafe.config.ConfigValueFactory;
@@ -28,23 +27,15 @@ import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 
 /** Writes a snapshot in the {@link SnapshotFormat}. Each of its threads holds one part of one shard at a time. */
 public final class SnapshotWriter {
-    private static final int THREAD_COUNT = 8;
 
     /** Marks the directory of an unfinished snapshot. Its writer locks it. */
     private static final String PARTIAL_CHECKSUM_FILE = SnapshotFormat.CHECKSUM_FILE + ".partial";
@@ -127,20 +118,13 @@ public final class SnapshotWriter {
         var request = SnapshotPartRequest.newBuilder()
                 .setMinToken(cluster.createBarrier())
                 .build();
-        try (var progress = new Progress("Writing", 0, "k rows", 1000);
-                ExecutorService threads = Executors.newFixedThreadPool(THREAD_COUNT)) {
-            var writes = new ArrayList<Future<?>>();
-            for (int shard = 0; shard < shardCount; shard++) {
-                SnapshotPartRequest firstRequest =
-                        request.toBuilder().setShard(shard).build();
-                writes.add(threads.submit(() -> {
-                    writeFile(
-                            SnapshotFormat.getShardFile(firstRequest.getShard()),
-                            output -> writeParts(firstRequest, output, progress));
-                    return null;
-                }));
-            }
-            waitForWrites(writes);
+        try (var progress = new Progress("Writing", 0, "k rows", 1000)) {
+            ShardTasks.runForEachShard(
+                    shardCount,
+                    shard -> writeFile(
+                            SnapshotFormat.getShardFile(shard),
+                            output -> writeParts(
+                                    request.toBuilder().setShard(shard).build(), output, progress)));
         }
         SnapshotPart dense =
                 cluster.readPart(request.toBuilder().setShard(shardCount).build());
@@ -186,17 +170,6 @@ public final class SnapshotWriter {
         return checksumsByFile.entrySet().stream()
                 .map(entry -> entry.getValue() + SnapshotFormat.CHECKSUM_SEPARATOR + entry.getKey() + "\n")
                 .collect(Collectors.joining());
-    }
-
-    private static void waitForWrites(List<Future<?>> writes) {
-        try {
-            for (Future<?> write : writes) {
-                Uninterruptibles.getUninterruptibly(write);
-            }
-        } catch (ExecutionException error) {
-            writes.forEach(write -> write.cancel(false));
-            throw new CompletionException(error);
-        }
     }
 
     private static void syncPath(Path path) throws IOException {
