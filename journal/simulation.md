@@ -49,3 +49,8 @@ No run has shown a lost, doubled or wrong value. All seven defects concern liven
 
 Seeds 848, 902, 1977 and 2006 failed `BoundedRecovery`. Each drew steps of 3 KiB and a resend buffer of one byte, with which seed 848 trained 170 events/s, less than its traffic.
 Adding 10 ms per event to the bound passed, but loosened it, so I rejected that. The buffer now has at least 16 KiB, and all 2,048 seeds pass. No seed covers a worker that waits for each small batch any more.
+
+## The donor rate of seeds with disks
+
+Their low `catch_up.donor_rate` is 256 KiB/s, not the 16 KiB/s of other seeds, at which a shard of 300 KB takes 18 s.
+With 16 KiB/s, 46 of the first 48 such seeds passed. Seed 144 was not stable within 60 s, and seed 305 found no reachable copy of a shard at the required version.

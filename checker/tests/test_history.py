@@ -33,9 +33,9 @@ class HistoryFileTest(unittest.TestCase):
         self.assertEqual(records, self.records[: len(records)])
 
     def test_refuses_newer_format(self) -> None:
-        self.header.format_version = 1
+        self.header.format_version = 3
         self.write_history()
-        with self.assertRaisesRegex(CheckerError, "format_version is 1, expected 2"):
+        with self.assertRaisesRegex(CheckerError, "format_version is 3, expected 2"):
             read_history(self.path)
 
     def test_converts_fault_times_to_history_clock(self) -> None:

@@ -215,7 +215,7 @@ class ConsumeIT {
     }
 
     @Test
-    void detectsTruncationThatNewRecordsHaveCovered() throws Exception {
+    void detectsTruncationBeforeAndAfterNewRecordsCoverIt() throws Exception {
         String name = "truncated";
         broker.createTopic(name, 1);
         produceEvents(name, "none", 3300);
@@ -223,6 +223,9 @@ class ConsumeIT {
         produceEvents(name, "none", 3301, 3302);
         consumeUntil(name, 3);
         broker.truncateLog(name, sizeBytes);
+        CommandResult beforeNewRecords = consumers.awaitExit(startConsumer(name));
+        assertThat(beforeNewRecords.exitStatus()).isOne();
+        assertThat(beforeNewRecords.errorOutput()).contains("truncated-0 below the consumed offset 3");
         produceEvents(name, "none", 3303, 3304, 3305);
 
         CommandResult result = consumers.awaitExit(startConsumer(name));

@@ -35,6 +35,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class DeletionIT {
     private static final List<String> FEATURES = List.of("user", "clip", "author", "category");
     private static final Duration TIMEOUT = Duration.ofMinutes(5);
+    private static final Duration ERASURE_TIMEOUT = Duration.ofSeconds(138);
 
     /** Covers two checkpoints of each log and the age of a ledger. */
     private static final Duration TRUNCATION_TIME = Duration.ofSeconds(6);
@@ -134,7 +135,7 @@ class DeletionIT {
 
     private static void waitUntilErased(long user) {
         await().pollInterval(Duration.ofSeconds(2))
-                .atMost(TIMEOUT)
+                .atMost(ERASURE_TIMEOUT)
                 .untilAsserted(() -> assertThat(listFilesWithId(user)).isEmpty());
     }
 

@@ -18,6 +18,17 @@ class RowCapacityTest {
     private final PlannerFixture fixture = new PlannerFixture(SHARD_COUNT, 4, 0);
 
     @Test
+    void clusterWithoutDisksHoldsTwentyBillionRows() {
+        var large = new PlannerFixture(1024, 64, 2);
+        large.addNodes("trainer", 410);
+        large.addNodes("replica", 230);
+        large.nodes.forEach(
+                (name, node) -> node.maxTableBytes = name.startsWith("trainer") ? 11_100_000_000L : 12_800_000_000L);
+
+        assertThat(1024 * large.planOnce().getShardRowCapacity()).isGreaterThan(22_000_000_000L);
+    }
+
+    @Test
     void clusterOfTheSizingPageHoldsTwentyBillionRows() {
         var large = new PlannerFixture(32, 32, 6, Map.of("table.segments", 8192));
         large.addNodes("trainer", 32);

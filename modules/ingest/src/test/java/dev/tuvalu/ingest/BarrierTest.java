@@ -8,6 +8,7 @@ import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.core.runtime.LoopFutures;
+import dev.tuvalu.core.runtime.Timing;
 import dev.tuvalu.ingest.IngestCluster.Node;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -78,9 +79,11 @@ final class BarrierTest {
     void costDoesNotGrowWithCallers() {
         var cluster = new IngestCluster(1, 2, "cluster.partitions = 16");
         var messageCount = new AtomicLong();
+        var pollMessageCount = new AtomicLong();
         cluster.simulator.getNetwork().setMessageListener((_, target, methodName, _) -> {
-            if (target.equals("ingest-1") && !methodName.equals(LeaderMethods.READ_STATE.name())) {
-                messageCount.incrementAndGet();
+            if (target.equals("ingest-1")) {
+                (methodName.equals(LeaderMethods.READ_STATE.name()) ? pollMessageCount : messageCount)
+                        .incrementAndGet();
             }
         });
         var ledgerConditions = cluster.simulator.getLedgerStore().getConditions();
@@ -106,6 +109,8 @@ final class BarrierTest {
         int maxRoundCount = 22;
         int maxProbeMessageCount = 10;
         assertThat(messageCount.get()).isLessThanOrEqualTo(maxRoundCount + maxProbeMessageCount);
+        long maxPollCount = 1 + Duration.ofSeconds(1).dividedBy(Timing.MAX_HEARTBEAT_INTERVAL);
+        assertThat(pollMessageCount.get()).isLessThanOrEqualTo(16 * maxPollCount);
         assertThat(ledgerConditions.getOperationCount() - initialOperationCount)
                 .isLessThanOrEqualTo(16L * maxRoundCount);
     }

@@ -28,7 +28,8 @@ class SlowNodeTest {
     enum Slowness {
         FIFTH_OF_THE_CPU,
         DELAY,
-        LOSS;
+        LOSS,
+        HIGH_LOSS;
 
         void setActive(Scenario scenario, SimulatedNode node, boolean isActive) {
             SimulatedProcess process = node.getProcess();
@@ -37,6 +38,7 @@ class SlowNodeTest {
                     process.throttleCpu(isActive ? new CpuThrottle(ofMillis(30), ofMillis(150)) : CpuThrottle.NONE);
                 case DELAY -> scenario.network.setSendDelay(process, ofMillis(isActive ? 100 : 0));
                 case LOSS -> scenario.network.setPacketLoss(process, isActive ? 0.02 : 0);
+                case HIGH_LOSS -> scenario.network.setPacketLoss(process, isActive ? 0.05 : 0);
             }
         }
     }

@@ -112,7 +112,8 @@ class ThreeSkipsTest {
         if (!hasLists) {
             assertThat(trials)
                     .filteredOn(trial -> trial.getInitialRank() <= 40)
-                    .allMatch(trial -> trial.computeDrop(trial.category()) > 0);
+                    .allMatch(trial -> trial.computeDrop(trial.category()) > 0)
+                    .allMatch(trial -> historyEvents > 0 || trial.hasRankFallen());
         }
     }
 
