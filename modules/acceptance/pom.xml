@@ -59,10 +59,8 @@
     <plugins>
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
-        <version>3.6.1</version>
         <configuration>
           <argLine>${runtime.flags} --add-opens=java.base/java.io=ALL-UNNAMED</argLine>
-          <redirectTestOutputToFile>true</redirectTestOutputToFile>
           <forkCount>0.22C</forkCount>
           <environmentVariables>
             <!-- Several clusters run at once, and each of their nodes could otherwise grow to 2 GB. -->

@@ -83,10 +83,8 @@
         <plugins>
           <plugin>
             <artifactId>maven-failsafe-plugin</artifactId>
-            <version>3.6.1</version>
             <configuration>
               <argLine>${runtime.flags} --add-opens=java.base/java.io=ALL-UNNAMED</argLine>
-              <redirectTestOutputToFile>true</redirectTestOutputToFile>
               <!-- ZooKeeper's security settings are global, so each class gets a JVM of its own. -->
               <reuseForks>false</reuseForks>
               <forkCount>0.25C</forkCount>
