@@ -295,7 +295,7 @@ class ConsumeIT {
     }
 
     @Test
-    void runningConsumerLearnsOfDeletion() throws Exception {
+    void runningConsumerDropsOlderRecordImmediatelyAfterDeletion() throws Exception {
         String name = "deletion";
         broker.createTopic(name, 1);
         produceEvents(name, "none", 3700);
@@ -311,13 +311,15 @@ class ConsumeIT {
                             .addIds(3700)
                             .build())
                     .join();
-
-            awaitCondition(() -> {
-                producer.send(new ProducerRecord<>(name, 0, earlierMillis, null, formatEvent(3700)))
-                        .get();
-                return !consumers.scrapeMetrics(process).contains("tuvalu_consumer_dropped_records_total 0.0");
-            });
+            producer.send(new ProducerRecord<>(name, 0, earlierMillis, null, formatEvent(3700)))
+                    .get();
+            producer.send(new ProducerRecord<>(name, 0, earlierMillis, null, formatEvent(3701)))
+                    .get();
         }
+
+        awaitCommittedOffsets(name, 3);
+        assertThat(readEventCounts(3700, 2)).containsExactly(0L, 1L);
+        assertThat(consumers.scrapeMetrics(process)).contains("tuvalu_consumer_dropped_records_total 1.0");
     }
 
     @Test

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import com.google.protobuf.ByteString;
 import com.typesafe.config.Config;
 import dev.tuvalu.api.Token;
+import dev.tuvalu.api.v1.Column;
 import dev.tuvalu.api.v1.RowsResponse;
 import dev.tuvalu.log.Log;
 import dev.tuvalu.log.LogSettings;
@@ -14,19 +15,27 @@ import dev.tuvalu.shard.proto.Step;
 import dev.tuvalu.storage.StorageClient;
 import dev.tuvalu.transport.ThreadEventLoop;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 
 /** Lost and old coordinators' disks, lost ledgers, and {@code tuvalu recover}. Only its repairs write checkpoints. */
 class MetadataRecoveryIT extends RecoveryFixture {
+    private static final List<Long> EXTRA_IDS =
+            LongStream.range(7000, 7040).boxed().toList();
+
     MetadataRecoveryIT() {
         super(
                 /* checkpointInterval= */ "1000d",
                 "--replicas=2",
+                "--set=features.author.ttl=3s",
+                "--set=features.user.ttl=1h",
                 "--set=serving.scorers=replica-0",
                 "--set=serving.active_rows=0");
     }
@@ -45,8 +54,10 @@ class MetadataRecoveryIT extends RecoveryFixture {
 
     @Test
     @Order(2)
-    void shardWithoutItsLastStepsTrainsTheirEventsAgain() throws Exception {
+    void shardWithoutItsLastStepsRepeatsTheirEventsImportsAndExpiry() throws Exception {
         sendBatchAndCheckCounts();
+        sendExtraIds("before-import");
+        importExtraUsers();
         killWriters();
         deleteLastLedger("/logs/deltas-0");
 
@@ -56,6 +67,12 @@ class MetadataRecoveryIT extends RecoveryFixture {
 
         startAllNodes();
         sendBatchAndCheckCounts();
+        waitUntilExtraAuthorsExpire();
+        for (String name : List.of("trainer-0", "replica-1")) {
+            RowsResponse imported = cluster.readRows(name, "user", EXTRA_IDS);
+            assertThat(imported.getShardsList()).contains(0);
+            assertThat(imported.getEmbeddingsList()).containsOnly(0.5f);
+        }
     }
 
     @Test
@@ -98,6 +115,11 @@ class MetadataRecoveryIT extends RecoveryFixture {
         assertThat(readRows("replica-0").getBiasesList())
                 .isEqualTo(readRows("trainer-0").getBiasesList());
         cluster.runCommand("restore", snapshot).assertFailure("--allow-unrecorded-deletions");
+        importExtraUsers();
+        sendExtraIds("after-import");
+        waitUntilExtraAuthorsExpire();
+        assertThat(cluster.readRows("trainer-0", "user", EXTRA_IDS).getEventCountsList())
+                .containsOnly(1L);
         sendBatch();
         RowsResponse rows = readRows("trainer-0");
         for (int index = 0; index < USER_IDS.size(); index++) {
@@ -153,6 +175,30 @@ class MetadataRecoveryIT extends RecoveryFixture {
         assertThat(readEventCounts())
                 .isEqualTo(countsAtBackup.stream().map(count -> count + 1).toList());
         cluster.runCommand("verify").assertSuccess();
+    }
+
+    private void sendExtraIds(String batchId) {
+        var batch = createBatch(EXTRA_IDS).setBatchId(batchId);
+        sendBatch(batch.setColumns(2, Column.newBuilder().setFeature("author").addAllIds(EXTRA_IDS))
+                .build());
+    }
+
+    private void importExtraUsers() throws IOException {
+        Path file = Files.write(
+                directory.resolveSibling("users.jsonl"),
+                EXTRA_IDS.stream()
+                        .map(id -> "{\"id\": %d, \"embedding\": %s}".formatted(id, Collections.nCopies(16, 0.5)))
+                        .toList());
+        cluster.runCommand("import", file, "--feature=user").assertSuccess();
+    }
+
+    private void waitUntilExtraAuthorsExpire() {
+        for (String name : List.of("trainer-0", "replica-1")) {
+            await().atMost(TIMEOUT)
+                    .untilAsserted(() -> assertThat(
+                                    cluster.readRows(name, "author", EXTRA_IDS).getPresentList())
+                            .containsOnly(false));
+        }
     }
 
     /** Appends to shard 0 a step without rows that claims the first {@code eventCount} events of a batch, and then a ledger. */

@@ -8,8 +8,8 @@ import dev.tuvalu.api.v1.RowsRequest;
 import dev.tuvalu.api.v1.RowsResponse;
 import dev.tuvalu.api.v1.SnapshotPart;
 import dev.tuvalu.api.v1.SnapshotPartRequest;
-import dev.tuvalu.api.v1.Source;
 import dev.tuvalu.api.v1.SourceList;
+import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.api.v1.UpdateSourcesRequest;
 import dev.tuvalu.cli.local.ClusterEndpoint;
@@ -27,7 +27,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
@@ -81,12 +80,8 @@ final class RemoteModel implements ClusterModel, AutoCloseable {
     }
 
     @Override
-    public void setSources(List<Source> sources) {
-        var request = UpdateSourcesRequest.newBuilder()
-                .setBatchId(UUID.randomUUID().toString())
-                .addAllSources(sources)
-                .build();
-        Calls.retryUntilSuccess(timeout, () -> Calls.waitForResult(connection.updateSources(request)));
+    public TokenResponse updateSources(UpdateSourcesRequest request) {
+        return Calls.retryUntilSuccess(timeout, () -> Calls.waitForResult(connection.updateSources(request)));
     }
 
     @Override

@@ -144,7 +144,7 @@ final class Operations {
                 TokenScope.ADMIN,
                 (request, _) -> {
                     requireService(services.ingest(), "Source requests", "an ingest node");
-                    RequestValidator.validateSourceUpdate(request);
+                    validator.validateSourceUpdate(request);
                     return RequestMemory.estimateOperation(request);
                 },
                 (request, _) -> requireNonNull(services.ingest()).updateSources(request));
@@ -243,7 +243,6 @@ final class Operations {
                 .setShard(request.getShard())
                 .setMinToken(request.getMinToken())
                 .setLifecycleOnly(true)
-                .setDeletionsAfter(request.getDeletionsAfter())
                 .build();
     }
 

@@ -59,6 +59,8 @@ public final class IngestNode implements IngestService {
     public static final int FINGERPRINT_HEAP_BYTES = FingerprintSet.HEAP_BYTES;
 
     private static final Duration FORWARD_TIMEOUT = Duration.ofSeconds(2);
+    private static final TokenResponse FENCED_RESPONSE =
+            TokenResponse.newBuilder().setFenced(true).build();
 
     private final NodeContext context;
     private final Cluster cluster;
@@ -193,15 +195,21 @@ public final class IngestNode implements IngestService {
         hasReceivedEvents.set(true);
         StoredBatch batch = BatchEncoder.encodeBatch(context.schema(), request);
         int index = selectPartition(batch);
-        return routeBatch(batch)
-                .thenApply(appended -> refuseGap(batch, appended))
-                .thenCompose(appended -> tokenMerger
-                        .mergeToken(index, appended.getOffset(), previousToken)
-                        .thenApply(token -> appended.getDuplicate() && !request.hasSource()
-                                ? createResponse(token).toBuilder()
-                                        .setDuplicate(true)
-                                        .build()
-                                : createResponse(token, appended.getSourceOffset())));
+        return routeBatch(SourceRequests.addObservedOffset(
+                        batch, index, request.getSource().getObservedToken()))
+                .thenCompose(appended -> {
+                    if (appended.getFenced()) {
+                        return CompletableFuture.completedFuture(FENCED_RESPONSE);
+                    }
+                    refuseGap(batch, appended);
+                    return tokenMerger
+                            .mergeToken(index, appended.getOffset(), previousToken)
+                            .thenApply(token -> appended.getDuplicate() && !request.hasSource()
+                                    ? createResponse(token).toBuilder()
+                                            .setDuplicate(true)
+                                            .build()
+                                    : createResponse(token, appended.getSourceOffset()));
+                });
     }
 
     @Override
@@ -211,9 +219,12 @@ public final class IngestNode implements IngestService {
 
     @Override
     public CompletableFuture<TokenResponse> updateSources(UpdateSourcesRequest request) {
-        return callPartitions(index -> routeBatch(SourceRequests.encodeUpdate(request, index, partitions.size()))
-                        .thenApply(AppendBatchResponse::getOffset))
-                .thenApply(offsets -> createResponse(Token.ofOffsets(Longs.toArray(offsets))));
+        return callPartitions(index -> routeBatch(SourceRequests.encodeUpdate(request, index, partitions.size())))
+                .thenApply(responses -> responses.stream().anyMatch(AppendBatchResponse::getFenced)
+                        ? FENCED_RESPONSE
+                        : createResponse(Token.ofOffsets(responses.stream()
+                                .mapToLong(AppendBatchResponse::getOffset)
+                                .toArray())));
     }
 
     @Override
@@ -363,14 +374,13 @@ public final class IngestNode implements IngestService {
     }
 
     /** A connector could mistake a successful response for the acknowledgement of a batch that was not saved. */
-    private static AppendBatchResponse refuseGap(StoredBatch batch, AppendBatchResponse response) {
+    private static void refuseGap(StoredBatch batch, AppendBatchResponse response) {
         if (response.getSourceOffset() < batch.getSourceStartOffset()) {
             throw ErrorMessages.createInvalidArgument(
                     "source.start_offset",
                     "is %d, which leaves a gap; expected the source's offset %d"
                             .formatted(batch.getSourceStartOffset(), response.getSourceOffset()));
         }
-        return response;
     }
 
     private int selectPartition(StoredBatch batch) {

@@ -5,8 +5,10 @@ import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.Fingerprint;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.api.v1.RowKeys;
 import dev.tuvalu.api.v1.RowOperation;
 import dev.tuvalu.core.proto.GetBarrierResponse;
+import dev.tuvalu.core.proto.SourceFence;
 import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.LoopFutures;
@@ -14,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -26,16 +29,21 @@ import java.util.stream.IntStream;
  *       that was acknowledged before its call.
  *   <li>A deletion is acknowledged only once every other partition has an <em>ordering marker</em>, whose {@code
  *       after_offsets} cover the deletion. It therefore precedes every event that is sent afterwards.
+ *   <li>Before its barrier, a deletion logs an <em>announcement</em>, which only adds the keys to the record of deletions. That
+ *       entry and its markers are {@link SourceFences fences}. A source's batch is therefore either covered by the barrier, or
+ *       filtered by a record that has the keys.
+ *   <li>The beginning of a restore and its carried deletions have markers too, and are general fences.
  * </ol>
  *
  * <p>An entry waits only for entries that were committed before its append, so the order has no cycle. Its state is
  * confined to its loop.
  */
 final class OperationSequencer {
-    /** Each deletion makes every worker end a batch early. With one barrier round per 50 ms, this bounds their rate. */
-    private static final int MAX_ACTIVE_DELETIONS = 8;
+    /** Each deletion makes every worker end two batches early. With one barrier round per 50 ms, this bounds their rate. */
+    private static final int MAX_ACTIVE_DELETIONS = 4;
 
-    private record QueuedDeletion(StoredBatch batch, long queuedNanos, CompletableFuture<Token> result) {}
+    private record QueuedDeletion(
+            StoredBatch announcement, StoredBatch batch, long queuedNanos, CompletableFuture<Token> result) {}
 
     private final EventLoop loop;
     private final BarrierRounds barriers;
@@ -62,15 +70,25 @@ final class OperationSequencer {
     /** Thread-safe. */
     CompletableFuture<Token> sendOperation(String batchId, RowOperation operation) {
         StoredBatch batch = encodeOperation(batchId, operation);
+        if (beginsRestore(operation) || operation.hasCarriedDeletions()) {
+            StoredBatch fence = addFence(batch, List.of());
+            return LoopFutures.callOnLoop(loop, () -> appendWithMarkers(fence), Function.identity());
+        }
         return LoopFutures.callOnLoop(loop, () -> appendAfterBarrier(batch), Function.identity());
     }
 
     /** Thread-safe. */
     CompletableFuture<Token> sendDeletion(String batchId, RowOperation operation) {
         StoredBatch batch = encodeOperation(batchId, operation);
+        RowKeys keys = operation.getDeletedKeys();
+        StoredBatch announcement = addFence(
+                encodeOperation(
+                        batchId,
+                        RowOperation.newBuilder().setAnnouncedKeys(keys).build()),
+                keys.getIdsCount() > SourceFences.MAX_ID_COUNT ? List.of() : keys.getIdsList());
         var result = new CompletableFuture<Token>();
         loop.execute(() -> {
-            queuedDeletions.add(new QueuedDeletion(batch, loop.getNanos(), result));
+            queuedDeletions.add(new QueuedDeletion(announcement, batch, loop.getNanos(), result));
             startDeletions();
         });
         return result;
@@ -88,8 +106,7 @@ final class OperationSequencer {
             } else {
                 activeDeletionCount++;
                 loop.onComplete(
-                        appendAfterBarrier(deletion.batch())
-                                .thenCompose(token -> appendMarkers(deletion.batch(), token)),
+                        appendDeletion(deletion.announcement(), deletion.batch()),
                         result::complete,
                         result::completeExceptionally);
                 loop.onComplete(result, _ -> finishDeletion(), _ -> finishDeletion());
@@ -102,42 +119,71 @@ final class OperationSequencer {
         startDeletions();
     }
 
+    private CompletableFuture<Token> appendDeletion(StoredBatch announcement, StoredBatch deletion) {
+        return appendOperation(announcement)
+                .thenCompose(token -> reportPartialFailure(appendMarkers(announcement, token)
+                        .thenComposeAsync(_ -> appendAfterBarrier(deletion), loop)
+                        .thenCompose(deletionToken -> appendMarkers(deletion, deletionToken))));
+    }
+
+    private CompletableFuture<Token> appendWithMarkers(StoredBatch batch) {
+        return appendAfterBarrier(batch).thenCompose(token -> reportPartialFailure(appendMarkers(batch, token)));
+    }
+
     private CompletableFuture<Token> appendAfterBarrier(StoredBatch batch) {
         return barriers.requestBarrier()
                 .thenApply(GetBarrierResponse::getOffsetsList)
-                .thenCompose(offsets -> appendBatch.apply(
-                        batch.toBuilder().addAllAfterOffsets(offsets).build()))
-                .thenApply(offset -> Token.of((int) batch.getRoutingHashHigh(), offset));
+                .thenCompose(offsets -> appendOperation(
+                        batch.toBuilder().addAllAfterOffsets(offsets).build()));
     }
 
-    private CompletableFuture<Token> appendMarkers(StoredBatch deletion, Token token) {
-        StoredBatch.Builder marker = deletion.toBuilder().clearOperation();
+    private CompletableFuture<Token> appendOperation(StoredBatch batch) {
+        return appendBatch.apply(batch).thenApply(offset -> Token.of((int) batch.getRoutingHashHigh(), offset));
+    }
+
+    /** The markers have the fence of {@code batch}, if it has one. */
+    private CompletableFuture<Token> appendMarkers(StoredBatch batch, Token token) {
+        StoredBatch.Builder marker = batch.toBuilder().clearOperation().clearAfterOffsets();
         IntStream.range(0, partitionCount).forEach(partition -> marker.addAfterOffsets(token.getOffset(partition)));
         var appends = new ArrayList<CompletableFuture<Long>>();
         for (int partition = 0; partition < partitionCount; partition++) {
-            if (partition != deletion.getRoutingHashHigh()) {
+            if (partition != batch.getRoutingHashHigh()) {
                 // Each marker has a fingerprint of its own, so a retry adds exactly the missing ones.
-                marker.setRoutingHashHigh(partition).setFingerprintHigh(deletion.getFingerprintHigh() + 1 + partition);
+                marker.setRoutingHashHigh(partition).setFingerprintHigh(batch.getFingerprintHigh() + 1 + partition);
                 appends.add(appendBatch.apply(marker.build()));
             }
         }
-        return LoopFutures.collectValues(appends).thenApply(_ -> token).exceptionally(error -> {
+        return LoopFutures.collectValues(appends).thenApply(_ -> token);
+    }
+
+    private static CompletableFuture<Token> reportPartialFailure(CompletableFuture<Token> remainingAppends) {
+        return remainingAppends.exceptionally(error -> {
             // OVERLOADED would tell the caller that nothing was saved.
             throw new TuvaluException(
                     ErrorCode.UNAVAILABLE,
-                    "The deletion is saved, but not yet ordered before later events: "
+                    "The operation is saved only in part; send it again: "
                             + EventLoop.unwrapFailure(error).getMessage(),
                     error);
         });
+    }
+
+    private static StoredBatch addFence(StoredBatch batch, List<Long> ids) {
+        return batch.toBuilder()
+                .setSourceFence(SourceFence.newBuilder().addAllIds(ids))
+                .build();
+    }
+
+    private static boolean beginsRestore(RowOperation operation) {
+        return operation.getRestorePhase() == RowOperation.RestorePhase.RESTORE_PHASE_BEGIN;
     }
 
     /** The routing hash is the number of the partition, which the fingerprint selects. The beginnings of restores share one, which orders them. */
     private StoredBatch encodeOperation(String batchId, RowOperation operation) {
         ByteString bytes = operation.toByteString();
         Fingerprint fingerprint = Fingerprint.computeForOperation(batchId, bytes);
-        boolean beginsRestore = operation.getRestorePhase() == RowOperation.RestorePhase.RESTORE_PHASE_BEGIN;
         return StoredBatch.newBuilder()
-                .setRoutingHashHigh(beginsRestore ? 0 : Long.remainderUnsigned(fingerprint.high(), partitionCount))
+                .setRoutingHashHigh(
+                        beginsRestore(operation) ? 0 : Long.remainderUnsigned(fingerprint.high(), partitionCount))
                 .setFingerprintHigh(fingerprint.high())
                 .setFingerprintLow(fingerprint.low())
                 .setOperation(bytes)

@@ -36,6 +36,7 @@ final class OperationValidator {
         }
         validateRestore(operation);
         validateKeys("deleted_keys", schema, operation.getDeletedKeys());
+        validateKeys("announced_keys", schema, operation.getAnnouncedKeys());
         validateRows(schema, operation.getWrittenRows());
         if (operation.hasDenseModel()) {
             validateDenseModel(schema, ModelSettings.fromConfig(config), operation.getDenseModel());

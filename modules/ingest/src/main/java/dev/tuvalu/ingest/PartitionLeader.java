@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>A batch is appended only if it is neither committed within the retry horizon nor waiting for its commit.
  *   <li>A batch of a source is appended only if it starts at that source's committed offset, which no pending batch changes.
+ *   <li>A batch with an observed offset is appended only if that offset covers every fence that applies to it.
  *   <li>A batch and its duplicates are acknowledged only after its commit.
  *   <li>A head, or the source offset in a refusal, is returned only after the commit of an append that began after the request.
  *   <li>Events are truncated only below both the trained offset and the checkpoint's offset.
@@ -49,6 +50,7 @@ final class PartitionLeader {
 
     private final LogWriter writer;
     private final CommittedState state;
+    private final SourceFences fences;
     private final FingerprintCheckpointer checkpointer;
     private final EventServer eventServer;
     private final Runnable onCommit;
@@ -76,6 +78,7 @@ final class PartitionLeader {
         this.scope = scope;
         this.writer = recovered.writer();
         this.state = recovered.state();
+        this.fences = new SourceFences(state.getEndOffset());
         this.checkpointer = new FingerprintCheckpointer(context, scope, state, recovered.checkpointOffset());
         this.eventServer = eventServer;
         this.onCommit = onCommit;
@@ -112,16 +115,27 @@ final class PartitionLeader {
                     confirmed,
                     (response, _) -> response.toBuilder().setDuplicate(true).build());
         }
+        if (fences.isFenced(batch)) {
+            return CompletableFuture.completedFuture(
+                    AppendBatchResponse.newBuilder().setFenced(true).build());
+        }
         TuvaluException refusal = checkBudgets(batch);
         if (refusal != null) {
             return CompletableFuture.failedFuture(refusal);
         }
-        StoredBatch logged =
-                batch.toBuilder().clearRoutingHashHigh().clearRoutingHashLow().build();
+        StoredBatch logged = batch.toBuilder()
+                .clearRoutingHashHigh()
+                .clearRoutingHashLow()
+                .clearObservedOffset()
+                .clearSourceFence()
+                .build();
         var response = new CompletableFuture<AppendBatchResponse>();
         uncommittedBatches.put(fingerprint, new UncommittedBatch(response, scope.getNanos()));
         if (batch.hasSourceUpdate()) {
             latestSourceUpdate = response;
+        }
+        if (batch.hasSourceFence()) {
+            fences.addFence(batch.getSourceFence(), response.thenApply(AppendBatchResponse::getOffset));
         }
         uncommittedBytes += logged.getSerializedSize();
         queuedBatches.add(logged);

@@ -3,6 +3,7 @@ package dev.tuvalu.ingest;
 import dev.tuvalu.api.Fingerprint;
 import dev.tuvalu.api.RoutingHash;
 import dev.tuvalu.api.SourceNames;
+import dev.tuvalu.api.Token;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.Source;
 import dev.tuvalu.api.v1.SourceList;
@@ -36,12 +37,23 @@ final class SourceRequests {
                 .addAllRemovedNames(request.getRemovedNamesList())
                 .build();
         Fingerprint fingerprint = Fingerprint.computeForSourceUpdate(request.getBatchId(), update);
-        return StoredBatch.newBuilder()
+        StoredBatch batch = StoredBatch.newBuilder()
                 .setRoutingHashHigh(partition)
                 .setFingerprintHigh(fingerprint.high())
                 .setFingerprintLow(fingerprint.low())
                 .setSourceUpdate(update)
                 .build();
+        return addObservedOffset(batch, partition, request.getObservedToken());
+    }
+
+    /** Requires that {@code observedToken} is valid or empty. */
+    static StoredBatch addObservedOffset(StoredBatch batch, int partition, String observedToken) {
+        return observedToken.isEmpty()
+                ? batch
+                : batch.toBuilder()
+                        .setObservedOffset(
+                                Token.parse(observedToken, "observed_token").getOffset(partition))
+                        .build();
     }
 
     private static RoutingHash computeRoutingHash(Source source) {

@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /** Decodes batches concurrently, and saves each after its predecessor. Thread-safe. */
@@ -18,12 +20,15 @@ final class BatchExecutor {
     private static final int OVERHEAD_BYTES = 200;
 
     private final DecodedRecords.Decoder decoder;
+    private final Consumer<String> onFenced;
     private final RecordSink sink;
     private final Executor executor;
     private final Semaphore freeBytes = new Semaphore(MAX_PENDING_BYTES);
 
-    BatchExecutor(DecodedRecords.Decoder decoder, RecordSink sink, Executor executor) {
+    /** {@code onFenced} gets the observed token of a fenced batch, and returns once {@code decoder} uses a later one. */
+    BatchExecutor(DecodedRecords.Decoder decoder, Consumer<String> onFenced, RecordSink sink, Executor executor) {
         this.decoder = decoder;
+        this.onFenced = onFenced;
         this.sink = sink;
         this.executor = executor;
     }
@@ -45,10 +50,14 @@ final class BatchExecutor {
             SourceRange range, List<ConsumerRecord<byte[], byte[]>> records, CompletableFuture<Boolean> predecessor) {
         int sizeBytes = Math.clamp(estimateBytes(records), MIN_BATCH_BYTES, MAX_PENDING_BYTES);
         freeBytes.acquireUninterruptibly(sizeBytes);
+        Function<String, DecodedRecords> decodeAgain = fencedToken -> {
+            onFenced.accept(fencedToken);
+            return decoder.decodeRecords(range, records);
+        };
         return CompletableFuture.supplyAsync(() -> decoder.decodeRecords(range, records), executor)
                 .thenCombineAsync(
                         predecessor,
-                        (decoded, isPredecessorSaved) -> isPredecessorSaved && sink.saveRecords(decoded),
+                        (decoded, isPredecessorSaved) -> isPredecessorSaved && sink.saveRecords(decoded, decodeAgain),
                         executor)
                 .whenComplete((_, _) -> freeBytes.release(sizeBytes));
     }

@@ -10,84 +10,57 @@ import dev.tuvalu.client.NodeClient;
 import dev.tuvalu.client.TuvaluClient;
 import dev.tuvalu.core.data.DeletionSet;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
 
-/** Keeps a copy of the cluster's record of deletions, which its own thread reads from the trainers. */
+/** Keeps a copy of the cluster's record of deletions, and replaces it once the cluster has fenced a batch. Thread-safe. */
 final class DeletionTracker implements AutoCloseable {
-    private static final long REFRESH_INTERVAL_SECONDS = 2;
+    /** {@code deletions} has every deletion that the barrier {@code token} covers. */
+    record Copy(DeletionSet deletions, String token) {}
 
     private final TuvaluClient client;
     private final ClientSettings settings;
     private final Map<String, NodeClient> trainersByUrl = new ConcurrentHashMap<>();
     private final Map<Integer, String> urlsByShard = new HashMap<>();
-    private final long[] latestTimestamps;
-    private final Future<?> refreshes;
-    private final AtomicReference<DeletionSet> deletions = new AtomicReference<>(DeletionSet.EMPTY);
+    private volatile Copy copy;
 
-    /** Blocks until the copy has every acknowledged deletion. */
     DeletionTracker(TuvaluClient client, ClientSettings settings) {
         this.client = client;
         this.settings = settings;
-        latestTimestamps = new long[client.getTopology().getShardCount()];
-        reloadDeletions();
-        refreshes = Executors.newSingleThreadScheduledExecutor(
-                        Thread.ofPlatform().daemon().name("deletions").factory())
-                .scheduleWithFixedDelay(
-                        () -> refreshDeletions(""),
-                        REFRESH_INTERVAL_SECONDS,
-                        REFRESH_INTERVAL_SECONDS,
-                        TimeUnit.SECONDS);
+        copy = readCopy();
     }
 
-    /** Reads the whole record. Blocks until the copy has every acknowledged deletion. */
-    synchronized void reloadDeletions() {
-        Arrays.fill(latestTimestamps, 0);
-        refreshDeletions(ClusterCalls.retryCall(client::createBarrier).getToken());
+    Copy getCopy() {
+        return copy;
     }
 
-    /** Thread-safe. Throws a permanent failure of a refresh. */
-    DeletionSet getDeletions() {
-        if (refreshes.state() == Future.State.FAILED) {
-            throw new CompletionException(refreshes.exceptionNow());
+    /** Blocks while the trainers are unavailable. The batches that were fenced with one token share one read. */
+    synchronized void replaceCopy(String fencedToken) {
+        if (copy.token().equals(fencedToken)) {
+            copy = readCopy();
         }
-        return Objects.requireNonNull(deletions.get());
     }
 
     @Override
     public void close() {
-        refreshes.cancel(false);
         trainersByUrl.values().forEach(NodeClient::close);
     }
 
-    private synchronized void refreshDeletions(String minToken) {
+    private Copy readCopy() {
+        String token = ClusterCalls.retryCall(client::createBarrier).getToken();
         var records = new ArrayList<DeletionRecord>();
-        for (int shard = 0; shard < latestTimestamps.length; shard++) {
+        for (int shard = 0; shard < client.getTopology().getShardCount(); shard++) {
             var request = ListDeletionsRequest.newBuilder()
                     .setShard(shard)
-                    .setMinToken(minToken)
-                    .setDeletionsAfter(latestTimestamps[shard])
+                    .setMinToken(token)
                     .build();
             records.add(ClusterCalls.retryCall(() -> callAnyTrainer(request)));
-            latestTimestamps[shard] = records.getLast().getLatestTimestamp();
         }
-        DeletionSet added = DeletionSet.fromRecords(records);
-        if (added.getSize() > 0
-                || added.getTruncatedTimestamp()
-                        > Objects.requireNonNull(deletions.get()).getTruncatedTimestamp()) {
-            deletions.updateAndGet(added::mergeWith);
-        }
+        return new Copy(DeletionSet.fromRecords(records), token);
     }
 
     /** Tries each trainer in turn, starting with the one that last had the shard. */

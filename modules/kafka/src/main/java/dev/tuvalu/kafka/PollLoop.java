@@ -35,7 +35,6 @@ final class PollLoop implements ConsumerRebalanceListener {
     private final Consumer<byte[], byte[]> consumer;
     private final ConsumedRanges ranges;
     private final TuvaluClient client;
-    private final DeletionTracker deletions;
     private final ConsumerMetrics metrics;
     private final Map<TopicPartition, PartitionPipeline> pipelines = new HashMap<>();
     private final RateLimiter synchronizations = RateLimiter.create(SYNCHRONIZATIONS_PER_SECOND);
@@ -44,17 +43,11 @@ final class PollLoop implements ConsumerRebalanceListener {
     /** Kafka logs a stack trace for an exception that a listener throws, so this one is thrown after the poll. */
     private @Nullable RuntimeException assignmentFailure;
 
-    PollLoop(
-            ConsumedTopic topic,
-            ConsumedRanges ranges,
-            TuvaluClient client,
-            DeletionTracker deletions,
-            ConsumerMetrics metrics) {
+    PollLoop(ConsumedTopic topic, ConsumedRanges ranges, TuvaluClient client, ConsumerMetrics metrics) {
         this.topic = topic;
         this.consumer = topic.consumer();
         this.ranges = ranges;
         this.client = client;
-        this.deletions = deletions;
         this.metrics = metrics;
     }
 
@@ -139,10 +132,6 @@ final class PollLoop implements ConsumerRebalanceListener {
         ClusterOffsets offsets = ClusterOffsets.fetchOffsets(client);
         var moved =
                 Map.copyOf(Maps.filterEntries(pipelines, entry -> hasMoved(entry.getKey(), entry.getValue(), offsets)));
-        if (!moved.isEmpty()) {
-            // A restore moves offsets after it has added older deletions, which an incremental refresh omits.
-            deletions.reloadDeletions();
-        }
         moved.keySet().forEach(partition -> startPipeline(partition, offsets));
         isFinished = ranges.isFinished(offsets);
         consumer.commitAsync(listSavedOffsets(), (_, _) -> {});

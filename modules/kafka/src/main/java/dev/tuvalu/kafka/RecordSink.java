@@ -8,12 +8,14 @@ import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.SourceRange;
 import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.kafka.DeadLetterWriter.InvalidRecord;
+import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.kafka.common.KafkaException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,19 +48,35 @@ final class RecordSink {
         this.metrics = metrics;
     }
 
-    /** Returns whether the source's offset is now the end of the range. If not, it has moved by another cause. */
-    boolean saveRecords(DecodedRecords records) {
-        int eventCount = EventOutcomes.countEvents(records.request());
-        checkInvalidRecords(records.invalidRecords(), eventCount);
-        // This comes first, because no consumer reads a record again once the source's offset has passed it.
-        deadLetters.writeRecords(records.invalidRecords());
-        metrics.invalidRecords.increment(records.invalidRecords().size());
-        boolean isSaved = sendBatch(records.request());
-        if (isSaved) {
-            metrics.savedEvents.increment(eventCount);
-            metrics.droppedRecords.increment(records.droppedCount());
+    /**
+     * Returns whether the source's offset is now the end of the range. If not, it has moved by another cause.
+     *
+     * @param decodeAgain gets the observed token of a fenced batch, and filters the records by a later record of deletions
+     */
+    boolean saveRecords(DecodedRecords records, Function<String, DecodedRecords> decodeAgain) {
+        var writtenOffsets = new HashSet<Long>();
+        while (true) {
+            int eventCount = EventOutcomes.countEvents(records.request());
+            // A change of the actions can invalidate further records between two attempts.
+            List<InvalidRecord> invalidRecords = records.invalidRecords().stream()
+                    .filter(invalid -> writtenOffsets.add(invalid.original().offset()))
+                    .toList();
+            checkInvalidRecords(invalidRecords, eventCount);
+            // This comes first, because no consumer reads a record again once the source's offset has passed it.
+            deadLetters.writeRecords(invalidRecords);
+            metrics.invalidRecords.increment(invalidRecords.size());
+            SourceRange range = records.request().getSource();
+            TokenResponse response = sendBatch(records.request());
+            if (response == null || !response.getFenced()) {
+                boolean isSaved = response != null && response.getSourceOffset() == range.getEndOffset();
+                if (isSaved) {
+                    metrics.savedEvents.increment(eventCount);
+                    metrics.droppedRecords.increment(records.droppedCount());
+                }
+                return isSaved;
+            }
+            records = decodeAgain.apply(range.getObservedToken());
         }
-        return isSaved;
     }
 
     private void checkInvalidRecords(List<InvalidRecord> records, int eventCount) {
@@ -76,15 +94,16 @@ final class RecordSink {
         }
     }
 
-    private boolean sendBatch(SendEventsRequest request) {
+    /** Returns null if the source's offset is no longer the start of the range. */
+    private @Nullable TokenResponse sendBatch(SendEventsRequest request) {
         SourceRange range = request.getSource();
         try {
-            return ClusterCalls.retryCall(() -> sendEvents.apply(request)).getSourceOffset() == range.getEndOffset();
+            return ClusterCalls.retryCall(() -> sendEvents.apply(request));
         } catch (TuvaluException error) {
             // After a rewind or a recovery, the cluster refuses the batch for its gap.
             if (error.getCode() == ErrorCode.INVALID_ARGUMENT
                     && fetchOffsets.get().getSource(range.getName()).getOffset() != range.getStartOffset()) {
-                return false;
+                return null;
             }
             throw error;
         }

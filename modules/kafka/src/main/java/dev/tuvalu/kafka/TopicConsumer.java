@@ -56,13 +56,22 @@ public final class TopicConsumer {
                         settings,
                         metrics);
                 var executor = new BatchExecutor(
-                        (range, records) -> DecodedRecords.decodeRecords(
-                                client.getTopology(), deletions.getDeletions(), settings, range, records),
+                        (range, records) -> {
+                            DeletionTracker.Copy copy = deletions.getCopy();
+                            return DecodedRecords.decodeRecords(
+                                    client.getTopology(),
+                                    copy.deletions(),
+                                    settings,
+                                    range.toBuilder()
+                                            .setObservedToken(copy.token())
+                                            .build(),
+                                    records);
+                        },
+                        deletions::replaceCopy,
                         sink,
                         Executors.newCachedThreadPool(
                                 Thread.ofPlatform().daemon().name("batch-", 0).factory()));
-                var loop = new PollLoop(
-                        topic, new ConsumedRanges(topic, client, executor, metrics), client, deletions, metrics);
+                var loop = new PollLoop(topic, new ConsumedRanges(topic, client, executor, metrics), client, metrics);
                 consumer.subscribe(List.of(settings.topic()), loop);
                 while (!loop.isFinished() && !isStopRequested.getAsBoolean()) {
                     loop.pollRecords();

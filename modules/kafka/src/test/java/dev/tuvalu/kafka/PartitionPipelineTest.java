@@ -49,6 +49,7 @@ class PartitionPipelineTest {
     private PartitionPipeline pipeline = createPipeline(Long.MAX_VALUE, false, Runnable::run);
     private long clusterOffset;
     private DeletionSet deletions = DeletionSet.EMPTY;
+    private DeletionSet clusterDeletions = DeletionSet.EMPTY;
 
     @Test
     void rangesCoverOffsetsWithoutRecords() {
@@ -83,19 +84,25 @@ class PartitionPipelineTest {
 
     @Test
     void dropsOnlyTheRecordOfDeletedUserAfterAnInvalidOne() {
-        Schema schema = Schema.fromTopology(TOPOLOGY);
-        var deletion = DeleteRowsRequest.newBuilder()
-                .setFeature("user")
-                .addIds(1)
-                .addIds(2)
-                .build();
-        deletions = DeletionSet.fromKeys(
-                schema, RowOperations.createDeletion(schema, deletion).getDeletedKeys(), 1);
+        deletions = createDeletions(1L, 2L);
 
         submitRecords(4, createRecord(0, "{}"), createRecord(1), createRecord(2), createRecord(3));
 
         assertThat(sentBatches).containsExactly("0-2 []", "2-4 [3]");
         assertThat(metrics.getCounts()).isEqualTo(new RecordCounts(1, 1, 2));
+    }
+
+    @Test
+    void filtersAFencedBatchAgainAndWritesItsInvalidRecordOnce() {
+        clusterDeletions = createDeletions(1L);
+        responses.add(CompletableFuture.completedFuture(
+                TokenResponse.newBuilder().setFenced(true).build()));
+
+        submitRecords(3, createRecord(0, "{}"), createRecord(1), createRecord(2));
+
+        assertThat(sentBatches).containsExactly("0-2 [1]", "0-2 []", "2-3 [2]");
+        assertThat(producer.history()).hasSize(1);
+        assertThat(metrics.getCounts()).isEqualTo(new RecordCounts(1, 1, 1));
     }
 
     @Test
@@ -194,6 +201,7 @@ class PartitionPipelineTest {
                 stopOffset,
                 new BatchExecutor(
                         (range, records) -> DecodedRecords.decodeRecords(TOPOLOGY, deletions, settings, range, records),
+                        _ -> deletions = clusterDeletions,
                         sink,
                         executor));
     }
@@ -232,6 +240,16 @@ class PartitionPipelineTest {
         }
         clusterOffset = range.getEndOffset();
         return createResponse(clusterOffset);
+    }
+
+    private static DeletionSet createDeletions(Long... users) {
+        Schema schema = Schema.fromTopology(TOPOLOGY);
+        var deletion = DeleteRowsRequest.newBuilder()
+                .setFeature("user")
+                .addAllIds(List.of(users))
+                .build();
+        return DeletionSet.fromKeys(
+                schema, RowOperations.createDeletion(schema, deletion).getDeletedKeys(), 1);
     }
 
     private static CompletableFuture<TokenResponse> createResponse(long sourceOffset) {

@@ -70,11 +70,8 @@ public final class SnapshotSource {
                                         copy.getLoop()
                                                 .onComplete(
                                                         request.getLifecycleOnly()
-                                                                ? completedFuture(buildLifecyclePart(
-                                                                        context,
-                                                                        placement,
-                                                                        copy,
-                                                                        request.getDeletionsAfter()))
+                                                                ? completedFuture(
+                                                                        buildLifecyclePart(context, placement, copy))
                                                                 : buildPart(context, copy, request),
                                                         result::complete,
                                                         result::completeExceptionally);
@@ -85,8 +82,7 @@ public final class SnapshotSource {
                                 result::completeExceptionally));
     }
 
-    private static SnapshotPart buildLifecyclePart(
-            NodeContext context, Placement placement, ShardCopy copy, long deletionsAfter) {
+    private static SnapshotPart buildLifecyclePart(NodeContext context, Placement placement, ShardCopy copy) {
         OperationState operationState = copy.getLastStep().getOperationState();
         var lifecycle = ShardLifecycle.newBuilder().setOperationState(operationState);
         if (copy.getState() instanceof SparseState sparse) {
@@ -96,8 +92,7 @@ public final class SnapshotSource {
                             .getMaxShardRows(context.schema().shardCount()),
                     CapacityReporter.getMemoryCapacity(placement, operationState));
             lifecycle
-                    .setDeletions(
-                            sparse.getDeletions().selectAfter(deletionsAfter).toRecord())
+                    .setDeletions(sparse.getDeletions().toRecord())
                     .setRowCount(limit.rowCount())
                     .setRowLimit(limit.getLimit());
         }

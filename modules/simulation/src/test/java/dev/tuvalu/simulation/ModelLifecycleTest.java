@@ -273,6 +273,9 @@ class ModelLifecycleTest {
                                         .addIds(1)
                                         .setFeatures(ByteString.fromHex("04")))
                         .put(
+                                "announced_keys",
+                                operation -> operation.getAnnouncedKeysBuilder().addIds(1))
+                        .put(
                                 "weights",
                                 operation -> operation.getWrittenRowsBuilder().clearWeights())
                         .put(

@@ -3,6 +3,7 @@ package dev.tuvalu.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.dataset.snapshot.ModelRestorer;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -55,6 +56,37 @@ class RestoredSourcesTest {
     }
 
     @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void supersededRestoreSetsNoOffset(boolean restartsIngest) throws IOException {
+        Path laterSnapshot = fixture.takeSnapshot();
+        SimulatedModel model = fixture.createModel();
+        model.beforeSourceUpdate = () -> {
+            LifecycleFixture.runUnchecked(() -> fixture.restoreSnapshot(laterSnapshot));
+            if (restartsIngest) {
+                restartIngest();
+            }
+        };
+
+        assertThatThrownBy(() -> fixture.restoreSnapshot(snapshot, model, REWIND))
+                .hasMessageContaining("superseded");
+
+        assertThat(model.listSources().getSources(0).getOffset()).isEqualTo(20);
+    }
+
+    @Test
+    void restoreSetsOffsetsAcrossAnIngestTakeover() throws IOException {
+        SimulatedModel model = fixture.createModel();
+        model.beforeSourceUpdate = () -> {
+            model.beforeSourceUpdate = () -> {};
+            restartIngest();
+        };
+
+        fixture.restoreSnapshot(snapshot, model, REWIND);
+
+        assertThat(model.listSources().getSources(0).getOffset()).isEqualTo(10);
+    }
+
+    @ParameterizedTest
     @ValueSource(longs = {5, 15})
     void failsIfANewClusterTrainsRecordsOfTheSnapshotMeanwhile(long endOffset) {
         fixture = new LifecycleFixture(directory);
@@ -62,6 +94,12 @@ class RestoredSourcesTest {
 
         assertThatThrownBy(() -> fixture.restoreSnapshot(snapshot, model, LifecycleFixture.DEFAULT_OPTIONS))
                 .hasMessageContaining("Stop its consumers");
+    }
+
+    private void restartIngest() {
+        fixture.scenario.crashNodes(Role.INGEST);
+        fixture.scenario.restartNodes(Role.INGEST);
+        fixture.scenario.awaitStableCluster();
     }
 
     private void sendRecords(long startOffset, long endOffset) {

@@ -7,13 +7,12 @@ import dev.tuvalu.api.v1.RowsRequest;
 import dev.tuvalu.api.v1.RowsResponse;
 import dev.tuvalu.api.v1.SnapshotPart;
 import dev.tuvalu.api.v1.SnapshotPartRequest;
-import dev.tuvalu.api.v1.Source;
 import dev.tuvalu.api.v1.SourceList;
+import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.api.v1.UpdateSourcesRequest;
 import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.dataset.snapshot.ClusterModel;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -31,6 +30,7 @@ final class SimulatedModel implements ClusterModel {
 
     Consumer<SnapshotPartRequest> beforeRead = _ -> {};
     Predicate<RowOperation> isLost = _ -> false;
+    Runnable beforeSourceUpdate = () -> {};
     Runnable afterSourceUpdate = () -> {};
 
     SimulatedModel(Scenario scenario) {
@@ -62,12 +62,13 @@ final class SimulatedModel implements ClusterModel {
     }
 
     @Override
-    public void setSources(List<Source> sources) {
-        var request = UpdateSourcesRequest.newBuilder()
-                .setBatchId("update-" + scenario.simulator.getNanos())
-                .addAllSources(sources);
-        cluster.awaitResult(scenario.traffic.updateSources(request.build()), Scenario.TIMEOUT);
+    public TokenResponse updateSources(UpdateSourcesRequest request) {
+        beforeSourceUpdate.run();
+        // Only a fenced response has no token.
+        boolean isFenced = cluster.awaitResult(scenario.traffic.updateSources(request), Scenario.TIMEOUT)
+                .isEmpty();
         afterSourceUpdate.run();
+        return TokenResponse.newBuilder().setFenced(isFenced).build();
     }
 
     @Override

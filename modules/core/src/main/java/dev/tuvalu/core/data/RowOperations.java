@@ -56,15 +56,11 @@ public final class RowOperations {
     /** Returns each shard's part of a valid operation, with that of the dense shard last. A part may be empty. */
     public static List<RowOperation> splitOperation(Schema schema, RowOperation operation) {
         int shardCount = schema.shardCount();
-        var deletedKeys = new KeyBatch[shardCount];
-        Arrays.setAll(deletedKeys, _ -> new KeyBatch());
-        KeyBatch keys = decodeKeys(operation.getDeletedKeys());
-        for (int index = 0; index < keys.getSize(); index++) {
-            deletedKeys[keys.getShard(index, shardCount)].add(keys.getFeature(index), keys.getId(index));
-        }
+        KeyBatch[] deletedKeys = splitKeys(operation.getDeletedKeys(), shardCount);
+        KeyBatch[] announcedKeys = splitKeys(operation.getAnnouncedKeys(), shardCount);
         var writtenRows = new RowValuesBuilder[shardCount];
         Arrays.setAll(writtenRows, _ -> new RowValuesBuilder(schema.getTableDimension() + 1));
-        keys = decodeKeys(operation.getWrittenRows().getKeys());
+        KeyBatch keys = decodeKeys(operation.getWrittenRows().getKeys());
         for (int index = 0; index < keys.getSize(); index++) {
             writtenRows[keys.getShard(index, shardCount)].copyRow(
                     operation.getWrittenRows(), index, keys.getFeature(index));
@@ -84,6 +80,9 @@ public final class RowOperations {
             }
             if (deletedKeys[shard].getSize() > 0) {
                 part.setDeletedKeys(encodeKeys(deletedKeys[shard]));
+            }
+            if (announcedKeys[shard].getSize() > 0) {
+                part.setAnnouncedKeys(encodeKeys(announcedKeys[shard]));
             }
             if (writtenRows[shard].getRowCount() > 0) {
                 part.setWrittenRows(writtenRows[shard].takeRows());
@@ -107,5 +106,15 @@ public final class RowOperations {
 
     public static int countWrittenRows(RowOperation operation) {
         return operation.getWrittenRows().getKeys().getIdsCount();
+    }
+
+    private static KeyBatch[] splitKeys(RowKeys encoded, int shardCount) {
+        var keysByShard = new KeyBatch[shardCount];
+        Arrays.setAll(keysByShard, _ -> new KeyBatch());
+        KeyBatch keys = decodeKeys(encoded);
+        for (int index = 0; index < keys.getSize(); index++) {
+            keysByShard[keys.getShard(index, shardCount)].add(keys.getFeature(index), keys.getId(index));
+        }
+        return keysByShard;
     }
 }

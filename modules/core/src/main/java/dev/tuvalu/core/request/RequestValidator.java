@@ -42,6 +42,7 @@ public final class RequestValidator {
         int eventCount = EventOutcomes.countEvents(request);
         if (request.hasSource()) {
             validateSource(request.getSource(), eventCount);
+            validateToken(request.getSource().getObservedToken(), "source.observed_token");
         } else {
             validateBatchId(request.getBatchId());
         }
@@ -56,8 +57,9 @@ public final class RequestValidator {
         validateToken(request.getPreviousToken(), "previous_token");
     }
 
-    public static void validateSourceUpdate(UpdateSourcesRequest request) {
+    public void validateSourceUpdate(UpdateSourcesRequest request) {
         validateBatchId(request.getBatchId());
+        validateToken(request.getObservedToken(), "observed_token");
         validateCount(
                 "sources", request.getSourcesCount() + request.getRemovedNamesCount(), Limits.MAX_UPDATED_SOURCES);
         for (Source source : request.getSourcesList()) {

@@ -8,10 +8,10 @@ import dev.tuvalu.api.v1.RowsResponse;
 import dev.tuvalu.api.v1.ShardLifecycle;
 import dev.tuvalu.api.v1.SnapshotPart;
 import dev.tuvalu.api.v1.SnapshotPartRequest;
-import dev.tuvalu.api.v1.Source;
 import dev.tuvalu.api.v1.SourceList;
+import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.api.v1.Topology;
-import java.util.List;
+import dev.tuvalu.api.v1.UpdateSourcesRequest;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
@@ -28,7 +28,7 @@ public interface ClusterModel {
 
     SourceList listSources();
 
-    void setSources(List<Source> sources);
+    TokenResponse updateSources(UpdateSourcesRequest request);
 
     /** May return before the acknowledgement. */
     void sendOperation(RowOperation operation);

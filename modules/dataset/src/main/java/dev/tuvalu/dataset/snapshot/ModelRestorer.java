@@ -12,6 +12,7 @@ import dev.tuvalu.api.v1.RowOperation;
 import dev.tuvalu.api.v1.RowOperation.RestorePhase;
 import dev.tuvalu.api.v1.Source;
 import dev.tuvalu.api.v1.SourceList;
+import dev.tuvalu.api.v1.UpdateSourcesRequest;
 import dev.tuvalu.core.data.DeletionSet;
 import dev.tuvalu.core.data.RowOperations;
 import java.io.IOException;
@@ -174,13 +175,28 @@ public final class ModelRestorer {
     }
 
     private void restoreSources(SourceList initialSources) {
-        if (isSuperseded()) {
-            throw createSupersessionError();
-        }
+        String barrier = createOwnBarrier();
         List<Source> changes = snapshot.getSources()
                 .map(sources -> sources.listChangesOfIdleSources(initialSources, cluster.listSources(), rewindSources))
                 .orElseGet(() -> List.of(SourceNames.createUnknownOffsetsMarker(snapshot.getCreationTime())));
-        Lists.partition(changes, Limits.MAX_UPDATED_SOURCES).forEach(cluster::setSources);
+        for (List<Source> sources : Lists.partition(changes, Limits.MAX_UPDATED_SOURCES)) {
+            var request = UpdateSourcesRequest.newBuilder()
+                    .setBatchId("restore-" + restoreId)
+                    .addAllSources(sources);
+            while (cluster.updateSources(request.setObservedToken(barrier).build())
+                    .getFenced()) {
+                barrier = createOwnBarrier();
+            }
+        }
+    }
+
+    /** Returns a barrier that covers the beginning of no later restore, or throws. */
+    private String createOwnBarrier() {
+        String barrier = cluster.createBarrier();
+        if (isSuperseded(barrier)) {
+            throw createSupersessionError();
+        }
+        return barrier;
     }
 
     private void finishRestore() throws IOException {
@@ -211,7 +227,11 @@ public final class ModelRestorer {
     }
 
     private boolean isSuperseded() {
-        return cluster.readLifecycle(plan.getTargetSchema().getDenseShard(), beginToken)
+        return isSuperseded(beginToken);
+    }
+
+    private boolean isSuperseded(String minToken) {
+        return cluster.readLifecycle(plan.getTargetSchema().getDenseShard(), minToken)
                         .getOperationState()
                         .getRestoreId()
                 != restoreId;

@@ -7,8 +7,9 @@ import dev.tuvalu.api.v1.SnapshotPart;
 import dev.tuvalu.api.v1.SnapshotPartRequest;
 import dev.tuvalu.api.v1.Source;
 import dev.tuvalu.api.v1.SourceList;
+import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.api.v1.Topology;
-import java.util.List;
+import dev.tuvalu.api.v1.UpdateSourcesRequest;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
@@ -37,7 +38,7 @@ record ReadOnlyModel(int shardCount, Function<SnapshotPartRequest, SnapshotPart>
     }
 
     @Override
-    public void setSources(List<Source> sources) {
+    public TokenResponse updateSources(UpdateSourcesRequest request) {
         throw new UnsupportedOperationException();
     }
 

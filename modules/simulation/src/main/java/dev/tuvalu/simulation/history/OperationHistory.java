@@ -33,6 +33,7 @@ final class OperationHistory {
         }
         if (operation.getRestoreId() == 0) {
             keysDeletedDuringRestore.addAll(RowKey.listKeys(operation.getDeletedKeys()));
+            keysDeletedDuringRestore.addAll(RowKey.listKeys(operation.getAnnouncedKeys()));
             return batch;
         }
         if (operation.getRestoreId() != incompleteRestoreId) {

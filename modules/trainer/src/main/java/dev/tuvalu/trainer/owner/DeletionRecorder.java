@@ -1,10 +1,12 @@
 package dev.tuvalu.trainer.owner;
 
+import dev.tuvalu.api.v1.RowKeys;
 import dev.tuvalu.api.v1.RowOperation;
 import dev.tuvalu.api.v1.RowOperation.RestorePhase;
 import dev.tuvalu.core.data.DeletionSet;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.shard.proto.Step;
+import java.util.List;
 
 /** Adds an operation's deletions to its {@code step}, and keeps a restore from undoing those that were committed while it runs. */
 record DeletionRecorder(Schema schema, DeletionSet committed, Step.Builder step) {
@@ -15,9 +17,11 @@ record DeletionRecorder(Schema schema, DeletionSet committed, Step.Builder step)
             // The sender reads the record after these operations, and before it sends a row.
             step.getOperationStateBuilder().getIncompleteRestoreBuilder().setStartTimestamp(latestTimestamp);
         }
-        if (operation.hasDeletedKeys()) {
-            added = added.mergeWith(DeletionSet.fromKeys(
-                    schema, operation.getDeletedKeys(), Math.max(unixMillis, latestTimestamp + 1)));
+        long timestamp = Math.max(unixMillis, latestTimestamp + 1);
+        for (RowKeys keys : List.of(operation.getAnnouncedKeys(), operation.getDeletedKeys())) {
+            if (keys.getIdsCount() > 0) {
+                added = added.mergeWith(DeletionSet.fromKeys(schema, keys, timestamp));
+            }
         }
         if (added.getLatestTimestamp() > 0) {
             step.setDeletions(added.toRecord());

@@ -1,0 +1,137 @@
+package dev.tuvalu.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tuvalu.api.Token;
+import dev.tuvalu.api.v1.RowOperation;
+import dev.tuvalu.api.v1.TokenResponse;
+import dev.tuvalu.core.data.DeletionSet;
+import dev.tuvalu.core.proto.Role;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A connector whose record of deletions is outdated cannot create a deleted row again. Each batch has its own source. */
+class DeletionFenceTest {
+    private LifecycleFixture fixture;
+    private Scenario scenario;
+    private SimulatedModel model;
+    private String initialToken;
+    private int sourceCount;
+
+    @BeforeEach
+    void startCluster(@TempDir Path directory) {
+        fixture = new LifecycleFixture(directory, "cluster.partitions=3", "cluster.shards=1");
+        scenario = fixture.scenario;
+        model = fixture.createModel();
+        initialToken = model.createBarrier();
+    }
+
+    @Test
+    void batchesDuringADeletionPrecedeItOrAreFenced() {
+        for (long id = 0; id < 8; id++) {
+            var responses = new ArrayList<CompletableFuture<TokenResponse>>();
+            CompletableFuture<Token> deletion = scenario.traffic.deleteRows("clip", List.of(id));
+            while (!deletion.isDone()) {
+                responses.add(sendEvent(id, initialToken));
+                scenario.simulator.runFor(Duration.ofNanos(500_000));
+            }
+
+            assertThat(responses).map(this::isFenced).contains(false, true);
+            assertThat(scenario.readClip(
+                                    scenario.cluster.getNode("replica-0"),
+                                    id,
+                                    Token.parse(model.createBarrier(), "barrier"))
+                            .getPresentList())
+                    .containsExactly(false);
+        }
+    }
+
+    @Test
+    void tokenThatPassesTheFenceSelectsARecordWithTheDeletion() {
+        for (long id = 0; id < 40; id++) {
+            // Each barrier then starts a round immediately.
+            scenario.simulator.runFor(Duration.ofMillis(100));
+            CompletableFuture<Token> deletion = scenario.traffic.deleteRows("user", List.of(id));
+            scenario.simulator.runFor(Duration.ofNanos(id * 500_000));
+            String token = model.createBarrier();
+            var recorded = DeletionSet.fromRecord(model.readLifecycle(0, token).getDeletions());
+            scenario.cluster.awaitResult(deletion, Scenario.TIMEOUT);
+
+            assertThat(recorded.findTimestamp("user", id) > 0 || isFenced(sendEvent(id, token)))
+                    .isTrue();
+        }
+    }
+
+    @Test
+    void deletionFencesOnlyItsIdsAndNeedsNoTrainer() {
+        scenario.crashNodes(Role.TRAINER);
+
+        fixture.deleteUsers(1, 2);
+
+        for (int round = 0; round < 12; round++) {
+            assertThat(isFenced(sendEvent(1, initialToken))).isTrue();
+            assertThat(isFenced(sendEvent(2, initialToken))).isFalse();
+        }
+        assertThat(model.listSources().getSourcesCount()).isEqualTo(12);
+    }
+
+    @Test
+    void fenceHoldsAfterATakeover() {
+        fixture.deleteUsers(1, 2);
+
+        scenario.crashNodes(Role.INGEST);
+        scenario.restartNodes(Role.INGEST);
+        scenario.awaitStableCluster();
+
+        assertOnlyInitialTokenIsFenced();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {4096, 5000})
+    void fenceHoldsAfterMoreIdsThanALeaderRetains(long idCount) {
+        fixture.deleteUsers(1, 2);
+
+        fixture.deleteUsers(2, 2 + idCount);
+
+        assertOnlyInitialTokenIsFenced();
+    }
+
+    @Test
+    void carriedDeletionsFenceEveryId() {
+        var operation = RowOperation.newBuilder().setRestoreId(1);
+        operation.getCarriedDeletionsBuilder().addDigests(1).addTimestamps(1).setLatestTimestamp(1);
+
+        model.sendOperation(operation.build());
+
+        assertOnlyInitialTokenIsFenced();
+    }
+
+    private void assertOnlyInitialTokenIsFenced() {
+        assertThat(isFenced(sendEvent(1, initialToken))).isTrue();
+        assertThat(isFenced(sendEvent(1, model.createBarrier()))).isFalse();
+        assertThat(isFenced(sendEvent(1, ""))).isFalse();
+    }
+
+    private boolean isFenced(CompletableFuture<TokenResponse> response) {
+        return scenario.cluster.awaitResult(response, Scenario.TIMEOUT).getFenced();
+    }
+
+    private CompletableFuture<TokenResponse> sendEvent(long id, String observedToken) {
+        var request = scenario.requests.createBatch(id).clearBatchId();
+        request.getSourceBuilder()
+                .setName("source-" + sourceCount++)
+                .setEndOffset(1)
+                .setObservedToken(observedToken);
+        return scenario.cluster
+                .drawNode(Role.INGEST)
+                .callService(services -> services.ingest().sendEvents(request.build()));
+    }
+}
