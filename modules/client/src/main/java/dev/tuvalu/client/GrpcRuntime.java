@@ -47,7 +47,7 @@ final class GrpcRuntime implements ClientRuntime {
         if (closed) {
             throw createClosedError();
         }
-        if (delayNanos < MILLISECONDS.toNanos(TICK_MILLIS) / 2) {
+        if (delayNanos < MILLISECONDS.toNanos(TICK_MILLIS)) {
             // The wheel would multiply so short a delay.
             Future<?> future = GrpcChannel.IO_THREADS.schedule(task, delayNanos, NANOSECONDS);
             return () -> future.cancel(false);

@@ -18,10 +18,16 @@ import org.jspecify.annotations.Nullable;
  * wake-ups. Each attempt keeps its own outcome, retries and hedges. Thread-safe.
  */
 final class ScoreBatcher {
-    static final long WINDOW_NANOS = 500_000;
+    /** A client whose attempts are further apart on average sends each one at once. */
+    static final long MAX_INTERVAL_NANOS = 250_000;
 
     /** A few threads that each wait for their response can send at a high rate too, and a window would only slow them. */
     static final int MIN_PENDING_ATTEMPTS = 8;
+
+    /** The window grows with the pending attempts, so that it permits 16,000 a second to any number of waiting threads. */
+    private static final long WINDOW_NANOS_PER_ATTEMPT = 62_500;
+
+    private static final long MAX_WINDOW_NANOS = 2_000_000;
 
     /** Below the size that a replica moves off its I/O thread: eight requests of 200 candidates. */
     private static final int MAX_BATCH_BYTES = 40 << 10;
@@ -44,7 +50,7 @@ final class ScoreBatcher {
     private final AtomicInteger pendingCount = new AtomicInteger();
     private volatile @Nullable Batch openBatch;
     private long lastAttemptNanos;
-    private long meanIntervalNanos = WINDOW_NANOS;
+    private long meanIntervalNanos = 2 * MAX_INTERVAL_NANOS;
 
     ScoreBatcher(ClientRuntime runtime) {
         this.runtime = runtime;
@@ -101,18 +107,18 @@ final class ScoreBatcher {
     /** Returns the batch that an attempt joins, which a busy client opens if there is none. */
     private @Nullable Batch findBatch(Endpoint endpoint) {
         long nowNanos = runtime.getNanos();
-        long intervalNanos = Math.min(nowNanos - lastAttemptNanos, INTERVAL_SAMPLE_COUNT * WINDOW_NANOS);
+        long intervalNanos = Math.min(nowNanos - lastAttemptNanos, 2 * INTERVAL_SAMPLE_COUNT * MAX_INTERVAL_NANOS);
         meanIntervalNanos += (intervalNanos - meanIntervalNanos) / INTERVAL_SAMPLE_COUNT;
         lastAttemptNanos = nowNanos;
         Batch batch = openBatch;
         if (batch != null) {
             return batch.endpoint.equals(endpoint) ? batch : null;
         }
-        if (meanIntervalNanos > WINDOW_NANOS / 2 || pendingCount.get() < MIN_PENDING_ATTEMPTS) {
+        if (meanIntervalNanos > MAX_INTERVAL_NANOS || pendingCount.get() < MIN_PENDING_ATTEMPTS) {
             return null;
         }
         var newBatch = new Batch(endpoint);
-        runtime.scheduleTask(WINDOW_NANOS, () -> {
+        runtime.scheduleTask(Math.min(pendingCount.get() * WINDOW_NANOS_PER_ATTEMPT, MAX_WINDOW_NANOS), () -> {
             if (tryCloseBatch(newBatch)) {
                 sendBatch(newBatch);
             }

@@ -26,6 +26,7 @@ class ScoreBatcherTest {
     private final List<Call> calls = new ArrayList<>();
     private final List<Runnable> timers = new ArrayList<>();
     private long nowNanos;
+    private long windowNanos;
 
     private final NodeCalls node = Reflection.newProxy(NodeCalls.class, (_, _, arguments) -> {
         calls.add(new Call(arguments[0], new CompletableFuture<>()));
@@ -37,6 +38,7 @@ class ScoreBatcherTest {
                 case "connectNode" -> node;
                 default -> {
                     timers.add((Runnable) arguments[1]);
+                    windowNanos = (long) arguments[0];
                     yield null;
                 }
             });
@@ -45,7 +47,7 @@ class ScoreBatcherTest {
 
     @Test
     void sendsAtOnceAtALowRateWithManyPendingAttempts() {
-        IntStream.range(0, 100).forEach(_ -> startAttempt(ScoreBatcher.WINDOW_NANOS));
+        IntStream.range(0, 100).forEach(_ -> startAttempt(2 * ScoreBatcher.MAX_INTERVAL_NANOS));
 
         assertThat(calls).hasSize(100).extracting(Call::request).containsOnly(REQUEST);
     }
@@ -55,6 +57,19 @@ class ScoreBatcherTest {
         IntStream.range(0, 100).forEach(_ -> startAttempt(1_000).complete(ScoreResponse.getDefaultInstance()));
 
         assertThat(calls).hasSize(100).extracting(Call::request).containsOnly(REQUEST);
+    }
+
+    @Test
+    void lengthensTheWindowWithThePendingAttemptsUpToALimit() {
+        IntStream.range(0, 100).forEach(_ -> startAttempt(1_000).complete(ScoreResponse.getDefaultInstance()));
+        assertThat(openBatch()).isNotDone();
+        assertThat(windowNanos).isEqualTo(500_000);
+
+        IntStream.range(0, 8).forEach(_ -> startAttempt(1_000));
+        assertThat(windowNanos).isEqualTo(1_000_000);
+
+        IntStream.range(0, 100).forEach(_ -> startAttempt(1_000));
+        assertThat(windowNanos).isEqualTo(2_000_000);
     }
 
     @Test
