@@ -1,5 +1,7 @@
 package dev.tuvalu.testkit;
 
+import java.util.ArrayList;
+import java.util.List;
 import com.google.common.collect.Maps;
 import dev.tuvalu.core.storage.RowFiles;
 import java.io.IOException;
@@ -35,12 +37,16 @@ public final class SimulatedRowFiles implements RowFiles {
     }
 
     @Override
-    public ByteBuffer readPages(String name, int firstPage, int pageCount) throws IOException {
-        byte[] content = contentsByName.get(name);
-        if (content == null || content.length < (firstPage + pageCount) * PAGE_BYTES) {
-            throw new IOException(name + " is missing or too short");
+    public List<ByteBuffer> readPages(List<PageRange> ranges) throws IOException {
+        List<ByteBuffer> buffers = new ArrayList<>();
+        for (PageRange range : ranges) {
+        byte[] content = contentsByName.get(range.name());
+        if (content == null || content.length < (range.firstPage() + range.pageCount()) * PAGE_BYTES) {
+            throw new IOException(range.name() + " is missing or too short");
         }
-        return slicePages(content, firstPage, pageCount);
+        buffers.add(slicePages(content, range.firstPage(), range.pageCount()));
+        }
+        return buffers;
     }
 
     @Override

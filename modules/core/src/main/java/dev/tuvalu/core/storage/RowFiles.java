@@ -1,5 +1,6 @@
 package dev.tuvalu.core.storage;
 
+import java.util.List;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Map;
@@ -10,7 +11,13 @@ public interface RowFiles {
     /** Offsets and sizes are multiples of this. */
     int PAGE_BYTES = 4096;
 
+    /** The pages of all ranges of one call. */
     int MAX_READ_PAGES = 256;
+
+    int MAX_READ_RANGES = 32;
+
+    /** Consecutive pages of one file. */
+    record PageRange(String name, int firstPage, int pageCount) {}
 
     /** Returns the size of each file by its name. */
     Map<String, Long> listFiles() throws IOException;
@@ -18,8 +25,8 @@ public interface RowFiles {
     /** Creates a file. {@code pageWriter} fills one zeroed, little-endian page at a time, in order. */
     void writeFile(String name, int pageCount, ObjIntConsumer<ByteBuffer> pageWriter) throws IOException;
 
-    /** Returns a little-endian buffer that is valid until the calling thread's next call. */
-    ByteBuffer readPages(String name, int firstPage, int pageCount) throws IOException;
+    /** Reads the ranges concurrently. Returns a little-endian buffer for each, valid until the calling thread's next call. */
+    List<ByteBuffer> readPages(List<PageRange> ranges) throws IOException;
 
     void deleteFile(String name) throws IOException;
 }

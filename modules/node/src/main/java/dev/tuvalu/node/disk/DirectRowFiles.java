@@ -1,5 +1,13 @@
 package dev.tuvalu.node.disk;
 
+import java.util.Queue;
+import com.google.common.base.Throwables;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.lang.foreign.Arena;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -38,7 +46,10 @@ import org.slf4j.LoggerFactory;
 public final class DirectRowFiles implements RowFiles {
     static final OpenOption DIRECT = loadDirectOption();
 
-    private static final Logger LOGGER = LoggerFactory.getLogger(DirectRowFiles.class);
+    /** O_RDONLY, O_CLOEXEC and O_DIRECT. */
+    private static final int READ_FLAGS = 0x80000 | (SystemCall.IS_X86 ? 0x4000 : 0x10000);
+
+    private static final int AT_FDCWD = -100;
 
     private static final ThreadLocal<ByteBuffer> BUFFERS =
             ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect((MAX_READ_PAGES + 1) * PAGE_BYTES)
@@ -46,20 +57,28 @@ public final class DirectRowFiles implements RowFiles {
                     .order(ByteOrder.LITTLE_ENDIAN));
 
     private final Path directory;
-    private final LoadingCache<String, FileChannel> channels;
+    private final LoadingCache<String, Integer> descriptors;
 
-    public DirectRowFiles(Path directory) {
+    /** Shared from the lookup of a descriptor until its read is submitted, so that its number cannot be reused meanwhile. */
+    private final ReadWriteLock descriptorLock = new ReentrantReadWriteLock();
+
+    private final Queue<Integer> removedDescriptors = new ConcurrentLinkedQueue<>();
+    private final Queue<AsyncReads> idleContexts = new ConcurrentLinkedQueue<>();
+
+    /** Fails if the kernel does not permit asynchronous I/O. */
+    public DirectRowFiles(Path directory) throws IOException {
+idleContexts.add(new AsyncReads());
         this.directory = directory;
-        this.channels = CacheBuilder.newBuilder()
+        this.descriptors = CacheBuilder.newBuilder()
                 .concurrencyLevel(16)
                 .maximumSize(ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
                                 .getMaxFileDescriptorCount()
                         / 2)
-                .<String, FileChannel>removalListener(removal -> closeChannel(requireNonNull(removal.getValue())))
+                .<String, Integer>removalListener(removal -> removedDescriptors.add(requireNonNull(removal.getValue())))
                 .build(new CacheLoader<>() {
                     @Override
-                    public FileChannel load(String name) throws IOException {
-                        return FileChannel.open(directory.resolve(name), READ, DIRECT);
+                    public Integer load(String name) throws IOException {
+                        return openDescriptor(directory.resolve(name));
                     }
                 });
     }
@@ -97,29 +116,64 @@ public final class DirectRowFiles implements RowFiles {
     }
 
     @Override
-    public ByteBuffer readPages(String name, int firstPage, int pageCount) throws IOException {
-        ByteBuffer buffer = BUFFERS.get().clear().limit(pageCount * PAGE_BYTES);
-        while (buffer.hasRemaining()) {
-            try {
-                if (channels.get(name).read(buffer, (long) firstPage * PAGE_BYTES + buffer.position()) < 0) {
-                    throw new EOFException(name + " ends before page " + (firstPage + pageCount));
-                }
-            } catch (ExecutionException error) {
-                throw new IOException("Cannot open " + name + ": " + error.getCause(), error);
-            } catch (ClosedChannelException error) {
-                // Unless this thread is stopping, the cache has closed the channel to open another.
-                if (Thread.currentThread().isInterrupted()) {
-                    throw error;
-                }
-            }
+    public List<ByteBuffer> readPages(List<PageRange> ranges) throws IOException {
+        AsyncReads idleContext = idleContexts.poll();
+        AsyncReads reads = idleContext == null ? new AsyncReads() : idleContext;
+        try {
+            List<ByteBuffer> buffers = submitReads(reads, ranges);
+            reads.awaitReads();
+            return buffers;
+        } catch (ExecutionException | IOException error) {
+            throw new IOException("Cannot read %s: %s".formatted(ranges, Throwables.getRootCause(error).getMessage()), error);
+        } finally {
+            idleContexts.add(reads);
+            closeRemovedDescriptors();
         }
-        return buffer.flip();
     }
 
     @Override
     public void deleteFile(String name) throws IOException {
         Files.deleteIfExists(directory.resolve(name));
-        channels.invalidate(name);
+        descriptors.invalidate(name);
+        closeRemovedDescriptors();
+    }
+
+    private List<ByteBuffer> submitReads(AsyncReads reads, List<PageRange> ranges) throws ExecutionException {
+        List<ByteBuffer> buffers = new ArrayList<>(ranges.size());
+        ByteBuffer memory = BUFFERS.get().clear();
+        descriptorLock.readLock().lock();
+        try {
+            int offset = 0;
+            for (PageRange range : ranges) {
+                ByteBuffer buffer = memory.slice(offset, range.pageCount() * PAGE_BYTES).order(ByteOrder.LITTLE_ENDIAN);
+                reads.setRead(buffers.size(), descriptors.get(range.name()), (long) range.firstPage() * PAGE_BYTES, buffer);
+                buffers.add(buffer);
+                offset += buffer.capacity();
+            }
+            reads.submitReads();
+            return buffers;
+        } finally {
+            descriptorLock.readLock().unlock();
+        }
+    }
+
+    private void closeRemovedDescriptors() {
+        for (Integer descriptor = removedDescriptors.poll(); descriptor != null; descriptor = removedDescriptors.poll()) {
+            // Waits for the earlier lookups only, because closing a deleted file can take milliseconds.
+            descriptorLock.writeLock().lock();
+            descriptorLock.writeLock().unlock();
+            SystemCall.CLOSE.invokeCall(descriptor);
+        }
+    }
+
+    private static int openDescriptor(Path file) throws IOException {
+        try (var arena = Arena.ofConfined()) {
+            long result = SystemCall.OPENAT.invokeCall(AT_FDCWD, arena.allocateFrom(file.toString()).address(), READ_FLAGS);
+            if (result < 0) {
+                throw new IOException("Opening %s failed with errno %d".formatted(file, -result));
+            }
+            return (int) result;
+        }
     }
 
     /** The JDK exports this option, but javac has a warning for its name that cannot be suppressed. */
@@ -133,11 +187,5 @@ public final class DirectRowFiles implements RowFiles {
         }
     }
 
-    private static void closeChannel(FileChannel channel) {
-        try {
-            channel.close();
-        } catch (IOException error) {
-            LOGGER.warn("Cannot close a file of dormant rows: {}", error.toString());
-        }
-    }
+    
 }

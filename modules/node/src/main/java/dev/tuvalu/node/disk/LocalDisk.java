@@ -38,8 +38,10 @@ public final class LocalDisk implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(LocalDisk.class);
     public static final String DIRECTORY_NAME = "dormant-rows";
 
-    /** The queue depth at which a solid-state disk gives most of its reads. The threads start with the first reads. */
-    private static final int READ_THREAD_COUNT = 16;
+    /** Each has up to {@link RowFiles#MAX_READ_RANGES} reads in flight. The threads start with the first reads. */
+    private static final int READ_THREAD_COUNT = 8;
+
+    private static final int MAX_TRANSFER_THREAD_COUNT = 16;
 
     private static final int MIN_TRANSFER_THREAD_COUNT = 4;
     private static final int HEAP_PER_PENDING_ROWS = 32;
@@ -48,7 +50,7 @@ public final class LocalDisk implements AutoCloseable {
             READ_THREAD_COUNT,
             Thread.ofPlatform().daemon().name("disk-read-", 0).factory());
     private final ExecutorService transferThreads = Executors.newFixedThreadPool(
-            Math.clamp(Runtime.getRuntime().availableProcessors() / 2, MIN_TRANSFER_THREAD_COUNT, READ_THREAD_COUNT),
+            Math.clamp(Runtime.getRuntime().availableProcessors() / 2, MIN_TRANSFER_THREAD_COUNT, MAX_TRANSFER_THREAD_COUNT),
             Thread.ofPlatform().daemon().name("disk-transfer-", 0).factory());
     private final DormantDisk disk;
     private @Nullable FileChannel lockChannel;
@@ -159,8 +161,8 @@ public final class LocalDisk implements AutoCloseable {
         }
 
         @Override
-        public ByteBuffer readPages(String name, int firstPage, int pageCount) throws IOException {
-            throw new NoSuchFileException(name);
+        public List<ByteBuffer> readPages(List<PageRange> ranges) throws IOException {
+            throw new NoSuchFileException(ranges.getFirst().name());
         }
 
         @Override

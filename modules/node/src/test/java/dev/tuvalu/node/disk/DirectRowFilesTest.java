@@ -1,5 +1,12 @@
 package dev.tuvalu.node.disk;
 
+import java.nio.file.NoSuchFileException;
+import com.google.common.io.MoreFiles;
+import java.util.stream.IntStream;
+import java.util.ArrayList;
+import java.util.List;
+import dev.tuvalu.core.storage.RowFiles.PageRange;
+import static dev.tuvalu.core.storage.RowFiles.MAX_READ_RANGES;
 import static dev.tuvalu.core.storage.RowFiles.MAX_READ_PAGES;
 import static dev.tuvalu.core.storage.RowFiles.PAGE_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -26,7 +33,7 @@ class DirectRowFilesTest {
         int pageCount = MAX_READ_PAGES + 2;
         files.writeFile("rows", pageCount, (page, index) -> page.putInt(index * Integer.BYTES, index));
 
-        ByteBuffer pages = files.readPages("rows", MAX_READ_PAGES - 1, 3);
+        ByteBuffer pages = files.readPages(List.of(new PageRange("rows", MAX_READ_PAGES - 1, 3))).getFirst();
 
         assertThat(pages.getInt((MAX_READ_PAGES - 1) * Integer.BYTES)).isEqualTo(MAX_READ_PAGES - 1);
         assertThat(pages.getInt(PAGE_BYTES + MAX_READ_PAGES * Integer.BYTES)).isEqualTo(MAX_READ_PAGES);
@@ -37,7 +44,7 @@ class DirectRowFilesTest {
 
         files.deleteFile("rows");
 
-        assertThatIOException().isThrownBy(() -> files.readPages("rows", 0, 1));
+        assertThatIOException().isThrownBy(() -> files.readPages(List.of(new PageRange("rows", 0, 1))));
     }
 
     @ParameterizedTest
@@ -45,6 +52,49 @@ class DirectRowFilesTest {
     void truncatedFileFailsWithAnIoException(int sizeBytes) throws IOException {
         Files.write(directory.resolve("rows"), new byte[sizeBytes]);
 
-        assertThatIOException().isThrownBy(() -> new DirectRowFiles(directory).readPages("rows", 0, 2));
+        assertThatIOException().isThrownBy(() -> new DirectRowFiles(directory).readPages(List.of(new PageRange("rows", 0, 2))));
+    }
+
+    @Test
+    void readsRangesOfSeveralFilesInOrderAfterAFailedRead() throws IOException {
+        var files = new DirectRowFiles(directory);
+        List<PageRange> ranges = new ArrayList<>();
+        for (int file : IntStream.range(0, MAX_READ_RANGES).toArray()) {
+            files.writeFile("rows-" + file, 3, (page, index) -> page.putInt(0, file).putInt(Integer.BYTES, index));
+            ranges.add(new PageRange("rows-" + file, file % 3, 1));
+        }
+        assertThatIOException()
+                .isThrownBy(() -> files.readPages(List.of(ranges.getLast(), new PageRange("rows-0", 3, 1))))
+                .withMessageContaining("too short");
+
+        List<ByteBuffer> pages = files.readPages(ranges);
+
+        assertThat(pages)
+                .extracting(page -> new PageRange("rows-" + page.getInt(0), page.getInt(Integer.BYTES), page.remaining() / PAGE_BYTES))
+                .isEqualTo(ranges);
+    }
+
+    @Test
+    void deletedFileIsClosed() throws IOException {
+        var files = new DirectRowFiles(directory);
+        files.writeFile("rows", 1, (_, _) -> {});
+        files.readPages(List.of(new PageRange("rows", 0, 1)));
+        assertThat(countOpenFiles()).isOne();
+
+        files.deleteFile("rows");
+
+        assertThat(countOpenFiles()).isZero();
+    }
+
+    private int countOpenFiles() throws IOException {
+        int count = 0;
+        for (Path descriptor : MoreFiles.listFiles(Path.of("/proc/self/fd"))) {
+            try {
+                count += Files.readSymbolicLink(descriptor).startsWith(directory) ? 1 : 0;
+            } catch (NoSuchFileException _) {
+                // The descriptor was closed after the listing.
+            }
+        }
+        return count;
     }
 }

@@ -22,10 +22,9 @@ public final class DormantDisk {
 
     private static final Duration SWEEP_INTERVAL = Duration.ofMinutes(1);
 
-    /** The reads of one task. Consecutive reads save a wake-up each, and separate tasks overlap their waits. */
-    private static final int READS_PER_TASK = 8;
+    private static final int READS_PER_TASK = RowFiles.MAX_READ_RANGES;
 
-    private static final int MAX_TASKS_PER_BATCH = 8;
+    private static final int MAX_TASKS_PER_BATCH = 4;
 
     /** About 20 ms of work for a solid-state disk. */
     private static final int MAX_QUEUED_READS = 1024;
@@ -175,8 +174,8 @@ public final class DormantDisk {
             if (start >= end) {
                 return;
             }
-            for (DormantRead read : reads.subList(start, end)) {
-                if (read.readFromDisk()) {
+            DormantRead.readFromDisk(catalog.getFiles(), reads.subList(start, end));
+for (DormantRead read : reads.subList(start, end)) { if (!read.needsDisk()) {
                     recentReads.setRelease(selectSlot(read.getHash()), read);
                 }
             }

@@ -59,12 +59,22 @@ final class DormantFile {
         return Math.min(pages.layout().rowCount(), pageCount * pages.layout().getRowsPerPage());
     }
 
-    /** Returns the row of a key, or no row. Blocks. */
-    StoredRows readRow(long hash, int feature) throws IOException {
+    /** Returns the page that has the key's row, if there is one. */
+    int findPage(long hash, int feature) throws IOException {
         int page = summary.findPage(hash, feature);
-        StoredRows rows = readPages(page, page);
-        int index = rows.findIndex(hash, feature);
-        return rows.copyRange(Math.max(0, index), index + 1);
+        checkRetained();
+        return page;
+    }
+
+    PageCodec getPages() {
+        return pages;
+    }
+
+    /** Reports damage, unless the read has failed because the file was replaced. */
+    void reportFailure(IOException error) {
+        if (!isReleased) {
+            onDamage.accept(error);
+        }
     }
 
     /** Blocks. */
@@ -80,16 +90,17 @@ final class DormantFile {
     }
 
     private StoredRows readPages(int firstPage, int lastPage) throws IOException {
-        if (wasReleased()) {
-            throw new IOException(getName() + " was replaced during the read");
-        }
+        checkRetained();
         try {
             return pages.readRows(firstPage, lastPage);
-        } catch (IOException error) {
-            if (!isReleased) {
-                onDamage.accept(error);
-            }
+        } catch (IOException error) {reportFailure(error);
             throw error;
+        }
+    }
+
+    private void checkRetained() throws IOException {
+        if (wasReleased()) {
+            throw new IOException(getName() + " was replaced during the read");
         }
     }
 

@@ -1,5 +1,9 @@
 package dev.tuvalu.table.dormant;
 
+import java.nio.ByteBuffer;
+import dev.tuvalu.core.storage.RowFiles;
+import java.util.ArrayList;
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -44,13 +48,36 @@ public final class DormantRead {
         return hash == otherHash && feature == otherFeature && file == otherFile;
     }
 
-    /** Blocks, and returns whether the read has succeeded. The file itself reports damage. */
-    boolean readFromDisk() {
+    /** Performs the reads concurrently, and blocks. After a failure it repeats each alone, so that only the damaged file reports it. */
+    static void readFromDisk(RowFiles files, List<DormantRead> reads) {
         try {
-            result = requireNonNull(file).readRow(hash, feature);
-            return true;
-        } catch (IOException _) {
-            return false;
+            var pages = new int[reads.size()];
+            List<RowFiles.PageRange> ranges = new ArrayList<>(pages.length);
+            for (int index = 0; index < pages.length; index++) {
+                DormantRead read = reads.get(index);
+                pages[index] = read.getFile().findPage(read.hash, read.feature);
+                ranges.add(read.getFile().getPages().locatePage(pages[index]));
+            }
+            List<ByteBuffer> contents = files.readPages(ranges);
+            for (int index = 0; index < pages.length; index++) {
+                reads.get(index).selectRow(pages[index], contents.get(index));
+            }
+        } catch (IOException error) {
+            if (reads.size() == 1) {
+                reads.getFirst().getFile().reportFailure(error);
+            } else {
+                reads.forEach(read -> readFromDisk(files, List.of(read)));
+            }
         }
+    }
+
+    private void selectRow(int page, ByteBuffer content) throws IOException {
+        StoredRows rows = getFile().getPages().decodePage(page, content);
+        int index = rows.findIndex(hash, feature);
+        result = rows.copyRange(Math.max(0, index), index + 1);
+    }
+
+    private DormantFile getFile() {
+        return requireNonNull(file);
     }
 }
