@@ -1,5 +1,6 @@
 package dev.tuvalu.serving;
 
+import com.google.common.hash.Hashing;
 import dev.tuvalu.core.cluster.ClusterView;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.ShardAssignment;
@@ -10,7 +11,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntPredicate;
@@ -38,7 +38,14 @@ final class Routes {
         List<String> peers = holders.stream()
                 .filter(holder -> !holder.equals(self) && getActiveRowLimit(holder) >= getActiveRowLimit(self))
                 .toList();
-        List<String> positions = orderReplicas(assignment.getReplicasList(), shard);
+        // Holders have a tree of their own. It is shallow, so they have a step no later than the scorers, and bursts of
+        // relayed
+        // steps do not delay their responses.
+        List<String> positions = rotateForShard(
+                assignment.getReplicasList().stream()
+                        .filter(replica -> view.isScorer(replica) == view.isScorer(self))
+                        .toList(),
+                shard);
         var tree = relayFanout == 0
                 ? new RelayTree(positions.size() + 1, 1)
                 : RelayTree.createTree(shard, countSparseShards(), positions.size(), relayFanout);
@@ -57,7 +64,8 @@ final class Routes {
     }
 
     /**
-     * Lists the other replicas with all rows of the shard: ready ones first, then those that are not slow, then those of the nearest serving group first.
+     * Lists the other replicas with all rows of the shard: ready ones first, then those that are not slow, then that of its own serving group.
+     * The order of the rest differs among replicas, so that they spread a failed peer's load.
      */
     List<String> listPeers(int shard) {
         Member member = view.findMember(self);
@@ -69,7 +77,10 @@ final class Routes {
                 .filter(peer -> !peer.getScorer())
                 .sorted(Comparator.comparing((Member peer) -> !peer.getReady())
                         .thenComparing(Member::getSlow)
-                        .thenComparingLong(peer -> Integer.toUnsignedLong(peer.getServingGroup() - ownGroup)))
+                        .thenComparing(peer -> peer.getServingGroup() != ownGroup)
+                        .thenComparingInt(peer -> Hashing.murmur3_32_fixed(self.hashCode())
+                                .hashInt(peer.getServingGroup())
+                                .asInt()))
                 .map(Member::getName)
                 .toList();
     }
@@ -93,14 +104,6 @@ final class Routes {
                 }
             }
         }
-    }
-
-    /** Holders precede scorers, so that a holder normally has a step before a scorer requests rows at its version. */
-    private List<String> orderReplicas(List<String> replicas, int shard) {
-        Map<Boolean, List<String>> byIsScorer = replicas.stream().collect(Collectors.partitioningBy(view::isScorer));
-        List<String> positions = rotateForShard(byIsScorer.getOrDefault(false, List.of()), shard);
-        positions.addAll(rotateForShard(byIsScorer.getOrDefault(true, List.of()), shard));
-        return positions;
     }
 
     /** Replicas with consecutive names often share a rack, so Fibonacci hashing first spreads them evenly over the list. */

@@ -12,6 +12,7 @@ import dev.tuvalu.core.proto.ShardAssignment;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -101,9 +102,33 @@ class RoutesTest {
     }
 
     @Test
-    void peersAreTheOtherCompleteCopiesFromTheNearestGroupOn() {
+    void peersAreTheOtherCompleteCopies() {
         assertThat(new Routes(createView(6, 4), "replica-2", 2).listPeers(0))
-                .containsExactly("replica-3", "replica-0", "replica-1");
+                .containsExactlyInAnyOrder("replica-0", "replica-1", "replica-3");
+    }
+
+    @Test
+    void replicasWithoutAPeerInTheirGroupSpreadTheirReads() {
+        ClusterView view = createView(100, 4);
+
+        Multiset<String> firstPeers = IntStream.range(4, 100)
+                .mapToObj(index ->
+                        new Routes(view, "replica-" + index, 2).listPeers(0).getFirst())
+                .collect(Collectors.toCollection(HashMultiset::create));
+
+        assertThat(firstPeers.entrySet()).hasSize(4).allMatch(entry -> entry.getCount() < 36);
+    }
+
+    @Test
+    void holdersAndScorersRelayOnlyToTheirOwnKind() {
+        Placement.Builder placement = createView(40, 40).getPlacement().toBuilder();
+        placement.getMembersBuilderList().stream().skip(6).forEach(member -> member.setScorer(true));
+        var view = new ClusterView(placement.build());
+
+        assertThat(findParents(view, 3, 4).entrySet())
+                .filteredOn(entry -> !entry.getValue().equals(OWNER))
+                .hasSizeGreaterThanOrEqualTo(32)
+                .allMatch(entry -> view.isScorer(entry.getKey()) == view.isScorer(entry.getValue()));
     }
 
     private static Map<String, String> findParents(ClusterView view, int shard, int fanout) {

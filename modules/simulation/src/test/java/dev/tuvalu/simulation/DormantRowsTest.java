@@ -100,6 +100,28 @@ class DormantRowsTest {
     }
 
     @Test
+    void replicaWithALateDiskReadsOnlyThoseKeysFromItsPeers() {
+        Scenario scenario = startScenario();
+        SimulatedDisk disk = scenario.cluster.getNode("replica-0").getDisk();
+        disk.setMaxDelay(ofSeconds(1));
+
+        scenario.traffic.start();
+        scenario.simulator.runFor(ofSeconds(3));
+
+        assertThat(scenario.cluster
+                        .getNode("replica-0")
+                        .getProcess()
+                        .getContext()
+                        .metrics()
+                        .get("tuvalu.serving.dormant.keys")
+                        .counter()
+                        .count())
+                .isPositive();
+        disk.setMaxDelay(SimulatedDisk.NORMAL_DELAY);
+        scenario.verifyConvergence();
+    }
+
+    @Test
     void checkpointRewritesOnlyTheChangedAttachment() {
         Scenario scenario = startScenario("log.ledger_max_age=1s");
         Set<Long> previousLedgers = listCheckpointLedgers(scenario);

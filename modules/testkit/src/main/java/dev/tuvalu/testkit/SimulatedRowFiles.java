@@ -1,12 +1,12 @@
 package dev.tuvalu.testkit;
 
-import java.util.ArrayList;
-import java.util.List;
 import com.google.common.collect.Maps;
 import dev.tuvalu.core.storage.RowFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -40,11 +40,11 @@ public final class SimulatedRowFiles implements RowFiles {
     public List<ByteBuffer> readPages(List<PageRange> ranges) throws IOException {
         List<ByteBuffer> buffers = new ArrayList<>();
         for (PageRange range : ranges) {
-        byte[] content = contentsByName.get(range.name());
-        if (content == null || content.length < (range.firstPage() + range.pageCount()) * PAGE_BYTES) {
-            throw new IOException(range.name() + " is missing or too short");
-        }
-        buffers.add(slicePages(content, range.firstPage(), range.pageCount()));
+            byte[] content = contentsByName.get(range.name());
+            if (content == null || content.length < (range.firstPage() + range.pageCount()) * PAGE_BYTES) {
+                throw new IOException(range.name() + " is missing or too short");
+            }
+            buffers.add(slicePages(content, range.firstPage(), range.pageCount()));
         }
         return buffers;
     }

@@ -1,8 +1,8 @@
 package dev.tuvalu.core.storage;
 
-import java.util.List;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Map;
 import java.util.function.ObjIntConsumer;
 

@@ -1,13 +1,15 @@
 package dev.tuvalu.node.disk;
 
+import static com.google.common.base.Preconditions.checkState;
+import static dev.tuvalu.core.storage.RowFiles.MAX_READ_RANGES;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
-import java.lang.foreign.Arena;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-import static dev.tuvalu.core.storage.RowFiles.MAX_READ_RANGES;
-import static com.google.common.base.Preconditions.checkState;
+
 /**
  * A context of Linux's asynchronous I/O, which gives the disk several reads with one notification and one wake-up. Six pages take
  * a third of the time and the CPU of six blocking reads; see journal/dormant-rows.md. Used by one thread at a time.

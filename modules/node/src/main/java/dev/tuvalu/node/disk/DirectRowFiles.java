@@ -1,43 +1,38 @@
 package dev.tuvalu.node.disk;
 
-import java.util.Queue;
-import com.google.common.base.Throwables;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.lang.foreign.Arena;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.concurrent.locks.ReadWriteLock;
-import java.util.concurrent.locks.ReentrantReadWriteLock;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Throwables;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import com.google.common.io.MoreFiles;
 import com.sun.management.UnixOperatingSystemMXBean;
 import dev.tuvalu.core.storage.RowFiles;
-import java.io.EOFException;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.ObjIntConsumer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Accesses files with direct I/O. Dormant rows have no locality, so the page cache would only take the tables' memory, and its
@@ -67,7 +62,7 @@ public final class DirectRowFiles implements RowFiles {
 
     /** Fails if the kernel does not permit asynchronous I/O. */
     public DirectRowFiles(Path directory) throws IOException {
-idleContexts.add(new AsyncReads());
+        idleContexts.add(new AsyncReads());
         this.directory = directory;
         this.descriptors = CacheBuilder.newBuilder()
                 .concurrencyLevel(16)
@@ -124,7 +119,10 @@ idleContexts.add(new AsyncReads());
             reads.awaitReads();
             return buffers;
         } catch (ExecutionException | IOException error) {
-            throw new IOException("Cannot read %s: %s".formatted(ranges, Throwables.getRootCause(error).getMessage()), error);
+            throw new IOException(
+                    "Cannot read %s: %s"
+                            .formatted(ranges, Throwables.getRootCause(error).getMessage()),
+                    error);
         } finally {
             idleContexts.add(reads);
             closeRemovedDescriptors();
@@ -145,8 +143,10 @@ idleContexts.add(new AsyncReads());
         try {
             int offset = 0;
             for (PageRange range : ranges) {
-                ByteBuffer buffer = memory.slice(offset, range.pageCount() * PAGE_BYTES).order(ByteOrder.LITTLE_ENDIAN);
-                reads.setRead(buffers.size(), descriptors.get(range.name()), (long) range.firstPage() * PAGE_BYTES, buffer);
+                ByteBuffer buffer =
+                        memory.slice(offset, range.pageCount() * PAGE_BYTES).order(ByteOrder.LITTLE_ENDIAN);
+                reads.setRead(
+                        buffers.size(), descriptors.get(range.name()), (long) range.firstPage() * PAGE_BYTES, buffer);
                 buffers.add(buffer);
                 offset += buffer.capacity();
             }
@@ -158,7 +158,9 @@ idleContexts.add(new AsyncReads());
     }
 
     private void closeRemovedDescriptors() {
-        for (Integer descriptor = removedDescriptors.poll(); descriptor != null; descriptor = removedDescriptors.poll()) {
+        for (Integer descriptor = removedDescriptors.poll();
+                descriptor != null;
+                descriptor = removedDescriptors.poll()) {
             // Waits for the earlier lookups only, because closing a deleted file can take milliseconds.
             descriptorLock.writeLock().lock();
             descriptorLock.writeLock().unlock();
@@ -168,7 +170,8 @@ idleContexts.add(new AsyncReads());
 
     private static int openDescriptor(Path file) throws IOException {
         try (var arena = Arena.ofConfined()) {
-            long result = SystemCall.OPENAT.invokeCall(AT_FDCWD, arena.allocateFrom(file.toString()).address(), READ_FLAGS);
+            long result = SystemCall.OPENAT.invokeCall(
+                    AT_FDCWD, arena.allocateFrom(file.toString()).address(), READ_FLAGS);
             if (result < 0) {
                 throw new IOException("Opening %s failed with errno %d".formatted(file, -result));
             }
@@ -186,6 +189,4 @@ idleContexts.add(new AsyncReads());
             throw new LinkageError("The JVM lacks the module jdk.unsupported", error);
         }
     }
-
-    
 }

@@ -50,7 +50,10 @@ public final class LocalDisk implements AutoCloseable {
             READ_THREAD_COUNT,
             Thread.ofPlatform().daemon().name("disk-read-", 0).factory());
     private final ExecutorService transferThreads = Executors.newFixedThreadPool(
-            Math.clamp(Runtime.getRuntime().availableProcessors() / 2, MIN_TRANSFER_THREAD_COUNT, MAX_TRANSFER_THREAD_COUNT),
+            Math.clamp(
+                    Runtime.getRuntime().availableProcessors() / 2,
+                    MIN_TRANSFER_THREAD_COUNT,
+                    MAX_TRANSFER_THREAD_COUNT),
             Thread.ofPlatform().daemon().name("disk-transfer-", 0).factory());
     private final DormantDisk disk;
     private @Nullable FileChannel lockChannel;

@@ -1,23 +1,23 @@
 package dev.tuvalu.node.disk;
 
-import java.nio.file.NoSuchFileException;
-import com.google.common.io.MoreFiles;
-import java.util.stream.IntStream;
-import java.util.ArrayList;
-import java.util.List;
-import dev.tuvalu.core.storage.RowFiles.PageRange;
-import static dev.tuvalu.core.storage.RowFiles.MAX_READ_RANGES;
 import static dev.tuvalu.core.storage.RowFiles.MAX_READ_PAGES;
+import static dev.tuvalu.core.storage.RowFiles.MAX_READ_RANGES;
 import static dev.tuvalu.core.storage.RowFiles.PAGE_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import com.google.common.io.MoreFiles;
+import dev.tuvalu.core.storage.RowFiles.PageRange;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,7 +33,8 @@ class DirectRowFilesTest {
         int pageCount = MAX_READ_PAGES + 2;
         files.writeFile("rows", pageCount, (page, index) -> page.putInt(index * Integer.BYTES, index));
 
-        ByteBuffer pages = files.readPages(List.of(new PageRange("rows", MAX_READ_PAGES - 1, 3))).getFirst();
+        ByteBuffer pages = files.readPages(List.of(new PageRange("rows", MAX_READ_PAGES - 1, 3)))
+                .getFirst();
 
         assertThat(pages.getInt((MAX_READ_PAGES - 1) * Integer.BYTES)).isEqualTo(MAX_READ_PAGES - 1);
         assertThat(pages.getInt(PAGE_BYTES + MAX_READ_PAGES * Integer.BYTES)).isEqualTo(MAX_READ_PAGES);
@@ -52,7 +53,8 @@ class DirectRowFilesTest {
     void truncatedFileFailsWithAnIoException(int sizeBytes) throws IOException {
         Files.write(directory.resolve("rows"), new byte[sizeBytes]);
 
-        assertThatIOException().isThrownBy(() -> new DirectRowFiles(directory).readPages(List.of(new PageRange("rows", 0, 2))));
+        assertThatIOException()
+                .isThrownBy(() -> new DirectRowFiles(directory).readPages(List.of(new PageRange("rows", 0, 2))));
     }
 
     @Test
@@ -60,7 +62,8 @@ class DirectRowFilesTest {
         var files = new DirectRowFiles(directory);
         List<PageRange> ranges = new ArrayList<>();
         for (int file : IntStream.range(0, MAX_READ_RANGES).toArray()) {
-            files.writeFile("rows-" + file, 3, (page, index) -> page.putInt(0, file).putInt(Integer.BYTES, index));
+            files.writeFile(
+                    "rows-" + file, 3, (page, index) -> page.putInt(0, file).putInt(Integer.BYTES, index));
             ranges.add(new PageRange("rows-" + file, file % 3, 1));
         }
         assertThatIOException()
@@ -70,7 +73,8 @@ class DirectRowFilesTest {
         List<ByteBuffer> pages = files.readPages(ranges);
 
         assertThat(pages)
-                .extracting(page -> new PageRange("rows-" + page.getInt(0), page.getInt(Integer.BYTES), page.remaining() / PAGE_BYTES))
+                .extracting(page -> new PageRange(
+                        "rows-" + page.getInt(0), page.getInt(Integer.BYTES), page.remaining() / PAGE_BYTES))
                 .isEqualTo(ranges);
     }
 

@@ -9,8 +9,6 @@ import dev.tuvalu.table.dormant.StoredRows;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 
 /** The keys of a {@link RowRead} that wait for this node's disk, and the shards that are complete apart from them. Not thread-safe. */
 final class DiskReads {
@@ -19,7 +17,6 @@ final class DiskReads {
     private final List<DormantRead> reads = new ArrayList<>();
     private final List<Integer> keyIndexes = new ArrayList<>();
     private final BitSet waitingShards = new BitSet();
-    private final Map<Integer, Runnable> resolutionsByShard = new TreeMap<>();
 
     DiskReads(RowRead read, DormantDisk disk) {
         this.read = read;
@@ -48,11 +45,6 @@ final class DiskReads {
         return waitingShards.get(shard);
     }
 
-    /** Sets the action that resolves a waiting shard. */
-    void deferShard(int shard, Runnable resolution) {
-        resolutionsByShard.put(shard, resolution);
-    }
-
     int getKeyCount() {
         return reads.size();
     }
@@ -69,14 +61,29 @@ final class DiskReads {
         return true;
     }
 
-    /** Resolves each shard whose reads have all succeeded. */
+    /** Resolves each shard whose reads have all succeeded, and leaves the keys of the others to the peers. */
     void resolveShards() {
         for (int index = 0; index < reads.size(); index++) {
             if (!copyRow(reads.get(index), read.getRows(), keyIndexes.get(index))) {
-                resolutionsByShard.remove(read.getKeyShard(keyIndexes.get(index)));
+                waitingShards.clear(read.getKeyShard(keyIndexes.get(index)));
             }
         }
-        resolutionsByShard.values().forEach(Runnable::run);
+        waitingShards.stream().filter(read::isPinned).forEach(read::resolvePinnedShard);
+        abandonReads();
+    }
+
+    /** Leaves the keys of the pending shards to the peers, which must supply them at the version of the local memory. */
+    void abandonReads() {
+        for (int keyIndex : keyIndexes) {
+            int shard = read.getKeyShard(keyIndex);
+            if (read.isPinned(shard) && read.getPendingShards().get(shard)) {
+                read.addDormantKey(keyIndex, read.getPinnedVersion(shard));
+            }
+        }
+        if (read.getOptions().withEventCounts()) {
+            // Only a read of whole shards carries event counts.
+            read.unpinShards();
+        }
     }
 
     static TuvaluException createRefusal(String nodeName) {

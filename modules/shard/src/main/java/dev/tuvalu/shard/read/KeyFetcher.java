@@ -5,7 +5,6 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tuvalu.api.ErrorCode;
-import dev.tuvalu.api.RetryBudget;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.RowKeys;
 import dev.tuvalu.core.cluster.Cluster;
@@ -35,10 +34,10 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 
 /**
- * Reads the dormant keys of a scorer's requests from the holders, in rounds of one call per holder.
+ * Reads dormant keys from the holders, in rounds of one call per holder: a scorer's, and those for which a replica's own disk is late.
  *
  * <p>A holder's cost is mostly that of its calls, so more load must not cause more calls. Rounds are therefore spaced by the number of
- * calls that they and the other scorers' rounds make, and a holder with two open calls is skipped, which lengthens a busy holder's rounds.
+ * calls that they and the other scorers' rounds make, and a holder with eight open calls is skipped, which lengthens a busy holder's rounds.
  * The holders' refusals shrink the number of keys that may be open, beyond which requests are refused before they cost a holder anything.
  *
  * <p>Confined to its loop, except for {@link #fetchKeys}.
@@ -50,7 +49,7 @@ final class KeyFetcher {
     /** Allows a holder 4,000 calls per second. */
     private static final long NANOS_PER_SCORER = 250_000;
 
-    private static final int MAX_OPEN_CALLS_PER_HOLDER = 2;
+    private static final int MAX_OPEN_CALLS_PER_HOLDER = 8;
     private static final int MAX_ATTEMPTS_PER_KEY = 4;
     private static final int MIN_KEY_LIMIT = 128;
     private static final int MAX_KEY_LIMIT = 1 << 15;
@@ -61,7 +60,7 @@ final class KeyFetcher {
     private final IntFunction<List<String>> holdersByShard;
     private final Duration hedgeDelay;
     private final PeerPenalties penalties;
-    private final RetryBudget hedgeBudget;
+    private final HedgeScheduler hedges;
     private final Multiset<String> openCalls = HashMultiset.create();
     private final AtomicInteger openKeyCount = new AtomicInteger();
     private final Queue<Fetch> arrivedFetches = new ConcurrentLinkedQueue<>();
@@ -78,7 +77,7 @@ final class KeyFetcher {
         this.holdersByShard = holdersByShard;
         this.hedgeDelay = hedgeDelay;
         this.penalties = new PeerPenalties(loop::getNanos, Duration.ofSeconds(1));
-        this.hedgeBudget = PeerRowReader.createHedgeBudget(loop);
+        this.hedges = new HedgeScheduler(loop, cluster);
         this.nextRoundNanos = loop.getNanos();
         cluster.addListener(() -> scorerCount = cluster.getView().getPlacement().getMembersList().stream()
                 .filter(Member::getScorer)
@@ -239,8 +238,7 @@ final class KeyFetcher {
             }
             request.setKeys(encodedKeys.setFeatures(UnsafeByteOperations.unsafeWrap(features)));
             openCalls.add(holder);
-            hedgeBudget.recordCall();
-            hedgeTimer = loop.schedule(hedgeDelay, this::hedgeCall);
+            hedgeTimer = hedges.scheduleHedge(holder, hedgeDelay, this::hedgeCall);
             loop.onComplete(
                     cluster.call(holder, ShardMethods.READ_KEYS, request.build(), RowCollector.PEER_TIMEOUT),
                     this::handleResponse,
@@ -250,9 +248,7 @@ final class KeyFetcher {
         /** Later keys avoid the holder until it responds, so a paused holder needs few hedges. */
         private void hedgeCall() {
             penalties.penalizePeer(holder);
-            if (hedgeBudget.tryAcquireAttempt()) {
-                queueNextAttempt();
-            }
+            queueNextAttempt();
             scheduleQueuedKeys();
         }
 
@@ -279,7 +275,10 @@ final class KeyFetcher {
 
         private void handleFailure(Throwable error) {
             if (error instanceof TuvaluException failure && failure.getCode() == ErrorCode.OVERLOADED) {
-                wasRefused = true;
+                // One slow disk is no overload while another copy supplies its keys.
+                wasRefused |= keys.stream()
+                        .anyMatch(key -> !key.calledHolders.isEmpty()
+                                || holdersByShard.apply(key.shard).size() == 1);
                 keys.forEach(key -> key.isRefused = true);
             }
             finishCall(false);

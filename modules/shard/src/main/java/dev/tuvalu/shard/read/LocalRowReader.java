@@ -145,7 +145,8 @@ public final class LocalRowReader {
             } else if (table.hasDormantRows()) {
                 hasDormantRows = true;
             } else if (diskReads != null && diskReads.isWaiting(shard)) {
-                deferShard(read, scratch, shard, diskReads);
+                read.pinShard(shard, scratch.versions[shard], scratch.ageNanos[shard], scratch.reflectsToken[shard]);
+                scratch.tables[shard] = null;
             } else {
                 resolveShard(read, scratch, shard);
             }
@@ -181,14 +182,6 @@ public final class LocalRowReader {
             }
         }
         return diskReads;
-    }
-
-    private static void deferShard(RowRead read, Scratch scratch, int shard, DiskReads diskReads) {
-        long version = scratch.versions[shard];
-        long ageNanos = scratch.ageNanos[shard];
-        boolean reflectsToken = scratch.reflectsToken[shard];
-        diskReads.deferShard(shard, () -> read.resolveShard(shard, version, ageNanos, reflectsToken));
-        scratch.tables[shard] = null;
     }
 
     /** Resolves the shards of the remaining tables, or pins those that have a key that is neither active nor cached. */

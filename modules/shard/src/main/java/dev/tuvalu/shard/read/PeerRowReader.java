@@ -2,13 +2,13 @@ package dev.tuvalu.shard.read;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.ImmutableList;
-import dev.tuvalu.api.RetryBudget;
 import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.shard.PeerPenalties;
 import dev.tuvalu.shard.proto.ReadRowsResponse;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,15 +19,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads the pending shards of a {@link RowRead} from other nodes, with one call per peer, which it shares with other reads.
  *
- * <p>When a call fails or outlasts the hedge delay within the {@link RetryBudget}, its shards are requested from their next peers as well, and the
+ * <p>When a call fails or outlasts the hedge delay, its shards are requested from their next peers as well, and the
  * first response supplies each shard. Peers that failed recently or have a late call are tried last. Confined to its loop.
  */
 public final class PeerRowReader {
     private static final int MAX_ATTEMPTS_PER_SHARD = 4;
-    private static final int MAX_HEDGE_BURST = 256;
-    private static final int MIN_HEDGES_PER_SECOND = 20;
-
-    private static final Duration HEDGE_RETRY_INTERVAL = Duration.ofMillis(25);
 
     /** A paused peer looks like one that waits for a token, but a token is normally reflected within this time. */
     private static final Duration MAX_UNHEDGED_WAIT = Duration.ofMillis(500);
@@ -48,7 +44,7 @@ public final class PeerRowReader {
     private final Duration hedgeDelay;
     private final ReadBatcher batcher;
     private final PeerPenalties penalties;
-    private final RetryBudget hedgeBudget;
+    private final HedgeScheduler hedges;
 
     /**
      * Creates a reader.
@@ -69,11 +65,7 @@ public final class PeerRowReader {
         this.hedgeDelay = hedgeDelay;
         this.batcher = new ReadBatcher(loop, cluster, callTimeout, intervalPerCall);
         this.penalties = new PeerPenalties(loop::getNanos, Duration.ofSeconds(1));
-        this.hedgeBudget = createHedgeBudget(loop);
-    }
-
-    static RetryBudget createHedgeBudget(EventLoop loop) {
-        return new RetryBudget(MAX_HEDGE_BURST, MIN_HEDGES_PER_SECOND, loop::getNanos);
+        this.hedges = new HedgeScheduler(loop, cluster);
     }
 
     /**
@@ -90,6 +82,7 @@ public final class PeerRowReader {
         private final RowRead read;
         private final Mode mode;
         private final Consumer<Boolean> onFinished;
+        private final List<EventLoop.Timer> hedgeTimers = new ArrayList<>();
         private int openCallCount;
         private boolean sawLaggingCopy;
         private boolean finished;
@@ -117,6 +110,7 @@ public final class PeerRowReader {
         void finishIfDone() {
             if (!finished && (openCallCount == 0 || read.isComplete())) {
                 finished = true;
+                hedgeTimers.forEach(EventLoop.Timer::cancel);
                 onFinished.accept(sawLaggingCopy);
             }
         }
@@ -161,30 +155,16 @@ public final class PeerRowReader {
                         response -> handleResponse(response, keyIndexes),
                         () -> finishCall(false));
                 Duration unhedgedWait = Comparators.min(wait, MAX_UNHEDGED_WAIT);
-                hedgeTimer = loop.schedule(
-                        sendDelay.plus(unhedgedWait).plus(hedgeDelay),
-                        () -> hedgeCall(unhedgedWait.equals(wait), /* needsBudget= */ true));
-                hedgeBudget.recordCall();
+                hedgeTimer =
+                        hedges.scheduleHedge(peer, sendDelay.plus(unhedgedWait).plus(hedgeDelay), () -> {
+                            if (unhedgedWait.equals(wait)) {
+                                // Later reads avoid the peer until it responds, so a paused peer needs few hedges.
+                                penalties.penalizePeer(peer);
+                            }
+                            callNextPeers();
+                        });
+                hedgeTimers.add(hedgeTimer);
                 openCallCount++;
-            }
-
-            private void hedgeCall(boolean isOverdue, boolean needsBudget) {
-                if (finished) {
-                    return;
-                }
-                if (!needsBudget || hedgeBudget.tryAcquireAttempt()) {
-                    if (isOverdue) {
-                        // Later reads avoid the peer until it responds, so a paused peer needs few hedges.
-                        penalties.penalizePeer(peer);
-                    }
-                    callNextPeers();
-                } else {
-                    // Ordinary delays exhaust the budget, and a call to a failed peer must not then wait for its
-                    // timeout.
-                    hedgeTimer = loop.schedule(
-                            HEDGE_RETRY_INTERVAL,
-                            () -> hedgeCall(isOverdue, !cluster.getView().isSlow(peer)));
-                }
             }
 
             private void handleResponse(ReadRowsResponse response, int[] keyIndexes) {

@@ -138,11 +138,7 @@ final class ReadRowsCodec {
             if (!pending.get(shard) || version == NOT_SUPPLIED) {
                 continue;
             }
-            if (read.isPinned(shard)) {
-                read.resolvePinnedShard(shard);
-            } else {
-                read.resolveShard(shard, version, response.getAgeNanos(), response.getTokenReflected());
-            }
+            read.resolveShard(shard, version, response.getAgeNanos(), response.getTokenReflected());
         }
     }
 }

@@ -78,7 +78,7 @@ final class RowCollector {
         this.keyFetcher = new KeyFetcher(context.getModelLoops().getLast(), cluster, peersByShard, hedgeDelay);
         this.peerReadPermits = new Semaphore(MAX_PEER_READS_PER_LOOP * peerLoops.size());
         this.dormantKeys = Counter.builder("tuvalu.serving.dormant.keys")
-                .description("Keys that a scorer had neither among its active rows nor cached, and read from holders")
+                .description("Dormant keys that a scorer, or a replica with a late disk, read from its peers")
                 .register(context.metrics());
         this.peerReads = Counter.builder("tuvalu.serving.peer.reads")
                 .description("Requests that needed rows from other nodes")
@@ -148,6 +148,7 @@ final class RowCollector {
         if (isStarted) {
             loop.schedule(delay, () -> {
                 if (isDecided.compareAndSet(false, true)) {
+                    diskReads.abandonReads();
                     continuation.run();
                 }
             });

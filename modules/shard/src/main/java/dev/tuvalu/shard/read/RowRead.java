@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * One read of rows from several shards, each at one version: the query, its progress and its result. A shard is pending
  * until one copy, local or remote, has supplied all of its rows. Reusable; used by one thread at a time.
  *
- * <p>A pending shard is <em>pinned</em> once a scorer has read its active rows: its version, age and token are then those of
- * the scorer's copy, and only its <em>dormant</em> keys remain to be read.
+ * <p>A pending shard is <em>pinned</em> once its rows in local memory are read: its version, age and token are then those of
+ * the local copy, and only its <em>dormant</em> keys remain to be read.
  */
 public final class RowRead {
     private static final long NOT_PINNED = Long.MAX_VALUE;
@@ -205,9 +205,9 @@ public final class RowRead {
         for (int index = dormantKeys.nextSetBit(0); index >= 0; index = dormantKeys.nextSetBit(index + 1)) {
             if (pendingShards.get(keyShards[index])) {
                 dormantKeys.clear(index);
-                pinnedVersions[keyShards[index]] = NOT_PINNED;
             }
         }
+        pendingShards.stream().forEach(shard -> pinnedVersions[shard] = NOT_PINNED);
     }
 
     void resolvePinnedShard(int shard) {

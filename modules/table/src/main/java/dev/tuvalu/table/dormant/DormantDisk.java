@@ -26,8 +26,8 @@ public final class DormantDisk {
 
     private static final int MAX_TASKS_PER_BATCH = 4;
 
-    /** About 20 ms of work for a solid-state disk. */
-    private static final int MAX_QUEUED_READS = 1024;
+    /** About 10 ms of work for a solid-state disk. */
+    private static final int MAX_QUEUED_READS = 512;
 
     private static final int CACHE_SLOT_COUNT = 1 << 16;
 
@@ -175,7 +175,8 @@ public final class DormantDisk {
                 return;
             }
             DormantRead.readFromDisk(catalog.getFiles(), reads.subList(start, end));
-for (DormantRead read : reads.subList(start, end)) { if (!read.needsDisk()) {
+            for (DormantRead read : reads.subList(start, end)) {
+                if (!read.needsDisk()) {
                     recentReads.setRelease(selectSlot(read.getHash()), read);
                 }
             }

@@ -93,7 +93,8 @@ final class DormantFile {
         checkRetained();
         try {
             return pages.readRows(firstPage, lastPage);
-        } catch (IOException error) {reportFailure(error);
+        } catch (IOException error) {
+            reportFailure(error);
             throw error;
         }
     }

@@ -1,12 +1,12 @@
 package dev.tuvalu.table.dormant;
 
-import java.nio.ByteBuffer;
-import dev.tuvalu.core.storage.RowFiles;
-import java.util.ArrayList;
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
+import dev.tuvalu.core.storage.RowFiles;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The lookup of one key among the dormant rows. It is complete at once unless {@link #needsDisk}. */

@@ -1,7 +1,5 @@
 package dev.tuvalu.table.dormant;
 
-import java.nio.ByteOrder;
-import java.util.List;
 import static dev.tuvalu.core.storage.RowFiles.MAX_READ_PAGES;
 import static dev.tuvalu.core.storage.RowFiles.PAGE_BYTES;
 import static dev.tuvalu.table.dormant.FileLayout.PAYLOAD_BYTES;
@@ -9,6 +7,8 @@ import static dev.tuvalu.table.dormant.FileLayout.PAYLOAD_BYTES;
 import dev.tuvalu.core.storage.RowFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.List;
 import java.util.zip.CRC32C;
 
 /** Writes and verifies the pages of one file. Reads and writes block. */
@@ -36,7 +36,10 @@ record PageCodec(RowFiles files, String name, long generation, FileLayout layout
     StoredRows readRows(int firstPage, int lastPage) throws IOException {
         return new StoredRows(
                 layout.shape(),
-                readPayloads(layout.getSummaryPageCount() + firstPage, layout.getRowsPerPage() * layout.shape().getRowBytes(), countRowBytes(firstPage, lastPage)));
+                readPayloads(
+                        layout.getSummaryPageCount() + firstPage,
+                        layout.getRowsPerPage() * layout.shape().getRowBytes(),
+                        countRowBytes(firstPage, lastPage)));
     }
 
     RowFiles.PageRange locatePage(int rowPage) {
@@ -53,7 +56,8 @@ record PageCodec(RowFiles files, String name, long generation, FileLayout layout
 
     private int countRowBytes(int firstPage, int lastPage) {
         int rowsPerPage = layout.getRowsPerPage();
-        return (Math.min(layout.rowCount(), (lastPage + 1) * rowsPerPage) - firstPage * rowsPerPage) * layout.shape().getRowBytes();
+        return (Math.min(layout.rowCount(), (lastPage + 1) * rowsPerPage) - firstPage * rowsPerPage)
+                * layout.shape().getRowBytes();
     }
 
     private byte[] readPayloads(int firstPage, int bytesPerPage, int sizeBytes) throws IOException {
@@ -61,7 +65,8 @@ record PageCodec(RowFiles files, String name, long generation, FileLayout layout
         int pageCount = Math.ceilDiv(sizeBytes, bytesPerPage);
         for (int start = 0; start < pageCount; start += MAX_READ_PAGES) {
             int count = Math.min(MAX_READ_PAGES, pageCount - start);
-            ByteBuffer pages = files.readPages(List.of(new RowFiles.PageRange(name, firstPage + start, count))).getFirst();
+            ByteBuffer pages = files.readPages(List.of(new RowFiles.PageRange(name, firstPage + start, count)))
+                    .getFirst();
             for (int index = 0; index < count; index++) {
                 ByteBuffer content = pages.slice(index * PAGE_BYTES, PAGE_BYTES).order(ByteOrder.LITTLE_ENDIAN);
                 verifyPage(content, firstPage + start + index);
