@@ -3,7 +3,6 @@ package dev.tuvalu.table;
 import static com.google.common.base.Preconditions.checkNotNull;
 
 import dev.tuvalu.core.data.KeyBatch;
-import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,8 +24,7 @@ final class KeyLookup {
     /** Each key may add the row of a second matching tag after the block's own entries. */
     private static final int MAX_CANDIDATES = 2 * BLOCK_SIZE;
 
-    private static final AtomicLongArray NO_DESCRIPTORS =
-            new AtomicLongArray(new long[] {SegmentIndex.EMPTY_DESCRIPTOR});
+    private static final IndexDescriptors NO_DESCRIPTORS = new IndexDescriptors(1);
 
     private final long[] hashes = new long[MAX_CANDIDATES];
     private final int[] shards = new int[MAX_CANDIDATES];
@@ -38,12 +36,15 @@ final class KeyLookup {
 
     private final int[] positions = new int[MAX_CANDIDATES];
     private final int[] pageEntries = new int[MAX_CANDIDATES];
+
     /** The address of each key's current bucket, and later of its row. */
     private final long[] addresses = new long[MAX_CANDIDATES];
 
     private final long[] insertionAddresses = new long[BLOCK_SIZE];
 
-    private AtomicLongArray[] descriptorTables = new AtomicLongArray[0];
+    /** Also keeps the descriptors allocated while they are loaded by address. */
+    private IndexDescriptors[] descriptorTables = new IndexDescriptors[0];
+
     private long[][] pageTables = new long[0][];
     private int candidateCount;
 
@@ -104,7 +105,7 @@ final class KeyLookup {
     /** Copies the references that the loops need for every key, and returns the pages of one of the stores. */
     private RowPages collectTables(@Nullable RowStore[] storesByShard) {
         if (pageTables.length != storesByShard.length) {
-            descriptorTables = new AtomicLongArray[storesByShard.length];
+            descriptorTables = new IndexDescriptors[storesByShard.length];
             pageTables = new long[storesByShard.length][];
         }
         RowPages pages = null;
@@ -123,16 +124,17 @@ final class KeyLookup {
     }
 
     private void locateBuckets(KeyBatch keys, int start, int count) {
-        AtomicLongArray[] tables = descriptorTables;
+        IndexDescriptors[] tables = descriptorTables;
         for (int offset = 0; offset < count; offset++) {
             long hash = keys.getHash(start + offset);
             hashes[offset] = hash;
-            shards[offset] = KeyBatch.selectShard(hash, tables.length);
+            int shard = KeyBatch.selectShard(hash, tables.length);
+            shards[offset] = shard;
+            descriptors[offset] = tables[shard].getAddress(hash);
         }
         // No fence is needed: a reader discards its result if the writer has changed any row meanwhile.
         for (int offset = 0; offset < count; offset++) {
-            AtomicLongArray table = tables[shards[offset]];
-            descriptors[offset] = table.getPlain((int) hashes[offset] & (table.length() - 1));
+            descriptors[offset] = NativeMemory.getLong(descriptors[offset]);
         }
         for (int offset = 0; offset < count; offset++) {
             long descriptor = descriptors[offset];

@@ -5,7 +5,6 @@ import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.KeyRanges;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.IntPredicate;
 
 /** The segments of one table and their totals, without versions. One thread writes; lookups are safe on any thread. */
@@ -18,7 +17,7 @@ final class RowStore {
     private final TableAllocator indexAllocator;
     private final RowPages pages;
     private final Segment[] segments;
-    private final AtomicLongArray indexDescriptors;
+    private final IndexDescriptors indexDescriptors;
     private final long[] eventCountsByFeature;
     private long rowCount;
     private volatile int maxRowIndexLimit;
@@ -30,7 +29,7 @@ final class RowStore {
         this.indexAllocator = new TableAllocator(memory, TableMemory.BlockKind.INDEX);
         this.pages = new RowPages(layout, pageAllocator);
         this.segments = new Segment[layout.segmentCount()];
-        this.indexDescriptors = new AtomicLongArray(layout.segmentCount());
+        this.indexDescriptors = new IndexDescriptors(layout.segmentCount());
         this.eventCountsByFeature = new long[layout.featureCount()];
         Arrays.setAll(segments, number -> new Segment(number, format, pages, indexDescriptors, indexAllocator));
     }
@@ -89,11 +88,11 @@ final class RowStore {
     }
 
     long getIndexDescriptor(long hash) {
-        return indexDescriptors.get(pages.getSegment(hash));
+        return indexDescriptors.getDescriptor(hash);
     }
 
     /** Returns the descriptors by segment, which the caller must not modify. */
-    AtomicLongArray getIndexDescriptors() {
+    IndexDescriptors getIndexDescriptors() {
         return indexDescriptors;
     }
 

@@ -5,7 +5,6 @@ import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.data.KeyBatch;
 import java.lang.invoke.VarHandle;
 import java.util.BitSet;
-import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
  * The rows and the index of one segment. One thread writes; {@link #getReclaimCount} is safe on any thread.
@@ -22,7 +21,7 @@ final class Segment {
     private final int maxRowCount;
     private final BitSet freeRows = new BitSet(0);
     /** The index descriptors of all segments of the table. */
-    private final AtomicLongArray descriptors;
+    private final IndexDescriptors descriptors;
 
     private volatile int reclaimCount;
     /** No row below this index is free. */
@@ -31,14 +30,13 @@ final class Segment {
     private int rowIndexLimit;
     private int rowCount;
 
-    Segment(int number, RowFormat format, RowPages rowPages, AtomicLongArray descriptors, TableAllocator allocator) {
+    Segment(int number, RowFormat format, RowPages rowPages, IndexDescriptors descriptors, TableAllocator allocator) {
         this.number = number;
         this.format = format;
         this.rowPages = rowPages;
         this.descriptors = descriptors;
         this.allocator = allocator;
-        this.maxRowCount = getMaxRowCount(descriptors.length());
-        descriptors.set(number, SegmentIndex.EMPTY_DESCRIPTOR);
+        this.maxRowCount = getMaxRowCount(descriptors.getSegmentCount());
     }
 
     /** Returns the most rows that the index entries and the positions of one segment can address. */
@@ -98,7 +96,7 @@ final class Segment {
 
     void removeRow(int rowIndex) {
         long row = getRowAddress(rowIndex);
-        SegmentIndex.removeEntry(descriptors.get(number), hashRowKey(row), rowIndex);
+        SegmentIndex.removeEntry(descriptors.getDescriptor(number), hashRowKey(row), rowIndex);
         format.markFree(row);
         incrementReclaimCount();
         NativeMemory.clearBytes(row, format.rowBytes());
@@ -131,12 +129,12 @@ final class Segment {
     }
 
     private long occupyRow(int rowIndex, long hash, int feature, long id) {
-        if (rowCount >= SegmentIndex.getCapacity(descriptors.get(number))) {
+        if (rowCount >= SegmentIndex.getCapacity(descriptors.getDescriptor(number))) {
             replaceIndex();
         }
         long row = getRowAddress(rowIndex);
         format.writeKey(row, feature, id);
-        SegmentIndex.addEntry(descriptors.get(number), hash, rowIndex);
+        SegmentIndex.addEntry(descriptors.getDescriptor(number), hash, rowIndex);
         rowCount++;
         return row;
     }
@@ -187,7 +185,8 @@ final class Segment {
     }
 
     private void publishIndex(long descriptor) {
-        long previousDescriptor = descriptors.getAndSet(number, descriptor);
+        long previousDescriptor = descriptors.getDescriptor(number);
+        descriptors.setDescriptor(number, descriptor);
         incrementReclaimCount();
         SegmentIndex.freeIndex(allocator, previousDescriptor);
     }
