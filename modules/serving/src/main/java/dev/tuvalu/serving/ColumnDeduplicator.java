@@ -7,25 +7,29 @@ import dev.tuvalu.core.data.KeyBatch;
 /**
  * Removes most repeated IDs of a column, so that their rows are looked up, copied and sent between replicas once.
  *
- * <p>A direct-mapped table holds the latest column index of each hash. A collision only leaves a repeat in the batch,
- * and an entry is verified before use, so the table needs neither probing nor clearing. Not thread-safe.
+ * <p>A direct-mapped table holds the first column index of each hash. A collision only leaves repeats in the batch, and
+ * each slot is written before it is read, so the table needs neither probing nor clearing. Not thread-safe.
  */
 final class ColumnDeduplicator {
     private static final int SLOTS_PER_ID = 4;
     private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
-    private int[] latestIndexes = new int[0];
+    private int[] firstIndexes = new int[0];
     private long[] columnIds = new long[0];
     private long[] distinctIds = new long[0];
+
+    /** The number of distinct IDs before each column index. */
+    private int[] idNumbers = new int[0];
 
     /** Appends the keys of a non-empty column, and writes each ID's key index from {@code keyIndexes[offset]} on. */
     void addKeys(int feature, Column column, KeyBatch keys, int[] keyIndexes, int offset) {
         int idCount = column.getIdsCount();
         int slotCount = IntMath.ceilingPowerOfTwo(SLOTS_PER_ID * idCount);
-        if (latestIndexes.length < slotCount) {
-            latestIndexes = new int[slotCount];
+        if (firstIndexes.length < slotCount) {
+            firstIndexes = new int[slotCount];
             columnIds = new long[slotCount / SLOTS_PER_ID];
             distinctIds = new long[slotCount / SLOTS_PER_ID];
+            idNumbers = new int[slotCount / SLOTS_PER_ID];
         }
         for (int index = 0; index < idCount; index++) {
             columnIds[index] = column.getIds(index);
@@ -39,21 +43,26 @@ final class ColumnDeduplicator {
     /** Returns the number of distinct IDs. Repeats are unpredictable, so masks replace the branches. */
     private int numberIds(int idCount, int slotCount, int firstKeyIndex, int[] keyIndexes, int offset) {
         int shift = Long.SIZE - Integer.numberOfTrailingZeros(slotCount);
+        // Separate loops keep the loads of each one from waiting for its stores.
+        for (int index = idCount - 1; index >= 0; index--) {
+            int slot = (int) ((columnIds[index] * HASH_MULTIPLIER) >>> shift);
+            keyIndexes[offset + index] = slot;
+            firstIndexes[slot] = index;
+        }
         int distinctCount = 0;
         for (int index = 0; index < idCount; index++) {
-            long id = columnIds[index];
-            int slot = (int) ((id * HASH_MULTIPLIER) >>> shift);
-            // An entry of an earlier column may point past this index.
-            int distance = index - latestIndexes[slot];
-            distance &= ~(distance >> 31);
-            long difference = columnIds[index - distance] ^ id;
-            distance &= ~(int) ((difference | -difference) >> 63);
-            // The distance to an equal ID is now 0 if there is none.
-            latestIndexes[slot] = index;
-            distinctIds[distinctCount] = id;
-            keyIndexes[offset + index] = firstKeyIndex + distinctCount;
-            keyIndexes[offset + index] = keyIndexes[offset + index - distance];
+            int firstIndex = firstIndexes[keyIndexes[offset + index]];
+            long difference = columnIds[firstIndex] ^ columnIds[index];
+            // The distance to an equal ID, or 0 if there is none.
+            int distance = (index - firstIndex) & ~(int) ((difference | -difference) >> 63);
+            keyIndexes[offset + index] = index - distance;
+            idNumbers[index] = distinctCount;
             distinctCount += (distance - 1) >>> 31;
+        }
+        for (int index = 0; index < idCount; index++) {
+            int idNumber = idNumbers[keyIndexes[offset + index]];
+            distinctIds[idNumber] = columnIds[index];
+            keyIndexes[offset + index] = firstKeyIndex + idNumber;
         }
         return distinctCount;
     }
