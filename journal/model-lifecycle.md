@@ -64,4 +64,4 @@ therefore sequential. BookKeeper closes its files by size only, so an idle clust
 ## Speed at 10M rows
 
 `scripts/benchmarks/snapshot.sh 10000000` on 12 cores of a busy machine, before restores were logged: a snapshot took 6.6, 8.7 and 15.4 s, and a restore 15.8, 16.4
-and 21.1 s. The scoring p99 at 50 requests/s stayed between 5 and 15 ms. I stopped the later restore of 206M rows after 325 s, without a profile.
+and 21.1 s. The scoring p99 at 50 requests/s stayed between 5 and 15 ms. I stopped the later restore of 206M rows after 325 s; [its profile](restore-speed.md) explains why.
