@@ -1,5 +1,6 @@
 package dev.tuvalu.node.disk;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
@@ -112,6 +113,7 @@ public final class DirectRowFiles implements RowFiles {
 
     @Override
     public List<ByteBuffer> readPages(List<PageRange> ranges) throws IOException {
+        checkArgument(!ranges.isEmpty(), "ranges is empty");
         AsyncReads idleContext = idleContexts.poll();
         AsyncReads reads = idleContext == null ? new AsyncReads() : idleContext;
         try {
@@ -132,6 +134,8 @@ public final class DirectRowFiles implements RowFiles {
     @Override
     public void deleteFile(String name) throws IOException {
         Files.deleteIfExists(directory.resolve(name));
+        // The cache does not invalidate a descriptor that is still being opened.
+        awaitLookups();
         descriptors.invalidate(name);
         closeRemovedDescriptors();
     }
@@ -161,11 +165,15 @@ public final class DirectRowFiles implements RowFiles {
         for (Integer descriptor = removedDescriptors.poll();
                 descriptor != null;
                 descriptor = removedDescriptors.poll()) {
-            // Waits for the earlier lookups only, because closing a deleted file can take milliseconds.
-            descriptorLock.writeLock().lock();
-            descriptorLock.writeLock().unlock();
+            awaitLookups();
             SystemCall.CLOSE.invokeCall(descriptor);
         }
+    }
+
+    /** Waits for the earlier lookups without excluding later ones, because closing a deleted file can take milliseconds. */
+    private void awaitLookups() {
+        descriptorLock.writeLock().lock();
+        descriptorLock.writeLock().unlock();
     }
 
     private static int openDescriptor(Path file) throws IOException {

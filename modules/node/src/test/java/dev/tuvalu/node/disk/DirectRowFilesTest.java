@@ -17,6 +17,9 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CyclicBarrier;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -86,6 +89,28 @@ class DirectRowFilesTest {
         assertThat(countOpenFiles()).isOne();
 
         files.deleteFile("rows");
+
+        assertThat(countOpenFiles()).isZero();
+    }
+
+    @Test
+    void fileThatIsDeletedDuringItsFirstReadIsClosed() throws Exception {
+        var files = new DirectRowFiles(directory);
+        var barrier = new CyclicBarrier(2);
+        try (var reader = Executors.newSingleThreadExecutor()) {
+            for (int index = 0; index < 2000; index++) {
+                String name = "rows-" + index;
+                Files.createFile(directory.resolve(name));
+                Future<?> read = reader.submit(() -> {
+                    barrier.await();
+                    return assertThatIOException()
+                            .isThrownBy(() -> files.readPages(List.of(new PageRange(name, 0, 1))));
+                });
+                barrier.await();
+                files.deleteFile(name);
+                read.get();
+            }
+        }
 
         assertThat(countOpenFiles()).isZero();
     }
