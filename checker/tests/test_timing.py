@@ -59,7 +59,17 @@ class TimingTest(unittest.TestCase):
         self.history.add_score_read("replica-2", 5, 4.6).status = 429
         self.assertEqual(self.get_fault_timing().p99_scoring_s, math.inf)
 
-    def test_missed_limit_fails_only_when_enforced(self) -> None:
+    def test_missed_visibility_limit_fails_only_when_enforced(self) -> None:
+        self.add_slow_probes("replica-2")
+        # An enforced limit also fails without a sample outside the fault.
+        probe = self.history.add_rows_read("replica-2", "clip", [0], 1, 0.1)
+        probe.purpose, probe.token_batches = "probe", [0]
+        with contextlib.redirect_stdout(io.StringIO()):
+            self.assertTrue(report_history(self.history.records, Criteria()))
+            self.assertFalse(report_history(self.history.records, Criteria(["visibility"])))
+            self.assertTrue(report_history(self.history.records, Criteria(["visibility"], failover_limit_s=4.1)))
+
+    def test_missed_acknowledgement_limit_fails_only_when_enforced(self) -> None:
         self.history.add_send(UNACKNOWLEDGED_BATCH, time_s=7.5, status=200)
         with contextlib.redirect_stdout(io.StringIO()):
             self.assertTrue(report_history(self.history.records, Criteria()))

@@ -41,7 +41,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 class SnapshotIT {
     private static final List<String> FEATURES = List.of("user", "clip", "author", "category");
     private static final int TRAINED_ID_COUNT = 500;
-    private static final int MAX_ROWS = 4000;
+
+    /** Exceeds the rows of {@link #IDS} in each shard, so that training all of them evicts none of them. */
+    private static final int MAX_ROWS = 5000;
+
     private static final List<Long> IDS =
             LongStream.range(0, 2 * TRAINED_ID_COUNT).boxed().toList();
 
@@ -127,7 +130,7 @@ class SnapshotIT {
         cluster.runCommand("snapshot", damaged).assertSuccess();
         cluster.runCommand("snapshot", damaged).assertFailure("is not empty");
         Files.write(damaged.resolve("shard-1.bin"), new byte[1], StandardOpenOption.APPEND);
-        sendEvents(cluster, "skip", TRAINED_ID_COUNT);
+        sendEvents(cluster, "skip", IDS.size());
         Model expected = readModel(cluster);
 
         cluster.runCommand("restore", damaged).assertFailure("damaged", "shard-1.bin");
@@ -138,16 +141,18 @@ class SnapshotIT {
     @ParameterizedTest
     @CsvSource({"users.csv, author", "users.jsonl, category"})
     void importSetsTheRowsOfAnExport(String fileName, String feature) throws IOException {
+        fillTable(40_000);
         sendEvents(cluster, "like", TRAINED_ID_COUNT);
-        List<Long> ids = IDS.subList(0, TRAINED_ID_COUNT);
-        RowsResponse expected = cluster.readRows("replica-0", "user", ids);
+        RowsResponse expected = cluster.readRows("replica-0", "user", IDS);
         Path file = directory.resolve(fileName);
         cluster.runCommand("export", file, "--feature", "user").assertSuccess();
 
         cluster.runCommand("import", file, "--feature", feature, "--allow-eviction")
                 .assertSuccess();
 
-        RowsResponse imported = cluster.readRows("trainer-0", feature, ids);
+        RowsResponse imported = cluster.readRows("trainer-0", feature, IDS);
+        assertThat(imported.getPresentList())
+                .isEqualTo(IDS.stream().map(id -> id < TRAINED_ID_COUNT).toList());
         assertThat(imported.getEmbeddingsList()).isEqualTo(expected.getEmbeddingsList());
         assertThat(imported.getBiasesList()).isEqualTo(expected.getBiasesList());
         assertThat(imported.getEventCountsList()).containsOnly(0L);
@@ -202,7 +207,7 @@ class SnapshotIT {
 
         assertThat(cluster.readRows("replica-0", "user", List.of(3L, 4L)).getPresentList())
                 .containsExactly(false, true);
-        assertThat(result.output()).contains("3999 rows and the dense network are restored", "1 rows were left out");
+        assertThat(result.output()).contains("4999 rows and the dense network are restored", "1 rows were left out");
     }
 
     @Test

@@ -64,6 +64,7 @@ class EmbeddingReaderTest {
             a.jsonl | {"id":[1],"bias":0,"embedding":[0,0]}              | (id): the list is not an integer
             a.jsonl | {"id":1,"bias":0,"embedding":[0,0]};{"embedding":[ | line 2
             a.jsonl | {"id":1,"embedding":[0,0]};[1] | expected a JSON object
+            a.jsonl | [1]                                                | line 1 lacks the columns [id]
             """)
     void namesTheLineAndTheCauseOfAnError(String fileName, String lines, String expectedText) {
         assertThatThrownBy(() -> readRows(fileName, lines, ""))
