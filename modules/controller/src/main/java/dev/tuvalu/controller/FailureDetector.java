@@ -6,10 +6,11 @@ import com.google.common.collect.Multimaps;
 import com.google.common.collect.Sets;
 import dev.tuvalu.controller.LiveNode.Health;
 import dev.tuvalu.core.cluster.ClusterView;
-import dev.tuvalu.core.cluster.SlowPeers;
+import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.NodeReport;
 import dev.tuvalu.core.proto.Placement;
 import dev.tuvalu.core.proto.Role;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,22 +35,14 @@ final class FailureDetector {
 
     private static final int MIN_DISK_WAIT_PERCENT = 50;
 
-    private enum Symptom {
-        UNRESPONSIVE,
-        STORAGE_STALL,
-        SLOW_DISK,
-        LATE_RESPONSES,
-        PACKET_LOSS
-    }
-
     private record PeerGroup(Role role, boolean isScorer) {
-        PeerGroup(LiveNode node) {
-            this(node.getRole(), node.isScorer());
+        PeerGroup(Member member) {
+            this(member.getRole(), member.getScorer());
         }
     }
 
     private final ControllerSettings settings;
-    private final Map<PeerGroup, SlowPeers<String>> probationsByGroup = new HashMap<>();
+    private final Map<PeerGroup, Probations> probationsByGroup = new HashMap<>();
 
     /** Since when each node has been unresponsive or stalled without interruption. */
     private final Map<String, Long> blockedSinceNanos = new HashMap<>();
@@ -66,22 +60,18 @@ final class FailureDetector {
         symptoms = findSymptoms(view, nodes, evidence, nowNanos);
         Set<String> previousNames = slowNames;
         slowNames = new TreeSet<>();
-        Multimaps.index(nodes, PeerGroup::new).asMap().forEach((group, peers) -> {
-            SlowPeers<String> probations = probationsByGroup.computeIfAbsent(group, _ -> new SlowPeers<>());
+        Multimaps.index(nodes, node -> new PeerGroup(node.getMember())).asMap().forEach((group, peers) -> {
+            Probations probations = probationsByGroup.computeIfAbsent(group, _ -> new Probations());
             // A log that no node can recover stalls each of its writers in turn, which must not lengthen their
             // probations.
             peers.stream()
                     .filter(node -> !node.hasUptime(settings.stableDelay())
                             || (!previousNames.contains(node.getName())
                                     && hasOutage(view.getPlacement(), group.role())))
-                    .forEach(node -> probations.resetPeer(node.getName()));
+                    .forEach(node -> probations.resetNode(node.getName()));
             Set<String> names = Maps.uniqueIndex(peers, LiveNode::getName).keySet();
-            Map<String, Symptom> outliers = Maps.filterKeys(symptoms, names::contains);
-            slowNames.addAll(probations.updatePeers(
-                    names,
-                    outliers.keySet(),
-                    Maps.filterValues(outliers, Symptom.UNRESPONSIVE::equals).keySet(),
-                    nowNanos));
+            slowNames.addAll(probations.updateSlowNames(
+                    names, Maps.filterKeys(symptoms, names::contains), countSpareNodes(view, group, peers), nowNanos));
         });
         for (LiveNode node : nodes) {
             node.setHealth(getHealth(node.getName(), nowNanos));
@@ -104,6 +94,21 @@ final class FailureDetector {
     /** Probation alone is no reason, because two controllers that each had the other on probation would alternate. */
     boolean shouldReplace(String controller, String successor) {
         return symptoms.containsKey(controller) && slowNames.contains(controller) && !slowNames.contains(successor);
+    }
+
+    /** Subtracts the members that are absent or not yet prepared for work, because the others already have their load. */
+    private static long countSpareNodes(ClusterView view, PeerGroup group, Collection<LiveNode> peers) {
+        long memberCount = Stream.concat(
+                        view.listMembers(group.role()).stream(),
+                        view.getPlacement().getRecord().getMissingMembersList().stream())
+                .filter(member -> new PeerGroup(member).equals(group))
+                .count();
+        long availableCount = peers.stream()
+                .filter(node -> view.isSlow(node.getName())
+                        || (node.getReport().getReady() && !node.getReport().getStorageProbePending())
+                        || view.isWriterOrWorker(node.getName()))
+                .count();
+        return Math.max(memberCount / 3, Math.min(1, memberCount - 1)) - Math.max(0, memberCount - availableCount);
     }
 
     private Health getHealth(String name, long nowNanos) {
@@ -137,9 +142,7 @@ final class FailureDetector {
                         Sets.filter(candidates, node -> found.get(node.getName()) != Symptom.UNRESPONSIVE),
                         node -> slowNames.contains(node.getName()))
                 .forEach(node -> found.put(node.getName(), Symptom.UNRESPONSIVE));
-        Set<String> blockedNames = Maps.filterValues(
-                        found, symptom -> symptom == Symptom.UNRESPONSIVE || symptom == Symptom.STORAGE_STALL)
-                .keySet();
+        Set<String> blockedNames = Maps.filterValues(found, Symptom::isBlocking).keySet();
         blockedSinceNanos.keySet().retainAll(blockedNames);
         blockedNames.forEach(name -> blockedSinceNanos.putIfAbsent(name, nowNanos));
         // The reports of an outage that stalls every writer arrive within a few heartbeat intervals.

@@ -28,14 +28,16 @@ final class LiveNode {
     private final BitSet loadedShards = new BitSet();
     private final List<ProbeReport> probeReports;
     private final boolean hasLaggedRecently;
+    private final boolean hasRecentHeartbeat;
     private Health health = Health.HEALTHY;
 
     /** Creates a node that has sent heartbeats without a timeout or a restart for {@code uptime}. */
-    LiveNode(HeartbeatRequest heartbeat, Duration uptime, boolean hasLaggedRecently) {
+    LiveNode(HeartbeatRequest heartbeat, Duration uptime, boolean hasLaggedRecently, boolean hasRecentHeartbeat) {
         this.member = heartbeat.getMember();
         this.report = heartbeat.getReport();
         this.probeReports = heartbeat.getProbeReportsList();
         this.hasLaggedRecently = hasLaggedRecently;
+        this.hasRecentHeartbeat = hasRecentHeartbeat;
         this.uptime = uptime;
         report.getLoadedShardsList().forEach(loadedShards::set);
     }
@@ -83,6 +85,10 @@ final class LiveNode {
 
     boolean hasCurrentCopy(int shard) {
         return hasLoaded(shard) && !report.getLaggingShardsList().contains(shard);
+    }
+
+    boolean hasRecentHeartbeat() {
+        return hasRecentHeartbeat;
     }
 
     boolean hasUptime(Duration minUptime) {

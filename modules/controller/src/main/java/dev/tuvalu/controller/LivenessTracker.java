@@ -120,7 +120,8 @@ final class LivenessTracker {
                 .map(node -> new LiveNode(
                         node.heartbeat,
                         Duration.ofNanos(updatedAtNanos - node.aliveSinceNanos),
-                        node.laggingUntilNanos - updatedAtNanos > 0))
+                        node.laggingUntilNanos - updatedAtNanos > 0,
+                        isRecent(node)))
                 .toList();
     }
 

@@ -30,8 +30,8 @@ final class ProbeEvidence {
     /** With 2% loss, a node's links have about 12 losses in a window, apart from those with its worst peer. */
     private static final int MIN_LOSS_COUNT = 5;
 
-    /** One and a half failure timeouts, after which a node that has failed altogether is no longer alive. */
-    private static final int BROKEN_LINK_TICKS = 3 * ControllerSettings.PROBES_PER_TIMEOUT / 2;
+    /** Longer than half the failure timeout, after which a node that has failed altogether has no recent heartbeat. */
+    private static final int BROKEN_LINK_TICKS = 3 * ControllerSettings.PROBES_PER_TIMEOUT / 4;
 
     private record Link(LiveNode observer, LiveNode subject, ProbeReport report) {
         LiveNode getPeer(LiveNode node) {
@@ -107,6 +107,7 @@ final class ProbeEvidence {
         waiting.removeIf(link -> link.report().getWaitTicks() < PeerProber.SUSPICION_TICKS
                 || !link.streamNodes()
                         .allMatch(node -> candidates.contains(node)
+                                && node.hasRecentHeartbeat()
                                 && (node.getRole() == Role.INGEST || node.getRole() == Role.TRAINER)));
         List<LiveNode> cutOffNodes = new ArrayList<>();
         while (waiting.stream().anyMatch(link -> link.report().getWaitTicks() >= BROKEN_LINK_TICKS)) {

@@ -168,7 +168,7 @@ final class ControllerTest {
 
     @Test
     void movesOnlyTheWorkOfTheWriterThatMostPeersCannotReach() {
-        List.of("trainer-1", "trainer-2", "ingest-0")
+        List.of("trainer-1", "trainer-2")
                 .forEach(name -> simulator
                         .getNetwork()
                         .setPartitioned(fixture.getProcess(name), fixture.getProcess("trainer-0"), true));

@@ -125,6 +125,44 @@ final class FailureDetectorTest {
         assertThat(measureDetection(fixture, Fault.DELAY, List.of("replica-0"))).isLessThan(ofSeconds(3));
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, false", "false, true", "true, true"})
+    void lateNodeKeepsItsWorkUntilItsRoleHasSpareCapacity(boolean hasAbsentPeer, boolean hasUnpreparedPeer) {
+        var fixture = startFourIngestNodes();
+        if (hasUnpreparedPeer) {
+            measureDetection(fixture, Fault.KILL, List.of("ingest-extra-0"));
+            fixture.getProcess("ingest-extra-0").restart();
+            fixture.simulator.runFor(ofMillis(100));
+            fixture.nodes.get("ingest-extra-0").symptoms.setStorageProbePending(true);
+            fixture.simulator.runFor(ofSeconds(10));
+        }
+        if (hasAbsentPeer) {
+            measureDetection(fixture, Fault.PAUSE, List.of("ingest-extra-1"));
+        }
+
+        Fault.FIFTH_OF_THE_CPU.injectInto(fixture, "ingest-0");
+        fixture.simulator.runFor(ofSeconds(10));
+        assertThat(listEverSlowNames(fixture)).doesNotContain("ingest-0");
+
+        fixture.nodes.get("ingest-extra-0").symptoms.clearStorageProbePending();
+        fixture.getProcess("ingest-extra-1").resume();
+        fixture.simulator.runFor(ofSeconds(5));
+        assertThat(new ClusterView(fixture.getPlacement()).isWriterOrWorker("ingest-0"))
+                .isFalse();
+    }
+
+    @Test
+    void nodeWithoutStorageLosesItsWorkWithoutSpareCapacity() {
+        var fixture = startFourIngestNodes();
+        measureDetection(fixture, Fault.KILL, List.of("ingest-extra-0"));
+
+        fixture.nodes.get("ingest-0").symptoms.setStorageStallMillis(1100);
+        fixture.simulator.runFor(ofSeconds(1));
+
+        assertThat(new ClusterView(fixture.getPlacement()).isWriterOrWorker("ingest-0"))
+                .isFalse();
+    }
+
     @Test
     void lastLiveIngestNodeIsNotSlow() {
         var fixture = ControllerFixture.startSmallCluster(1, "");
@@ -151,6 +189,13 @@ final class FailureDetectorTest {
         fixture.simulator.getNetwork().setDelayRange(Duration.ofNanos(500_000), Duration.ofNanos(1_500_000));
         fixture.nodes.get("ingest-1").symptoms.setReceivedEvents(true);
         fixture.simulator.runFor(ofMillis(1500 + fixture.simulator.getRandom().nextInt(500)));
+        return fixture;
+    }
+
+    private static ControllerFixture startFourIngestNodes() {
+        var fixture = startBusyCluster(1);
+        fixture.startNodes("ingest-extra", 2);
+        fixture.simulator.runFor(ofSeconds(10));
         return fixture;
     }
 

@@ -107,7 +107,8 @@ final class PlannerFixture {
                                         .setTrainerShardBytes(shardBytes))
                                 .build(),
                         node.uptime,
-                        !node.laggingShards.isEmpty()))
+                        !node.laggingShards.isEmpty(),
+                        /* hasRecentHeartbeat= */ true))
                 .toList();
         liveNodes.forEach(node -> node.setHealth(nodes.get(node.getName()).health));
         Plan previous = plan;
