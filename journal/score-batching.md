@@ -29,3 +29,5 @@ only the client changed. The warm-up of 22 s was too short for the generators' c
 
 That is 40 us less per request. The target of 90 us is missed at about 140 us. Of the scoring threads' Java samples, the table's lookups and copies are 37%, the model 16%, and Netty,
 gRPC and protobuf 22%. A batch has about four requests, and each is looked up by itself; their 400 keys already keep the memory system busy.
+
+[scorer-cpu.md](scorer-cpu.md) lengthens the window, so that a batch has eight requests.
