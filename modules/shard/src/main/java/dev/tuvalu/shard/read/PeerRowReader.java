@@ -2,6 +2,8 @@ package dev.tuvalu.shard.read;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.ImmutableList;
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.runtime.EventLoop;
@@ -69,10 +71,10 @@ public final class PeerRowReader {
     }
 
     /**
-     * Calls {@code onFinished} once, when no shard is pending or no peer is left to call. Its argument tells whether a
-     * peer refused because its copy lags. The read is not touched afterwards.
+     * Calls {@code onFinished} once, when no shard is pending or no peer is left to call. Its argument is the error of an
+     * incomplete read: {@code OVERLOADED} if a peer was, else {@code STALE} if a copy lags. The read is not touched afterwards.
      */
-    public void readShards(RowRead read, Mode mode, Consumer<Boolean> onFinished) {
+    public void readShards(RowRead read, Mode mode, Consumer<ErrorCode> onFinished) {
         var operation = new Operation(read, mode, onFinished);
         operation.requestShards(read.getPendingShards(), List.of());
         operation.finishIfDone();
@@ -81,13 +83,13 @@ public final class PeerRowReader {
     private final class Operation {
         private final RowRead read;
         private final Mode mode;
-        private final Consumer<Boolean> onFinished;
+        private final Consumer<ErrorCode> onFinished;
         private final List<EventLoop.Timer> hedgeTimers = new ArrayList<>();
         private int openCallCount;
-        private boolean sawLaggingCopy;
+        private ErrorCode cause = ErrorCode.UNAVAILABLE;
         private boolean finished;
 
-        Operation(RowRead read, Mode mode, Consumer<Boolean> onFinished) {
+        Operation(RowRead read, Mode mode, Consumer<ErrorCode> onFinished) {
             this.read = read;
             this.mode = mode;
             this.onFinished = onFinished;
@@ -111,7 +113,7 @@ public final class PeerRowReader {
             if (!finished && (openCallCount == 0 || read.isComplete())) {
                 finished = true;
                 hedgeTimers.forEach(EventLoop.Timer::cancel);
-                onFinished.accept(sawLaggingCopy);
+                onFinished.accept(cause);
             }
         }
 
@@ -153,7 +155,7 @@ public final class PeerRowReader {
                         peer,
                         ReadRowsCodec.encodeRequest(read, shards, keyIndexes, wait, mode == Mode.ANY),
                         response -> handleResponse(response, keyIndexes),
-                        () -> finishCall(false));
+                        this::handleFailure);
                 Duration unhedgedWait = Comparators.min(wait, MAX_UNHEDGED_WAIT);
                 hedgeTimer =
                         hedges.scheduleHedge(peer, sendDelay.plus(unhedgedWait).plus(hedgeDelay), () -> {
@@ -171,8 +173,17 @@ public final class PeerRowReader {
                 if (!finished) {
                     ReadRowsCodec.decodeResponse(response, read, shards, keyIndexes);
                 }
-                sawLaggingCopy |= response.getHasLaggingCopy();
+                if (response.getHasLaggingCopy() && cause != ErrorCode.OVERLOADED) {
+                    cause = ErrorCode.STALE;
+                }
                 finishCall(!response.getVersionsList().contains(ReadRowsCodec.NOT_SUPPLIED));
+            }
+
+            private void handleFailure(Throwable error) {
+                if (error instanceof TuvaluException failure && failure.getCode() == ErrorCode.OVERLOADED) {
+                    cause = ErrorCode.OVERLOADED;
+                }
+                finishCall(false);
             }
 
             private void finishCall(boolean isSupplied) {

@@ -23,7 +23,8 @@ final class ReadBatcher {
     /** A larger read gains nothing from sharing a call, and would delay the others. */
     private static final int MAX_BATCHED_KEYS = 1024;
 
-    private record QueuedRead(ReadRowsRequest request, Consumer<ReadRowsResponse> onResponse, Runnable onFailure) {}
+    private record QueuedRead(
+            ReadRowsRequest request, Consumer<ReadRowsResponse> onResponse, Consumer<Throwable> onFailure) {}
 
     private final EventLoop loop;
     private final Cluster cluster;
@@ -41,7 +42,11 @@ final class ReadBatcher {
     }
 
     /** Calls one of the callbacks in a later task of the loop, and returns the delay until the read is sent. */
-    Duration sendRead(String peer, ReadRowsRequest request, Consumer<ReadRowsResponse> onResponse, Runnable onFailure) {
+    Duration sendRead(
+            String peer,
+            ReadRowsRequest request,
+            Consumer<ReadRowsResponse> onResponse,
+            Consumer<Throwable> onFailure) {
         var read = new QueuedRead(request, onResponse, onFailure);
         if (intervalPerCall.isZero()
                 || request.getMaxWaitMillis() > 0
@@ -74,7 +79,7 @@ final class ReadBatcher {
         loop.onComplete(
                 cluster.call(peer, ShardMethods.READ_ROWS, read.request(), timeout),
                 read.onResponse(),
-                _ -> read.onFailure().run());
+                read.onFailure());
     }
 
     private void sendBatch(String peer, List<QueuedRead> reads) {
@@ -86,6 +91,6 @@ final class ReadBatcher {
                         reads.get(index).onResponse().accept(response.getReads(index));
                     }
                 },
-                _ -> reads.forEach(read -> read.onFailure().run()));
+                error -> reads.forEach(read -> read.onFailure().accept(error)));
     }
 }

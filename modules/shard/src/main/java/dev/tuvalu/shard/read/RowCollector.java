@@ -195,35 +195,28 @@ final class RowCollector {
     /** After the fresh peers, the local copies get a second attempt: with more time for their disk, or despite their lag. */
     private void readFromPeers(PeerLoop peers, RowRead read, Consumer<ErrorCode> finishRead) {
         boolean allowStale = read.getOptions().allowStale();
-        callPeers(peers, read, allowStale ? Mode.FRESH_IF_HEALTHY : Mode.FRESH, cause -> {
-            if (read.isComplete() || cause == ErrorCode.OVERLOADED) {
-                finishRead.accept(cause);
-                return;
-            }
-            Runnable continuation =
-                    allowStale ? () -> callPeers(peers, read, Mode.ANY, finishRead) : () -> finishRead.accept(cause);
+        callPeers(peers, read, allowStale ? Mode.FRESH_IF_HEALTHY : Mode.FRESH, finishRead, cause -> {
+            Runnable continuation = allowStale
+                    ? () -> callPeers(peers, read, Mode.ANY, finishRead, finishRead)
+                    : () -> finishRead.accept(cause);
             if (!tryReadLocally(read, allowStale, peers.loop(), PEER_TIMEOUT, continuation)) {
                 continuation.run();
             }
         });
     }
 
-    /** Calls {@code onFinished} on the peer loop, with the error that the peers have given if the read is incomplete. */
-    private void callPeers(PeerLoop peers, RowRead read, Mode mode, Consumer<ErrorCode> onFinished) {
+    /** Passes the peers' error, on the peer loop, to {@code finishRead} if the read is complete or its dormant keys were refused, and otherwise to {@code fallback}. */
+    private void callPeers(
+            PeerLoop peers, RowRead read, Mode mode, Consumer<ErrorCode> finishRead, Consumer<ErrorCode> fallback) {
         Consumer<Boolean> readWholeShards = isRefused -> peers.loop().execute(() -> {
             if (isRefused || read.isComplete()) {
-                onFinished.accept(ErrorCode.OVERLOADED);
+                finishRead.accept(ErrorCode.OVERLOADED);
                 return;
             }
             // No holder has the remaining dormant rows at the scorer's version, so one of them must supply the whole
             // shard.
             read.unpinShards();
-            peers.reader()
-                    .readShards(
-                            read,
-                            mode,
-                            sawLaggingCopy ->
-                                    onFinished.accept(sawLaggingCopy ? ErrorCode.STALE : ErrorCode.UNAVAILABLE));
+            peers.reader().readShards(read, mode, cause -> (read.isComplete() ? finishRead : fallback).accept(cause));
         });
         if (read.hasPendingDormantKeys()) {
             keyFetcher.fetchKeys(read, readWholeShards);
@@ -234,8 +227,7 @@ final class RowCollector {
 
     private TuvaluException createFailure(RowRead read, ErrorCode cause) {
         if (cause == ErrorCode.OVERLOADED) {
-            return new TuvaluException(
-                    cause, "The holders have too many reads of dormant rows waiting for their disks");
+            return new TuvaluException(cause, "The peers that have the rows have too many reads waiting");
         }
         int shard = read.getPendingShards().nextSetBit(0);
         if (!read.getOptions().allowStale() && (cause == ErrorCode.STALE || localReader.hasLaggingCopy(shard))) {

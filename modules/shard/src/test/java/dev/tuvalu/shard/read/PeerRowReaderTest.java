@@ -35,7 +35,7 @@ class PeerRowReaderTest {
     private final Cluster cluster = new Cluster(context.transport());
     private final List<String> peers = new ArrayList<>();
     private final List<String> calledPeers = new ArrayList<>();
-    private final List<Boolean> outcomes = new ArrayList<>();
+    private final List<ErrorCode> outcomes = new ArrayList<>();
     private final PeerRowReader reader =
             new PeerRowReader(context.controlLoop(), cluster, _ -> peers, HEDGE_DELAY, ofMillis(500), ofMillis(1));
 
@@ -58,7 +58,7 @@ class PeerRowReaderTest {
         RowRead read = readShards(Mode.FRESH);
 
         assertThat(read.getVersion(0)).isEqualTo(8);
-        assertThat(outcomes).containsExactly(false);
+        assertThat(outcomes).containsExactly(ErrorCode.UNAVAILABLE);
     }
 
     @Test
@@ -99,7 +99,16 @@ class PeerRowReaderTest {
                         .build()));
 
         assertThat(readShards(Mode.FRESH).isComplete()).isFalse();
-        assertThat(outcomes).containsExactly(true);
+        assertThat(outcomes).containsExactly(ErrorCode.STALE);
+    }
+
+    @Test
+    void reportsAnOverloadedPeerWhenNoPeerIsLeft() {
+        addPeer("overloaded", _ -> failedFuture(new TuvaluException(ErrorCode.OVERLOADED, "Too many reads")));
+        addPeer("failing", _ -> failedFuture(new TuvaluException(ErrorCode.UNAVAILABLE, "No copy")));
+
+        assertThat(readShards(Mode.FRESH).isComplete()).isFalse();
+        assertThat(outcomes).containsExactly(ErrorCode.OVERLOADED);
     }
 
     @Test
