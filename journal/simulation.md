@@ -54,3 +54,9 @@ Adding 10 ms per event to the bound passed, but loosened it, so I rejected that.
 
 Their low `catch_up.donor_rate` is 256 KiB/s, not the 16 KiB/s of other seeds, at which a shard of 300 KB takes 18 s.
 With 16 KiB/s, 46 of the first 48 such seeds passed. Seed 144 was not stable within 60 s, and seed 305 found no reachable copy of a shard at the required version.
+
+A trace of the chunks explains seed 144. One trainer had the only copies of both shards, of 485 KB each with their optimizer state, and owed three standbys a copy: 89 s at 16 KiB/s.
+It sent without a pause, no donor sent a chunk twice after the last fault, and the run passed with a longer timeout, 88 s after that fault. The rate therefore scales with the shards.
+
+Seed 305 did not depend on the rate. The final check reads all IDs through every node at once, and the only holder of a shard refused one of those reads with `OVERLOADED`.
+The calling replica reported that as `UNAVAILABLE`, and now passes the code on. With one read at a time the seed passed. The check still reads concurrently, so such a seed can still fail it.

@@ -53,7 +53,8 @@ public record ClusterSpec(int ingestCount, int trainerCount, int replicaCount, L
                     "features.tags={id_type=string,max_ids=3}");
         }
         if (random.nextInt(4) == 0) {
-            // These shards have about 300 KB, so the low donor rate gives a transfer of about a second.
+            // The low catch_up.donor_rate scales with the shards, which reach 485 KB each. At 16 KiB/s,
+            // one donor needs 59 s for the two standbys alone, and Convergence allows 60 s for all copies.
             return spec.withDormantRows()
                     .withOverrides(
                             drawOverride(random, "catch_up.donor_rate", "256KiB", "256MiB"),
