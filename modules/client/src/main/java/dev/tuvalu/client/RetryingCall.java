@@ -35,7 +35,9 @@ final class RetryingCall<R> {
     private @Nullable Endpoint previous;
     private @Nullable TuvaluException lastError;
     private ClientRuntime.@Nullable Timer timer;
-    private long previousStartNanos;
+    /** The start of the previous attempt, or the latest time at which the call kept waiting for it. */
+    private long waitStartNanos;
+
     private boolean outcomeUnknown;
     private volatile boolean isChargedRetry;
 
@@ -93,18 +95,23 @@ final class RetryingCall<R> {
         }
         boolean isHedge = previous != null && pendingEndpoints.contains(previous);
         if (previous != null && isHedge) {
-            previous.markSuspectedIfNoResponseSince(previousStartNanos);
+            previous.markSuspectedIfNoResponseSince(waitStartNanos);
         }
         Endpoint endpoint = policy.selector().selectEndpoint(previous, pendingEndpoints);
         // The delay grows with the age of the call, so that a long outage causes few attempts.
         long delayNanos = Math.max(policy.hedgeDelayNanos(), elapsedNanos / 4);
-        if (endpoint == null || !admitAttempt(isHedge)) {
-            setTimer(Math.min(delayNanos, endpoint == null ? MAX_BACKOFF.toNanos() : MAX_BUDGET_WAIT_NANOS));
+        if (endpoint == null) {
+            waitStartNanos = runtime.getNanos();
+            setTimer(Math.min(delayNanos, MAX_BACKOFF.toNanos()));
+            return null;
+        }
+        if (!admitAttempt(isHedge)) {
+            setTimer(Math.min(delayNanos, MAX_BUDGET_WAIT_NANOS));
             return null;
         }
         setTimer(delayNanos);
         previous = endpoint;
-        previousStartNanos = runtime.getNanos();
+        waitStartNanos = runtime.getNanos();
         pendingEndpoints.add(endpoint);
         return endpoint;
     }

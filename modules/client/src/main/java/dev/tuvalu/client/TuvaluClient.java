@@ -116,7 +116,7 @@ public final class TuvaluClient implements AutoCloseable {
             return CompletableFuture.failedFuture(error);
         }
         CallPolicy<TokenResponse> policy =
-                createIngestPolicy(request, (previous, unusedPending) -> selectLeader(routingHash, previous));
+                createIngestPolicy(request, (previous, pending) -> selectLeader(routingHash, previous, pending));
         return startCall(
                 ingestBytes,
                 policy,
@@ -230,7 +230,7 @@ public final class TuvaluClient implements AutoCloseable {
 
     private <R> CompletableFuture<R> callIngestNode(
             MessageLite request, Function<NodeCalls, CompletableFuture<R>> call) {
-        CallPolicy<R> policy = createIngestPolicy(request, (previous, unusedPending) -> selectIngestNode(previous));
+        CallPolicy<R> policy = createIngestPolicy(request, this::selectIngestNode);
         return startCall(ingestBytes, policy, CallListener.NONE, request, endpoint -> call.apply(endpoint.getNode()));
     }
 
@@ -252,16 +252,25 @@ public final class TuvaluClient implements AutoCloseable {
         return hasMaxWait ? Integer.toUnsignedLong(maxWaitMillis) : Limits.DEFAULT_WAIT_MILLIS;
     }
 
-    /** Every ingest node forwards batches to their leaders, so a suspected leader can be bypassed. */
-    private @Nullable Endpoint selectLeader(RoutingHash routingHash, @Nullable Endpoint previous) {
+    /**
+     * Every ingest node forwards batches to their leaders, so a suspected leader can be bypassed. Returns null while a responsive
+     * node has the batch, because a repetition would only add to the load that delays it.
+     */
+    private @Nullable Endpoint selectLeader(
+            RoutingHash routingHash, @Nullable Endpoint previous, List<Endpoint> pendingEndpoints) {
         ResolvedTopology resolved = tracker.getResolvedTopology();
         int partitionCount = resolved.topology().getPartitionLeadersCount();
         Endpoint leader = partitionCount == 0 ? null : resolved.findLeader(routingHash.selectPartition(partitionCount));
-        return leader != null && !leader.isSuspected() ? leader : selectIngestNode(previous);
+        if (leader != null && !leader.isSuspected()) {
+            return pendingEndpoints.contains(leader) ? null : leader;
+        }
+        return pendingEndpoints.stream().allMatch(Endpoint::isSuspected)
+                ? selectIngestNode(previous, pendingEndpoints)
+                : null;
     }
 
-    /** A node with a pending attempt stays eligible: that attempt may be waiting for a leader since replaced. */
-    private @Nullable Endpoint selectIngestNode(@Nullable Endpoint previous) {
-        return tracker.getResolvedTopology().ingestNodes().selectEndpoint(previous, List.of());
+    /** A node with a pending attempt is excluded, because it repeats that attempt itself at each new leader. */
+    private @Nullable Endpoint selectIngestNode(@Nullable Endpoint previous, List<Endpoint> pendingEndpoints) {
+        return tracker.getResolvedTopology().ingestNodes().selectEndpoint(previous, pendingEndpoints);
     }
 }

@@ -78,6 +78,33 @@ class RoutingClientTest implements CallListener {
     }
 
     @Test
+    void batchesAreNotRepeatedWhileTheirLeaderAcknowledgesOthers() {
+        scenario.simulator.getLedgerStore().getConditions().setDelayRange(ofMillis(20), ofMillis(40));
+        startCalls(200, this::sendBatch);
+        extraAttemptCount = 0;
+        latencies.clear();
+
+        startCalls(1000, this::sendBatch);
+        scenario.simulator.runFor(ofSeconds(1));
+
+        assertThat(latencies)
+                .filteredOn(latency -> latency.resultNow().toMillis() > 100)
+                .hasSizeGreaterThan(50);
+        assertThat(extraAttemptCount).isLessThan(10);
+    }
+
+    @Test
+    void nodeReceivesOneAttemptOfABatchDuringAStorageStall() {
+        scenario.simulator.getLedgerStore().getConditions().setDelayRange(ofMillis(800), ofMillis(801));
+
+        startCalls(20, this::sendBatch);
+        scenario.simulator.runFor(ofSeconds(1));
+
+        int otherNodeCount = scenario.cluster.listNodes(Role.INGEST).size() - 1;
+        assertThat(extraAttemptCount).isBetween(1, otherNodeCount * latencies.size());
+    }
+
+    @Test
     void scoresAvoidAPausedReplicaWithinTheLatencyBound() {
         Supplier<CompletableFuture<?>> scoreCandidates = () ->
                 client.scoreCandidates(scenario.requests.drawScoreRequest().build());
