@@ -64,7 +64,11 @@ final class Scenario {
 
     /** Starts a cluster that steps at every tick, on a network with a round trip of 2 to 3 ms, with the production client. */
     static Scenario startBusy(ClusterSpec spec) {
-        var scenario = startIdle(spec);
+        return startBusy(1, spec);
+    }
+
+    static Scenario startBusy(long seed, ClusterSpec spec) {
+        var scenario = startIdle(seed, spec);
         scenario.network.setDelayRange(ofMillis(1), Duration.ofNanos(1_500_000));
         scenario.traffic.enableBatchRouting();
         scenario.traffic.repeatAction(ofMillis(3), () -> {

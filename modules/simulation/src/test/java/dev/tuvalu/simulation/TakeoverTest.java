@@ -13,9 +13,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** The time from a placement that moves a node's work until that work is done again. */
 class TakeoverTest {
@@ -80,6 +83,29 @@ class TakeoverTest {
         assertThat(scenario.cluster.getView().isWriterOrWorker(nodeName)).isTrue();
         assertThat(returnVisibilities)
                 .allSatisfy(visibility -> assertThat(visibility).isLessThan(MAX_TAKEOVER_DURATION));
+    }
+
+    /** A machine's links do not fail at one instant, so workers may know of a step that the standby has not received. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void trainerWhoseLinksFailInRandomOrderDelaysNoBatchByOverHalfASecond(long seed) {
+        var scenario = Scenario.startBusy(seed, SPEC);
+        RandomGenerator random = scenario.simulator.getRandom();
+        List<SimulatedNode> trainers = scenario.cluster.listNodes(Role.TRAINER);
+        SimulatedProcess process = trainers.get(random.nextInt(trainers.size())).getProcess();
+        for (SimulatedNode peer : scenario.cluster.listNodes()) {
+            scenario.simulator.schedule(
+                    ofMillis(random.nextInt(100, 130)),
+                    () -> scenario.network.setPartitioned(process, peer.getProcess(), true));
+        }
+        scenario.simulator.schedule(ofMillis(130), () -> scenario.network.setIsolated(process, true));
+
+        assertThat(scenario.measureMaxVisibility(scenario.cluster.listNodes(Role.REPLICA), ofSeconds(1)))
+                .isLessThan(ofMillis(500));
+    }
+
+    static LongStream listSeeds() {
+        return LongStream.rangeClosed(1, Long.getLong("seeds", 12));
     }
 
     @Test

@@ -5,6 +5,7 @@ import com.google.common.collect.ImmutableList;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.cluster.Cluster;
+import dev.tuvalu.core.cluster.ClusterView;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.shard.PeerPenalties;
@@ -13,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -22,13 +24,16 @@ import org.jspecify.annotations.Nullable;
  * Reads the pending shards of a {@link RowRead} from other nodes, with one call per peer, which it shares with other reads.
  *
  * <p>When a call fails or outlasts the hedge delay, its shards are requested from their next peers as well, and the
- * first response supplies each shard. Peers that failed recently or have a late call are tried last. Confined to its loop.
+ * first response supplies each shard. Peers that failed recently or lost to a hedge are tried last. While a call is
+ * open to a peer that the placement marks as slow or omits, the other peers are called repeatedly. Confined to its loop.
  */
 public final class PeerRowReader {
     private static final int MAX_ATTEMPTS_PER_SHARD = 4;
 
     /** A paused peer looks like one that waits for a token, but a token is normally reflected within this time. */
     private static final Duration MAX_UNHEDGED_WAIT = Duration.ofMillis(500);
+
+    private static final Duration RETRY_INTERVAL = Duration.ofMillis(25);
 
     /** The peers that a read may call, and the copies that it accepts. */
     public enum Mode {
@@ -84,8 +89,8 @@ public final class PeerRowReader {
         private final RowRead read;
         private final Mode mode;
         private final Consumer<ErrorCode> onFinished;
-        private final List<EventLoop.Timer> hedgeTimers = new ArrayList<>();
-        private int openCallCount;
+        private final List<Call> openCalls = new ArrayList<>();
+        private EventLoop.@Nullable Timer retryTimer;
         private ErrorCode cause = ErrorCode.UNAVAILABLE;
         private boolean finished;
 
@@ -96,7 +101,7 @@ public final class PeerRowReader {
         }
 
         void requestShards(BitSet shards, List<String> calledPeers) {
-            if (finished || calledPeers.size() == MAX_ATTEMPTS_PER_SHARD) {
+            if (finished || calledPeers.size() >= MAX_ATTEMPTS_PER_SHARD) {
                 return;
             }
             var shardsByPeer = new LinkedHashMap<String, BitSet>();
@@ -110,11 +115,45 @@ public final class PeerRowReader {
         }
 
         void finishIfDone() {
-            if (!finished && (openCallCount == 0 || read.isComplete())) {
+            if (!finished && (openCalls.isEmpty() || read.isComplete())) {
                 finished = true;
-                hedgeTimers.forEach(EventLoop.Timer::cancel);
+                for (Call call : openCalls) {
+                    call.hedgeTimer.cancel();
+                    if (call.isLate) {
+                        // Later reads avoid the peer until it responds, so a paused peer needs few hedges.
+                        penalties.penalizePeer(call.peer);
+                    }
+                }
+                if (retryTimer != null) {
+                    retryTimer.cancel();
+                }
                 onFinished.accept(cause);
             }
+        }
+
+        private void scheduleRetry() {
+            if (!finished && retryTimer == null) {
+                retryTimer = loop.schedule(RETRY_INTERVAL, this::bypassFailedPeers);
+            }
+        }
+
+        /** A standby refuses a read until it has its failed owner's last steps, which it gets during the takeover. */
+        private void bypassFailedPeers() {
+            ClusterView view = cluster.getView();
+            var shards = (BitSet) read.getPendingShards().clone();
+            var failedPeers = new LinkedHashSet<String>();
+            for (Call call : openCalls) {
+                if (view.findMember(call.peer) == null || view.isSlow(call.peer)) {
+                    failedPeers.add(call.peer);
+                } else {
+                    shards.andNot(call.shards);
+                }
+            }
+            if (!failedPeers.isEmpty()) {
+                requestShards(shards, List.copyOf(failedPeers));
+            }
+            retryTimer = null;
+            scheduleRetry();
         }
 
         private @Nullable String selectPeer(int shard, List<String> calledPeers) {
@@ -140,6 +179,7 @@ public final class PeerRowReader {
             private final List<String> calledPeers;
             private EventLoop.Timer hedgeTimer = () -> {};
             private boolean hasNextAttempt;
+            private boolean isLate;
 
             Call(String peer, BitSet shards, List<String> calledPeers) {
                 this.peer = peer;
@@ -159,14 +199,10 @@ public final class PeerRowReader {
                 Duration unhedgedWait = Comparators.min(wait, MAX_UNHEDGED_WAIT);
                 hedgeTimer =
                         hedges.scheduleHedge(peer, sendDelay.plus(unhedgedWait).plus(hedgeDelay), () -> {
-                            if (unhedgedWait.equals(wait)) {
-                                // Later reads avoid the peer until it responds, so a paused peer needs few hedges.
-                                penalties.penalizePeer(peer);
-                            }
+                            isLate = unhedgedWait.equals(wait);
                             callNextPeers();
                         });
-                hedgeTimers.add(hedgeTimer);
-                openCallCount++;
+                openCalls.add(this);
             }
 
             private void handleResponse(ReadRowsResponse response, int[] keyIndexes) {
@@ -188,7 +224,7 @@ public final class PeerRowReader {
 
             private void finishCall(boolean isSupplied) {
                 hedgeTimer.cancel();
-                openCallCount--;
+                openCalls.remove(this);
                 if (isSupplied) {
                     penalties.clearPenalty(peer);
                 } else {
@@ -201,6 +237,7 @@ public final class PeerRowReader {
             private void callNextPeers() {
                 if (!hasNextAttempt) {
                     hasNextAttempt = true;
+                    scheduleRetry();
                     requestShards(
                             shards,
                             ImmutableList.<String>builder()

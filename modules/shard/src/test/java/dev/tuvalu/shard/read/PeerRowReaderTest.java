@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -65,9 +66,7 @@ class PeerRowReaderTest {
     void hedgesCallsToASlowNodeBeyondTheBudget() {
         addPeer("paused", _ -> new CompletableFuture<>());
         addPeer("healthy", Duration.ZERO, 8);
-        var placement = cluster.getView().getPlacement().toBuilder();
-        placement.setVersion(placement.getVersion() + 1).getMembersBuilder(0).setSlow(true);
-        cluster.updateView(new ClusterView(placement.build()));
+        markFirstPeerSlow();
         for (int index = 0; index < 1000; index++) {
             startRead(Mode.FRESH);
         }
@@ -75,6 +74,37 @@ class PeerRowReaderTest {
         simulator.runFor(ofMillis(200));
 
         assertThat(outcomes).hasSize(1000);
+    }
+
+    @Test
+    void repeatsARefusedHedgeOnceThePlacementMarksTheFirstPeerAsSlow() {
+        var standbyVersion = new AtomicLong(ReadRowsCodec.NOT_SUPPLIED);
+        addPeer("isolated", _ -> new CompletableFuture<>());
+        addPeer("standby", request -> completedFuture(createResponse(request, standbyVersion.get())));
+        RowRead read = readShards(Mode.ANY);
+        assertThat(calledPeers).containsExactly("isolated", "standby");
+
+        markFirstPeerSlow();
+        simulator.runFor(ofMillis(100));
+        standbyVersion.set(8);
+        simulator.runFor(ofMillis(30));
+
+        assertThat(read.isComplete()).isTrue();
+        assertThat(outcomes).hasSize(1);
+        assertThat(calledPeers).containsOnlyOnce("isolated");
+    }
+
+    @Test
+    void prefersALatePeerUntilAHedgeRespondsBeforeIt() {
+        addPeer("busy", ofMillis(18), 7);
+        addPeer("paused", _ -> new CompletableFuture<>());
+
+        startRead(Mode.ANY);
+        simulator.runFor(ofMillis(14));
+        startRead(Mode.ANY);
+        simulator.runFor(ofMillis(4));
+
+        assertThat(calledPeers).containsExactly("busy", "paused", "busy");
     }
 
     @Test
@@ -119,6 +149,19 @@ class PeerRowReaderTest {
         assertThat(calledPeers).isEmpty();
     }
 
+    private void markFirstPeerSlow() {
+        var placement = cluster.getView().getPlacement().toBuilder();
+        placement.setVersion(placement.getVersion() + 1).getMembersBuilder(0).setSlow(true);
+        cluster.updateView(new ClusterView(placement.build()));
+    }
+
+    private static ReadRowsResponse createResponse(ReadRowsRequest request, long version) {
+        return ReadRowsResponse.newBuilder()
+                .addAllVersions(Collections.nCopies(request.getShardsCount(), version))
+                .setPresence(ByteString.copyFrom(new byte[request.getFeatures().size()]))
+                .build();
+    }
+
     private RowRead readShards(Mode mode) {
         RowRead read = startRead(mode);
         simulator.runFor(ofMillis(200));
@@ -137,13 +180,7 @@ class PeerRowReaderTest {
     private void addPeer(String name, Duration delay, long version) {
         addPeer(name, request -> {
             var response = new CompletableFuture<ReadRowsResponse>();
-            simulator.schedule(
-                    delay,
-                    () -> response.complete(ReadRowsResponse.newBuilder()
-                            .addAllVersions(Collections.nCopies(request.getShardsCount(), version))
-                            .setPresence(ByteString.copyFrom(
-                                    new byte[request.getFeatures().size()]))
-                            .build()));
+            simulator.schedule(delay, () -> response.complete(createResponse(request, version)));
             return response;
         });
     }
