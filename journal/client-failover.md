@@ -42,6 +42,22 @@ it has answered nothing since the attempt began. When all are suspected, the one
 gRPC's reconnect backoff grows to two minutes, and would keep a restarted node unused for as long. A transport failure
 resets it, at most every 100 ms.
 
+## Repeated batches
+
+At the peak, one paused ingest node of four was followed by 10 s of late acknowledgements. Another was still warming up, so two carried the load. That run had 65,855 hedges
+and 19,871 refusals. I expected forwarding to be the cause. But a leader that responded to other calls was not suspected, so it received each of its own late batches
+again every 100 ms.
+
+A node repeats a batch at each new leader by itself, so it now gets at most one pending attempt of a call. A batch goes to another node only if that is its
+unsuspected leader, or if every node that has it is suspected.
+
+| `RoutingClientTest`, extra attempts | Before | Bound now |
+|---|--:|--:|
+| 1,000 batches while storage is slow | 119 | 9 |
+| 20 batches in a storage stall of 1 s | 160 | One per batch and other node |
+
+The simulator charges nothing for CPU, so the effect on the overload itself was not measured.
+
 ## Slow replicas
 
 At peak, one of 60 replicas lost a third of its cores to its host, kept getting 1/60 of the requests, and set the scoring

@@ -45,6 +45,15 @@ again during the fault, and 51 ms just after it. With four probes 110 ms apart t
 A new placement shifts every position, so a parent can become the child of its child. Steps therefore carry their relay path, and a follower
 rejects a preferred source whose path contains it. A cycle that still forms goes silent, and is repaired like any other delay.
 
+## A busy follower
+
+In a preload, all replicas together changed 400 sources per second. One replica's log has a shard that left its owner 600 ms after it had moved there, having
+advanced by one step. A loop that applies large steps of many shards misses the 50 ms with any source, and each change discards the steps in transit.
+
+The comparison now runs a timer every 10 ms, and starts again when one is over 20 ms late, up to 16 times. Abandoning it was rejected, because the next
+head is up to 500 ms away. Without the limit, a busy replica could stay behind a slow relay for good. `ShardFollowerTest` covers a throttled follower; the gain
+in a preload was not measured.
+
 ## Not changed
 
 The owner still throttles when over a quarter of its replicas are far behind, which ten of 60 are not. [fan-out.md](fan-out.md) has the preload that failed with

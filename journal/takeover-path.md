@@ -44,6 +44,25 @@ The simulator charges nothing for CPU or for a store's bandwidth. The following 
 | A new standby imports up to 96 MiB/s at about 0.8 us per row, which is three quarters of a loop that an owner may share. | A quarter of the loop on a node with work. Rebuilding a standby there takes up to three times as long. |
 | A new owner did not know the last checkpoint's size, and started one at once if its log exceeded 256 MiB. | The table's memory serves as that size. |
 
+## The pull that waited 2 s
+
+At the peak, a cut-off trainer sometimes delayed one partition by the pull timeout. The simulator missed that because it cut all links at one instant. With the links
+failing over 30 ms, 3 of 16 seeds took 1.8 to 2.0 s. The owner had reported a version that its standby lacked, so the standby refused the hedge. The pull then had no peer left, and waited for the owner.
+
+While a read has a call open to a slow or absent node, it now repeats its other peers every 25 ms. All of 48 seeds are under 0.5 s. Failing every call to a slow node was
+rejected: such a node may hold the only copy, and its probes must continue.
+
+A hedge also penalized the late peer at once. A pull takes about one hedge delay at the peak, so workers often preferred a paused or slow standby to a healthy owner. A peer is now
+penalized only if the read finishes without it.
+
+| Other waits for a failed node | What ends them |
+|---|---|
+| Pushes, events and steps | The placement replaces the stream. |
+| Forwarded batches and the heads of a barrier | The new epoch starts another attempt. |
+| Proofs of freshness | Rounds overlap, so none waits for another. |
+| The confirmation of a `previous_token` | Its timeout of 200 ms. |
+| A snapshot's segments | Their timeout of 10 s, which delays only a loading copy. |
+
 ## Who follows a partition
 
 One standby per partition would need a field in the placement, and a planner that keeps it. Every node's heap limit already covers all

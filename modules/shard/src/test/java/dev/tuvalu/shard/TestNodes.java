@@ -3,6 +3,7 @@ package dev.tuvalu.shard;
 import com.typesafe.config.Config;
 import com.typesafe.config.ConfigFactory;
 import dev.tuvalu.core.runtime.NodeContext;
+import dev.tuvalu.testkit.SimulatedProcess;
 import dev.tuvalu.testkit.Simulator;
 
 /** Starts simulated processes that have the default configuration and small tables. */
@@ -13,6 +14,10 @@ public final class TestNodes {
     private TestNodes() {}
 
     public static NodeContext startNode(Simulator simulator, String name) {
-        return simulator.startProcess(name, CONFIG, 2, _ -> {}).getContext();
+        return startProcess(simulator, name).getContext();
+    }
+
+    public static SimulatedProcess startProcess(Simulator simulator, String name) {
+        return simulator.startProcess(name, CONFIG, 2, _ -> {});
     }
 }

@@ -33,6 +33,11 @@ final class SourceProber {
 
     private static final Duration PROBE_INTERVAL = Duration.ofMillis(110);
 
+    private static final Duration LOOP_CHECK_INTERVAL = Duration.ofMillis(10);
+    private static final Duration MAX_TIMER_DELAY = Duration.ofMillis(20);
+    /** A busy replica can have a late source too, and must leave it before the copy is lagging. */
+    private static final int MAX_RESTART_COUNT = 16;
+
     private final String name;
     private final Cluster cluster;
     private final ShardCopy copy;
@@ -78,20 +83,35 @@ final class SourceProber {
         }
         Duration delay = MAX_LAG.plus(DELAY_PER_RANK.multipliedBy(rank));
         scope.schedule(
-                Comparators.max(Duration.ZERO, selector.getChangeDelay().minus(MAX_LAG))
-                        .plus(delay),
-                () -> {
-                    if (copy.getVersion() < version) {
-                        LOGGER.info(
-                                "Leaving a late source: shard={}, version={}, source={}, newSource={}",
-                                copy.getShard(),
-                                copy.getVersion(),
-                                selector.getSource(),
-                                node);
-                        selector.recordLateStep();
-                        changeSource.accept(node);
-                    }
-                });
+                Comparators.max(Duration.ZERO, selector.getChangeDelay().minus(MAX_LAG)),
+                () -> awaitDelivery(node, version, delay, scope.getNanos(), 0));
+    }
+
+    /** A blocked loop neither applies steps nor grants credit, so {@code delay} starts again after a late timer. */
+    private void awaitDelivery(String node, long version, Duration delay, long startNanos, int restartCount) {
+        if (copy.getVersion() >= version) {
+            return;
+        }
+        long remainingNanos = startNanos + delay.toNanos() - scope.getNanos();
+        if (remainingNanos > 0) {
+            long dueNanos = scope.getNanos() + Math.min(remainingNanos, LOOP_CHECK_INTERVAL.toNanos());
+            scope.scheduleAt(dueNanos, () -> {
+                if (scope.getNanos() - dueNanos > MAX_TIMER_DELAY.toNanos() && restartCount < MAX_RESTART_COUNT) {
+                    awaitDelivery(node, version, delay, scope.getNanos(), restartCount + 1);
+                } else {
+                    awaitDelivery(node, version, delay, startNanos, restartCount);
+                }
+            });
+            return;
+        }
+        LOGGER.info(
+                "Leaving a late source: shard={}, version={}, source={}, newSource={}",
+                copy.getShard(),
+                copy.getVersion(),
+                selector.getSource(),
+                node);
+        selector.recordLateStep();
+        changeSource.accept(node);
     }
 
     /** Passes a more preferred source to {@code onCurrent} if it is current and does not get its steps from this copy. */

@@ -21,8 +21,11 @@ import dev.tuvalu.shard.proto.SegmentChunk;
 import dev.tuvalu.shard.proto.Step;
 import dev.tuvalu.shard.proto.StepMessage;
 import dev.tuvalu.table.TableMemory;
+import dev.tuvalu.testkit.CpuThrottle;
+import dev.tuvalu.testkit.SimulatedProcess;
 import dev.tuvalu.testkit.Simulator;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,7 +40,8 @@ class ShardFollowerTest {
 
     private final Simulator simulator = new Simulator(1);
     private final NodeContext owner = TestNodes.startNode(simulator, "owner");
-    private final NodeContext replica = TestNodes.startNode(simulator, "replica");
+    private final SimulatedProcess replicaProcess = TestNodes.startProcess(simulator, "replica");
+    private final NodeContext replica = replicaProcess.getContext();
 
     @Test
     void ignoresSegmentsThatArriveAfterItsCompleteCopyWasRemoved() {
@@ -104,6 +108,28 @@ class ShardFollowerTest {
         assertThat(reports).hasSize(expectedReportCount).allMatch(report -> report.getVersion() == 1);
     }
 
+    @Test
+    void leavesALateSourceOnlyOnceItsOwnLoopIsResponsive() {
+        TestNodes.startNode(simulator, "relay")
+                .transport()
+                .registerStream(ShardMethods.FOLLOW_STEPS, (_, _) -> new ClosedStream<>());
+        CompletableFuture<MessageStream<StepMessage>> ownerStream = acceptFollower();
+        ShardCopy copy = new ShardStore(replica, new TableMemory(), false).addCopy(0);
+        copy.beginEmpty();
+        copy.addStep(FIRST_STEP);
+        ShardFollower follower =
+                followRoute(copy, new FollowRoute("owner", List.of("relay", "owner"), false, List.of()));
+
+        replicaProcess.throttleCpu(new CpuThrottle(ofMillis(5), ofMillis(50)));
+        follower.expectVersion(2);
+        simulator.runFor(ofMillis(700));
+        assertThat(ownerStream).isNotDone();
+
+        replicaProcess.throttleCpu(CpuThrottle.NONE);
+        simulator.runFor(ofMillis(150));
+        assertThat(ownerStream).isDone();
+    }
+
     /** Follows an owner that has one step, until the follower has requested its segments. */
     private ShardFollower startFollower(ShardCopy copy) {
         var _ = acceptFollower()
@@ -123,14 +149,20 @@ class ShardFollowerTest {
         return accepted;
     }
 
-    /** Starts a follower and runs it for 100 ms. */
     private ShardFollower followOwner(ShardCopy copy) {
+        return followRoute(copy, FollowRoute.createDirectRoute("owner"));
+    }
+
+    /** Starts a follower and runs it for 100 ms. */
+    private ShardFollower followRoute(ShardCopy copy, FollowRoute route) {
         var cluster = new Cluster(replica.transport());
-        cluster.updateView(new ClusterView(Placement.newBuilder()
-                .addMembers(Member.newBuilder().setName("owner").setAddress("owner"))
-                .build()));
+        var placement = Placement.newBuilder();
+        route.sources()
+                .forEach(name ->
+                        placement.addMembers(Member.newBuilder().setName(name).setAddress(name)));
+        cluster.updateView(new ClusterView(placement.build()));
         var follower = new ShardFollower(replica, cluster, copy);
-        follower.updateRoute(FollowRoute.createDirectRoute("owner"));
+        follower.updateRoute(route);
         simulator.runFor(ofMillis(100));
         return follower;
     }
