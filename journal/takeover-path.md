@@ -63,6 +63,15 @@ penalized only if the read finishes without it.
 | The confirmation of a `previous_token` | Its timeout of 200 ms. |
 | A snapshot's segments | Their timeout of 10 s, which delays only a loading copy. |
 
+## The return of a restarted trainer
+
+At the peak, work returned to a restarted trainer at a cost of 0.60, 1.05 and 0.76 s. I suspected the replay or a read of the event log. But the leader keeps 16 MiB of entries in memory,
+and most returns after a pause cost under 0.5 s.
+
+The JIT is the likelier cause. In one local run at 200,000 events/s, on a busy machine, freshness rose from about 50 to 375 ms on the return. The trainer's compilation log had 2,000 lines in those two seconds.
+Real pushes and batches deoptimized six methods that the warm-up had compiled, among them `GradientCodec.addRows`, `BatchKeys.sortKeysByShard` and `SkipRuns.scanRecords`.
+The warm-up has batches of one size, and neither pulls nor pushes over the transport. This is not fixed.
+
 ## Who follows a partition
 
 One standby per partition would need a field in the placement, and a planner that keeps it. Every node's heap limit already covers all
