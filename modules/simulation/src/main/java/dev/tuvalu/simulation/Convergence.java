@@ -2,7 +2,9 @@ package dev.tuvalu.simulation;
 
 import static com.google.common.base.Verify.verify;
 
+import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.Token;
+import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.DigestRequest;
 import dev.tuvalu.api.v1.DigestResponse;
 import dev.tuvalu.api.v1.RowsRequest;
@@ -126,8 +128,15 @@ public final class Convergence {
                     .filter(node -> node.getRole() == Role.TRAINER || node.getRole() == Role.REPLICA)
                     .forEach(node ->
                             responses.put(node.getName(), cluster.getClient().getRows(node, request)));
+            cluster.runUntil(
+                    "every read", () -> responses.values().stream().allMatch(CompletableFuture::isDone), TIMEOUT);
             responses.forEach((node, future) -> {
-                RowsResponse response = cluster.awaitResult(future, TIMEOUT);
+                // A holder's disk admits four large reads at once, so a refused read must succeed when it runs alone.
+                boolean isRefused = future.isCompletedExceptionally()
+                        && future.exceptionNow() instanceof TuvaluException failure
+                        && failure.getCode() == ErrorCode.OVERLOADED;
+                RowsResponse response = cluster.awaitResult(
+                        isRefused ? cluster.getClient().getRows(cluster.getNode(node), request) : future, TIMEOUT);
                 verify(response.getTokenReflected() && !response.getStale(), "%s is behind token=%s", node, token);
             });
         }
