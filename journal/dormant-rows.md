@@ -48,10 +48,56 @@ The preload took 6 minutes, with `controller.failure_timeout = 6s` on the coordi
 The last run changed five things at once, so their separate gains are unknown. I expected its scorers to need 2.2 cores, and was wrong: their data loops fell only from 0.91 to 0.86.
 
 In that run a request spent 12 ms in its scorer on average. Its per-second p99 had a median of 55 ms, and a correlation of 0.87 with that of acknowledgements and 0.76 with the generators'
-lateness. Neither touches a scorer or a holder, so the spikes probably come from the shared hosts or the generators; the floor was not measured beside it. The median is ours. Untried: returning each
-request of a `ScoreBatch` when it is complete, reading a call's pages concurrently, and keeping popular dormant rows in the scorers' spare memory.
+lateness. Neither touches a scorer or a holder, so the spikes probably come from the shared hosts or the generators; the floor was not measured beside it. The median is ours. 
 
 A holder's calls take 18 us per key, against a target of 5. A call has only about six keys, and Java's samples show the lookup as a small part; the rest is the
 network stack. Longer rounds would lower it and add latency.
 
 With 5% uniform IDs the admitted requests have a p99 of about 140 ms. A holder refuses at 1,024 waiting reads, which I estimated as 20 ms but which is 30 or more here, and hedges double the reads.
+
+## The tail of dormant reads
+
+I had blamed the rounds and the batches, and was wrong about both. Timers on each stage showed that a holder read a call's pages one after another, and that
+each blocking read costs a virtual machine a notification, an interrupt and a wake-up. A C program on a busy machine, with random 4 KiB direct reads:
+
+| Pages per call | `pread`: us per call, CPU us per page | `io_submit` |
+|--:|--:|--:|
+| 1 | 119, 53 | 231, 65 |
+| 6 | 769, 54 | 240, 15 |
+| 32 | 2,954, 46 | 456, 5 |
+
+Netty's io_uring transport has no file reads, and container runtimes often forbid io_uring, so the code makes the three system calls of Linux's older interface itself.
+
+The variants below were switched every 6 s in one run: 2M events/s, 120M rows, 16 scorers at 3,900 requests/s, and 2 x 4 holders. Each row is one period, so
+differences of 3 ms at p99 are noise. From the third row on, a holder may have eight open calls instead of two.
+
+| Variant | Scoring p50 / p99, ms | Disk time of a call | Busy cores: scorer, holder |
+|---|--:|--:|--:|
+| One page at a time | 16 / 44 | 0.9 / 12 | 2.3, 2.0 |
+| **A call's pages together** | 12 / 27 | 0.4 / 3.4 | 2.2, 1.8 |
+| **Eight open calls** | 11 / 23 | 0.4 / 3.6 | 2.3, 1.7 |
+| Rounds of 1 ms instead of 2.5 | 11 / 23 | | 2.3, 2.0 |
+| Rounds of 5 ms | 13 / 25 | | 2.1, 1.5 |
+| Scores computed on the loop that fetched the keys | 12 / 25 | | 2.2, 1.7 |
+| A hedge after 30 ms instead of 10 | 12 / 31 | | 2.2, 1.7 |
+| A client's batch window of 0.25 or 1 ms | 11 / 25, 11 / 23 | | 2.3, 2.1 on a scorer |
+| A tick of 30 ms instead of 15 | 11 / 27 | | 2.1, 1.7 |
+
+When a holder was then stopped, its scorers all turned to the same copy, which stalled once: 149 ms at p99, with refusals. Scorers now order the other
+copies differently, and only a second refusal of a key lowers their limit. Holders also stopped relaying to scorers, which would have been 48 streams on each. The gains of those three
+were not measured separately. The [run with a billion rows](../docs/performance-cluster.md#a-billion-rows) then had 5 ms in the scorer instead of 12. It also had four holders per copy instead of six, and a tick of 20 ms.
+
+| Cores in that run | Requests or calls | Disk | Steps | Network tunnel |
+|---|--:|--:|--:|--:|
+| A scorer | 0.71 | | 0.43 | 1.35 |
+| A holder | 0.30 | 0.53 | 0.17 | 1.25 |
+
+What remains of the median is two round trips of about 3 ms, the wait for a round, and the slowest of a batch's calls. A call costs a holder about 100 us whatever its size, so 5 us per key
+needs rounds four times as long, which the latency target forbids.
+
+With 5% uniform IDs, a fixed limit of 256 open keys per scorer gave the admitted requests a p99 of 44 ms instead of 63, and admitted a quarter fewer. I did not keep it, because normal traffic would reach it in a stall of 30 ms.
+The holders' queue was halved instead.
+
+A full replica with a late disk used to read the whole shard from a peer. That raised its version floor, after which I suspect that later requests needed the peer too. It now fetches only the late keys, at its own version.
+Ten such replicas had a p99 of 122, 255 and 19 ms in three runs of 30 s, with 2,133 refusals. With both changes, on other machines, 120 s had 21 ms and no refusal. One replica fetched only 99 keys from its
+peers in that time, so the cheaper reads probably gave most of the gain.
