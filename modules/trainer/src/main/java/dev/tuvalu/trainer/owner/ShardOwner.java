@@ -216,7 +216,7 @@ final class ShardOwner {
     private long computeDueNanos() {
         boolean hasOperation = inbox.getDueOperation() != null;
         if (!eventPushNanos.isEmpty() || hasOperation) {
-            return lastStepNanos + context.settings().stepInterval().toNanos();
+            return trigger.getDueNanos(context.getTickInterval(), builder.isFull() || hasOperation);
         }
         if (waitingForDisk || copy.isComputingDigest() || hasUncommittedFirstPush()) {
             return lastStepNanos + EARLY_STEP_INTERVAL.toNanos();
