@@ -31,11 +31,15 @@ final class ProbeEvidence {
     private static final int MIN_LOSS_COUNT = 5;
 
     /** Longer than half the failure timeout, after which a node that has failed altogether has no recent heartbeat. */
-    private static final int BROKEN_LINK_TICKS = 3 * ControllerSettings.PROBES_PER_TIMEOUT / 4;
+    private static final int BROKEN_LINK_TICKS = Math.ceilDiv(3 * ControllerSettings.PROBES_PER_TIMEOUT, 4);
 
     private record Link(LiveNode observer, LiveNode subject, ProbeReport report) {
         LiveNode getPeer(LiveNode node) {
             return node.equals(subject) ? observer : subject;
+        }
+
+        int countTimeouts() {
+            return report.getWaitTicks() / BROKEN_LINK_TICKS;
         }
 
         Stream<LiveNode> streamNodes() {
@@ -110,7 +114,8 @@ final class ProbeEvidence {
                                 && node.hasRecentHeartbeat()
                                 && (node.getRole() == Role.INGEST || node.getRole() == Role.TRAINER)));
         List<LiveNode> cutOffNodes = new ArrayList<>();
-        while (waiting.stream().anyMatch(link -> link.report().getWaitTicks() >= BROKEN_LINK_TICKS)) {
+        // A single link must wait twice as long, which exceeds three consecutive retransmissions.
+        while (waiting.stream().mapToInt(Link::countTimeouts).sum() >= 2) {
             List<LiveNode> ends = waiting.stream().flatMap(Link::streamNodes).toList();
             LiveNode worst = Collections.max(
                     ends,
