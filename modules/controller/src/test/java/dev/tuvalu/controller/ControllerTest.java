@@ -5,13 +5,18 @@ import static dev.tuvalu.controller.PlacementQueries.listOwners;
 import static dev.tuvalu.controller.PlacementQueries.listTrainerCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Sets;
 import dev.tuvalu.core.proto.PartitionAssignment;
 import dev.tuvalu.core.proto.Placement;
 import dev.tuvalu.core.proto.WriterState;
 import dev.tuvalu.testkit.SimulatedProcess;
 import dev.tuvalu.testkit.Simulator;
+import java.lang.reflect.Field;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -128,6 +133,20 @@ final class ControllerTest {
     }
 
     @Test
+    void retainsNoMoreObjectsWhileTheStoreHasNoQuorum() throws IllegalAccessException {
+        simulator.getMetadataStore().getConditions().setUnavailable(true);
+        fixture.getProcess("trainer-0").crash();
+        Controller controller = fixture.nodes.get(acting.getName()).controller;
+        simulator.runFor(Duration.ofSeconds(30));
+        int objectCount = countObjects(controller, Sets.newIdentityHashSet());
+
+        simulator.runFor(Duration.ofMinutes(2));
+
+        assertThat(fixture.getPlacement()).isEqualTo(initial);
+        assertThat(countObjects(controller, Sets.newIdentityHashSet())).isLessThan(objectCount * 11 / 10);
+    }
+
+    @Test
     void dropsFailedMajorityAfterTheStartupGrace() {
         fixture.startNodes("trainer-extra", 8);
         simulator.runFor(Duration.ofSeconds(20));
@@ -221,6 +240,26 @@ final class ControllerTest {
         simulator.runFor(Duration.ofSeconds(10));
 
         assertWorkUnchanged();
+    }
+
+    /** Counts the references that collections and the membership's own classes reach from {@code value}. */
+    private static int countObjects(Object value, Set<Object> visited) throws IllegalAccessException {
+        int count = 1;
+        if (value == null || !visited.add(value)) {
+            return count;
+        }
+        if ((value instanceof Map<?, ?> map ? map.values() : value) instanceof Collection<?> elements) {
+            for (Object element : elements) {
+                count += countObjects(element, visited);
+            }
+        } else if (Set.of("dev.tuvalu.controller", "dev.tuvalu.core.cluster")
+                .contains(value.getClass().getPackageName())) {
+            for (Field field : value.getClass().getDeclaredFields()) {
+                field.setAccessible(true);
+                count += countObjects(field.get(value), visited);
+            }
+        }
+        return count;
     }
 
     private boolean isLeader(String name) {
