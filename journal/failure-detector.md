@@ -65,7 +65,7 @@ probably because the kernel frees a process's memory before it closes its socket
 
 - A data loop that hangs in a process that still responds is not detected.
 - Loss was not tried on real sockets, nor the disk signal on a real slow disk. The probes' CPU time, 200 calls a second per node, was not measured.
-- Storage nodes and ZooKeeper servers send no heartbeats. Their callers still time them with `PeerHealth`, which shares only the probation rules.
+- Storage nodes send no heartbeats, so their clients still time them. See [spare-capacity.md](spare-capacity.md).
 
 ## At the peak
 
@@ -90,4 +90,4 @@ pauses and kills at once, on every coordinator and ingest node. Acknowledgements
 - **A preload causes 400 changes of source per second,** because every replica is late. It took 116 and 132 s, against 88 s in release 0.1.0 on 474 cores. This is not fixed.
 
 The [second run](../docs/performance-cluster.md#failures-at-peak) had one cascade. After an ingest node was paused, the probes of two others became late, presumably from its load and the clients' retries, and each lost its partitions in turn.
-Late responses should not move work while a peer of the same role is out. Apart from that and five replicas before the load, the log of one coordinator has no node that was marked without a fault.
+[The limit on slow nodes](spare-capacity.md) now prevents that. Apart from that and five replicas before the load, the log of one coordinator has no node that was marked without a fault.

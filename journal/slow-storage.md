@@ -67,3 +67,5 @@ The remaining four ZooKeeper writes each guard a race (see [log-takeover.md](log
 With 2% loss the median probe is normal, so a peer's delay is its third slowest probe of 3 s. At 50 probes a second that needs
 about 4 s. A higher rate would cost a noticeable part of a coordinator's core, most of all when it is starved, and a lower rank would
 let two collector pauses cause an election.
+
+Both detectors were [replaced later](spare-capacity.md). The benchmark runs no controller, so it no longer has the coordinators' cases.

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Measures appends, takeovers and reads while one storage node or coordinator is slow. Needs root and strace.
-# Usage: slow-storage.sh [TARGET:FAULT]...   Targets: storage, leader, follower. Faults: cpu, delay, loss, disk.
+# Measures appends, takeovers and reads while one storage node is slow. Needs root and strace.
+# Usage: slow-storage.sh [FAULT]...   Faults: cpu, delay, loss, disk.
 set -euo pipefail
 
 script=$(readlink -f "${BASH_SOURCE[0]}")
@@ -18,9 +18,9 @@ ip rule add priority 2 table local
 ip rule delete priority 0
 sysctl -qw net.ipv4.conf.{all,default}.{accept_local=1,route_localnet=1,rp_filter=0}
 
-(($#)) || set -- {storage,leader,follower}:{cpu,delay,loss,disk}
-for case in "$@"; do
-  "${maven[@]}" -q --offline -Dit.test=SlowNodeBenchmark -Dtarget="${case%:*}" -Dfault="${case#*:}" \
+(($#)) || set -- cpu delay loss disk
+for fault in "$@"; do
+  "${maven[@]}" -q --offline -Dit.test=SlowNodeBenchmark -Dfault="$fault" \
     -DslowNodeScript="${script%/*}/slow_node.py"
   sed -n 's/^RESULT //p' modules/storage/target/failsafe-reports/*SlowNodeBenchmark-output.txt
 done

@@ -71,6 +71,24 @@ class HealthIT {
     }
 
     @Test
+    @Order(0)
+    void slowZooKeeperLeaderResignsAndTheOthersCommitWithoutIt() throws IOException {
+        LocalNode leader = findZooKeeperLeader();
+        int logOffset = readLog(leader).length();
+        try (Closeable _ = cluster.throttleNode(leader.name())) {
+            await().atMost(Duration.ofMinutes(1))
+                    .untilAsserted(() -> assertThat(readLog(leader).substring(logOffset))
+                            .containsSubsequence("Resigning", "quorum as following"));
+            cluster.pauseNode("replica-1");
+            try {
+                awaitVerdict("slow-coordinator", "degraded", leader.name(), "removed: replica-1");
+            } finally {
+                cluster.resumeNode("replica-1");
+            }
+        }
+    }
+
+    @Test
     @Order(1)
     void pausedReplicaStaysInTheLagMap() throws IOException {
         cluster.pauseNode("replica-1");
@@ -249,6 +267,20 @@ class HealthIT {
                 .untilAsserted(
                         () -> assertThat(cluster.runCommand("status").output()).contains(expectedTexts));
         browser.saveScreenshot("health-" + stateName);
+    }
+
+    private static LocalNode findZooKeeperLeader() throws IOException {
+        for (LocalNode node : cluster.getLocalCluster().listNodes()) {
+            String log = readLog(node);
+            if (log.lastIndexOf("quorum as leading") > log.lastIndexOf("quorum as following")) {
+                return node;
+            }
+        }
+        throw new AssertionError("No coordinator has logged that it leads");
+    }
+
+    private static String readLog(LocalNode node) throws IOException {
+        return Files.readString(cluster.getLocalCluster().getDirectory().resolve("logs/" + node.name() + ".log"));
     }
 
     private static void awaitRecovery() throws IOException {

@@ -83,7 +83,8 @@ final class PeerProber {
 
     private void runTick() {
         boolean isIdle = loop.getNanos() - busyUntilNanos > 0
-                && subjects.values().stream().allMatch(subject -> !subject.pending && subject.countLateTicks() <= 1);
+                && subjects.values().stream()
+                        .allMatch(subject -> !subject.inFlight && !subject.failed && subject.countLateTicks() <= 1);
         // An idle node skips ticks after each probe. Their number is random, so that it cannot follow a CPU quota's
         // period.
         skippedTicks = isIdle && skippedTicks == 0
@@ -118,9 +119,6 @@ final class PeerProber {
         private final String name;
         private final Deque<Wait> endedWaits = new ArrayDeque<>();
 
-        /** No response has followed the latest probe. */
-        private boolean pending;
-
         private boolean inFlight;
         private boolean failed;
         private int waitTicks;
@@ -130,10 +128,9 @@ final class PeerProber {
         }
 
         void sendProbe() {
-            waitTicks += pending ? 1 : 0;
+            waitTicks += inFlight || failed ? 1 : 0;
             endedWaits.removeIf(wait -> tick - wait.lastTick() >= LONG_WINDOW_TICKS);
             if (!inFlight) {
-                pending = true;
                 inFlight = true;
                 loop.onComplete(
                         cluster.call(name, Cluster.PING, Empty.getDefaultInstance(), settings.failureTimeout()),
@@ -144,7 +141,6 @@ final class PeerProber {
 
         private void completeProbe(boolean hasFailed) {
             inFlight = false;
-            pending = hasFailed;
             failed = hasFailed;
             if (!hasFailed && waitTicks > 0) {
                 endedWaits.add(new Wait(tick, waitTicks));

@@ -13,7 +13,7 @@ public enum NodeState {
     MISSING(HealthCause.NODE_MISSING, "Missing, and neither drained nor removed"),
     UNREACHABLE(HealthCause.NODE_UNREACHABLE, "Not responding"),
     NOT_READY(HealthCause.NODE_NOT_READY, "Not ready"),
-    /** Ready, but quarantined. */
+    /** Ready, but slow. */
     SLOW(HealthCause.NODE_SLOW, "Recently much slower than their peers, and therefore avoided"),
     READ_ONLY(HealthCause.STORAGE_READ_ONLY, "Read-only, because of a full disk or a drain"),
     /** Only the commands of a local cluster see this state and the next. */

@@ -2,6 +2,8 @@ package dev.tuvalu.node;
 
 import com.google.common.base.Throwables;
 import com.typesafe.config.Config;
+import dev.tuvalu.core.cluster.Cluster;
+import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.LiveConfig;
@@ -100,8 +102,11 @@ public final class Nodes implements AutoCloseable {
                 context,
                 settings.createMember(transport.getAddress(), security.tls().isPresent()),
                 settings.coordinators());
+        Cluster cluster = assembler.getCluster();
+        coordinator.ifPresent(server -> resources.addResource(
+                server.resignWhileSlow(() -> cluster.getView().isSlow(settings.name()))));
         if (settings.role() == Role.COORDINATOR) {
-            assembler.startCoordinator(connectStorage(metrics));
+            assembler.startCoordinator(connectStorage(cluster, metrics));
             return assembler.getStarted();
         }
         kernels.join();
@@ -109,8 +114,8 @@ public final class Nodes implements AutoCloseable {
             ThreadPriorities.lowerShardLoopPriority(context.getShardLoops());
         }
         NodeServices services = switch (settings.role()) {
-            case INGEST -> startIngest(assembler, connectStorage(metrics), warmUp);
-            case TRAINER -> assembler.startTrainer(connectStorage(metrics), createTableMemory(context));
+            case INGEST -> startIngest(assembler, connectStorage(cluster, metrics), warmUp);
+            case TRAINER -> assembler.startTrainer(connectStorage(cluster, metrics), createTableMemory(context));
             default -> startReplica(assembler, createTableMemory(context), warmUp, metrics);
         };
         var frontend = FrontendSettings.fromConfig(config, settings.listenHost(), settings.getPublicPort());
@@ -153,9 +158,13 @@ public final class Nodes implements AutoCloseable {
         return metrics;
     }
 
-    private Storage connectStorage(MeterRegistry metrics) {
+    private Storage connectStorage(Cluster cluster, MeterRegistry metrics) {
         StorageClient client = resources.addResource(StorageClient.connect(config));
         client.registerMeters(metrics);
+        cluster.addListener(() -> client.setSlowCoordinators(cluster.getView().listMembers(Role.COORDINATOR).stream()
+                .filter(Member::getSlow)
+                .map(Member::getAddress)
+                .toList()));
         return client.getStorage();
     }
 }

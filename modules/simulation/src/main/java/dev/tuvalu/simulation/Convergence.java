@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
 
 /** The liveness checks of a cluster whose faults have ended. Nodes that have crashed are ignored. */
 public final class Convergence {
-    /** Includes the expiry of two quarantines and of the replica grace. */
+    /** Includes the expiry of two probations and of the replica grace. */
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
     private static final Duration STABLE_PERIOD = Duration.ofSeconds(4);
@@ -142,7 +142,7 @@ public final class Convergence {
         }
     }
 
-    /** Returns false when the end of a quarantine or of a grace period has moved copies meanwhile. */
+    /** Returns false when the end of a probation or of a grace period has moved copies meanwhile. */
     private boolean tryVerifyDigests() {
         ClusterView view = cluster.getView();
         var digestsByShard = new ArrayList<List<CompletableFuture<DigestResponse>>>();

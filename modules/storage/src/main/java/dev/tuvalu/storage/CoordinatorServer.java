@@ -1,14 +1,18 @@
 package dev.tuvalu.storage;
 
 import com.typesafe.config.Config;
+import dev.tuvalu.storage.common.PeriodicTask;
 import dev.tuvalu.storage.common.ServerSettings;
 import dev.tuvalu.storage.common.StorageSettings;
 import dev.tuvalu.storage.zookeeper.QuorumMember;
 import dev.tuvalu.storage.zookeeper.ZooKeeperSecurity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 
 /**
  * The ZooKeeper server of a coordinator, in this process. With {@code storage.zookeeper_servers} it runs nothing. A
@@ -17,6 +21,11 @@ import java.util.concurrent.CompletableFuture;
  * <p>The server needs no JVM flags, and a heap of 128 MiB.
  */
 public final class CoordinatorServer implements AutoCloseable {
+    private static final Duration HEALTH_POLL_INTERVAL = Duration.ofMillis(250);
+
+    /** Longer than the probation after a single stall, which is not worth an election. */
+    private static final int POLLS_UNTIL_RESIGNATION = 10;
+
     private final Optional<QuorumMember> member;
 
     private CoordinatorServer(Optional<QuorumMember> member) {
@@ -52,6 +61,16 @@ public final class CoordinatorServer implements AutoCloseable {
             member.ifPresent(QuorumMember::acceptLoss);
         }
         return description;
+    }
+
+    /** Until the result is closed, this server resigns as ZooKeeper's leader whenever {@code isSlow} stays true. */
+    public AutoCloseable resignWhileSlow(BooleanSupplier isSlow) {
+        var slowPollCount = new AtomicInteger();
+        return PeriodicTask.start("leader-resignation", HEALTH_POLL_INTERVAL, () -> {
+            if (slowPollCount.updateAndGet(count -> isSlow.getAsBoolean() ? count + 1 : 0) >= POLLS_UNTIL_RESIGNATION) {
+                member.ifPresent(QuorumMember::resignLeadership);
+            }
+        });
     }
 
     @Override

@@ -25,13 +25,13 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.conf.ClientConfiguration;
 import org.apache.bookkeeper.util.BookKeeperConstants;
 import org.apache.zookeeper.KeeperException;
-import org.apache.zookeeper.ZooKeeper;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,14 +44,14 @@ import org.slf4j.LoggerFactory;
 public final class StorageClient implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(StorageClient.class);
 
-    private final ZooKeeper zooKeeper;
+    private final FailoverZooKeeper zooKeeper;
     private final ClientConfiguration configuration;
     private final CompletableFuture<BookKeeperConnection> connection = new CompletableFuture<>();
     private final ZooKeeperMetadataStore metadata;
     private final StorageMonitor monitor;
     private final Storage storage;
 
-    private StorageClient(ZooKeeper zooKeeper, StorageSettings settings, ClientConfiguration configuration) {
+    private StorageClient(FailoverZooKeeper zooKeeper, StorageSettings settings, ClientConfiguration configuration) {
         this.zooKeeper = zooKeeper;
         this.configuration = configuration;
         metadata = new ZooKeeperMetadataStore(zooKeeper, settings.metadataRoot());
@@ -81,6 +81,14 @@ public final class StorageClient implements AutoCloseable {
 
     public Storage getStorage() {
         return storage;
+    }
+
+    /** Avoids the bundled ZooKeeper servers of the coordinators with these {@code addresses}, while another server works. */
+    public void setSlowCoordinators(List<String> addresses) {
+        zooKeeper.setSlowServers(addresses.stream()
+                .map(address -> StorageSettings.formatAddress(
+                        HostAndPort.fromString(address), StorageSettings.CLIENT_PORT_OFFSET))
+                .toList());
     }
 
     /** Returns the number of registered storage nodes that accept writes. */

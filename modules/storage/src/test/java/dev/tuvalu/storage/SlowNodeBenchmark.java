@@ -26,7 +26,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Prints the latency of logs while one node is slow. {@code scripts/benchmarks/slow-storage.sh} runs it. */
+/** Prints the latency of logs while one storage node is slow. {@code scripts/benchmarks/slow-storage.sh} runs it. */
 class SlowNodeBenchmark {
     private static final int CLIENT_COUNT = 6;
     private static final int TAKEOVER_PENDING_APPENDS = 4;
@@ -43,7 +43,7 @@ class SlowNodeBenchmark {
 
     @Test
     void measureLatency(@TempDir Path directory) throws Exception {
-        String target = System.getProperty("target");
+
         String fault = System.getProperty("fault");
         try (var cluster = new TestCluster(directory, 3, Integer.getInteger("storageNodes", 4));
                 var loop = new ThreadEventLoop("benchmark");
@@ -62,34 +62,20 @@ class SlowNodeBenchmark {
                 Process slowdown = new ProcessBuilder(
                                 System.getProperty("slowNodeScript"),
                                 fault,
-                                Long.toString(selectNode(cluster, target).getPid()))
+                                Long.toString(
+                                        cluster.getStorageNodes().getFirst().getPid()))
                         .redirectError(ProcessBuilder.Redirect.INHERIT)
                         .start();
                 String first = measureWindow(Duration.ofSeconds(3));
                 String slow = measureWindow(Duration.ofSeconds(12));
                 slowdown.getOutputStream().close();
                 System.out.printf(
-                        "RESULT %s %s, p50/p99 in ms; failures %d, fault exit status %d%nRESULT   normal:    %s%nRESULT   first 3 s: %s%nRESULT   then 12 s: %s%n",
-                        target, fault, failureCount.get(), slowdown.waitFor(), normal, first, slow);
+                        "RESULT %s, p50/p99 in ms; failures %d, fault exit status %d%nRESULT   normal:    %s%nRESULT   first 3 s: %s%nRESULT   then 12 s: %s%n",
+                        fault, failureCount.get(), slowdown.waitFor(), normal, first, slow);
             } finally {
                 finished = true;
             }
         }
-    }
-
-    private static NodeProcess selectNode(TestCluster cluster, String target) throws Exception {
-        NodeProcess leader = cluster.findLeader();
-        return switch (target) {
-            case "storage" -> cluster.getStorageNodes().getFirst();
-            case "leader" -> leader;
-            case "follower" ->
-                cluster.getCoordinators().stream()
-                        .filter(node -> !node.equals(leader))
-                        .findFirst()
-                        .orElseThrow();
-            default ->
-                throw new IllegalArgumentException("target is " + target + "; expected storage, leader or follower");
-        };
     }
 
     /** Describes the operations that end within the next {@code duration}. */

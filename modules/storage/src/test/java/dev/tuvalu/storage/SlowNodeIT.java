@@ -1,24 +1,20 @@
 package dev.tuvalu.storage;
 
-import static dev.tuvalu.storage.TestCluster.retryUntilSuccess;
 import static dev.tuvalu.storage.TestCluster.waitUntil;
 import static dev.tuvalu.storage.TestLedgers.appendEntries;
 import static dev.tuvalu.storage.TestLedgers.assertRecoversEntries;
 import static dev.tuvalu.storage.TestLedgers.createLedger;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import dev.tuvalu.api.v1.StorageStatus;
 import dev.tuvalu.core.storage.LedgerStore;
 import dev.tuvalu.core.storage.LedgerStore.LedgerWriter;
-import dev.tuvalu.core.storage.MetadataStore;
 import dev.tuvalu.storage.common.StorageSettings;
 import dev.tuvalu.storage.zookeeper.FailoverZooKeeper;
-import dev.tuvalu.storage.zookeeper.SlowCoordinators;
+import dev.tuvalu.storage.zookeeper.ZooKeeperSecurity;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -57,31 +53,17 @@ class SlowNodeIT {
     }
 
     @Test
-    void slowLeaderResignsAndTheOthersCommitWithoutIt() throws Exception {
-        try (var cluster = new TestCluster(directory, 3, 0, "storage.election_timeout = 5s")) {
-            MetadataStore metadata = cluster.startAll().connect().metadata();
-            NodeProcess leader = cluster.findLeader();
-            try (var _ = leader.limitCpu()) {
-                leader.waitForLog("Resigning as ZooKeeper's leader");
-                waitUntil(() -> assertThat(leader.readLog()).containsSubsequence("Resigning", "quorum as following"));
-                assertThat(retryUntilSuccess(() -> metadata.readLinearizable("/absent"))
-                                .version())
-                        .isEqualTo(MetadataStore.ABSENT_VERSION);
-            }
-        }
-    }
-
-    @Test
-    void clientLeavesAServerThatMostCoordinatorsReport() throws Exception {
+    void clientLeavesASlowServer() throws Exception {
         try (var cluster = new TestCluster(directory, 1, 0);
                 var first = createProxy(cluster);
                 var second = createProxy(cluster);
                 var third = createProxy(cluster)) {
-            MetadataStore metadata = cluster.startAll().connect().metadata();
+            cluster.startAll();
             List<String> servers = Stream.of(first, second, third)
                     .map(proxy -> TestCluster.HOST + ":" + proxy.getPort())
                     .toList();
             StorageSettings settings = StorageSettings.fromConfig(cluster.getConfig());
+            ZooKeeperSecurity.configureProcess(settings);
             try (var client = FailoverZooKeeper.open(new StorageSettings(
                     settings.coordinators(),
                     servers,
@@ -90,12 +72,7 @@ class SlowNodeIT {
                     settings.security()))) {
                 waitUntil(() -> assertThat(client.findServer()).isPresent());
                 String slowServer = client.findServer().orElseThrow();
-                ByteString reports = ByteString.EMPTY;
-                for (String reporter : List.of("a", "b")) {
-                    reports = SlowCoordinators.decodeReports(reports).encodeWithReport(reporter, Set.of(slowServer));
-                }
-                metadata.compareAndSet(SlowCoordinators.PATH, MetadataStore.ABSENT_VERSION, reports)
-                        .join();
+                client.setSlowServers(List.of(slowServer));
                 waitUntil(
                         () -> assertThat(client.findServer()).isPresent().get().isNotEqualTo(slowServer));
             }

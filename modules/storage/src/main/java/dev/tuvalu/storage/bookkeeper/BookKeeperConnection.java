@@ -32,9 +32,9 @@ public record BookKeeperConnection(
 
     public static BookKeeperConnection open(ClientConfiguration configuration, ZooKeeper zooKeeper)
             throws BKException, IOException, InterruptedException {
-        var detector = new SlowBookieDetector(System::nanoTime);
+        var latencies = new BookieLatencies();
         BookKeeper client = BookKeeper.forConfig(configuration)
-                .statsLogger(detector.createStatsLogger())
+                .statsLogger(latencies.createStatsLogger())
                 .zk(zooKeeper)
                 .allocator(new DoublingAllocator())
                 .build();
@@ -43,7 +43,7 @@ public record BookKeeperConnection(
         return new BookKeeperConnection(
                 client,
                 placement,
-                new BookieHealthMonitor(bookieClient, placement, detector),
+                new BookieHealthMonitor(bookieClient, placement, latencies),
                 configuration.getUseV2WireProtocol());
     }
 

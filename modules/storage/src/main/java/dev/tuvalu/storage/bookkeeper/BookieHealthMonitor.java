@@ -5,7 +5,6 @@ import dev.tuvalu.core.storage.LedgerStore;
 import dev.tuvalu.storage.common.PeriodicTask;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -13,15 +12,13 @@ import org.apache.bookkeeper.client.BKException.Code;
 import org.apache.bookkeeper.net.BookieId;
 import org.apache.bookkeeper.proto.BookieClient;
 import org.apache.bookkeeper.proto.BookieProtocol;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Finds the bookies that fail, stall or are slow for this client, long before any registration expires. It counts failed
  * requests, and probes every bookie with a read, which also keeps connections authenticated and ready for a takeover.
  */
 final class BookieHealthMonitor implements AutoCloseable {
-    private static final Logger LOGGER = LoggerFactory.getLogger(BookieHealthMonitor.class);
+
     private static final Duration PROBE_INTERVAL = Duration.ofMillis(250);
     private static final long STALL_NANOS = Duration.ofSeconds(1).toNanos();
     private static final long SUSPICION_NANOS = Duration.ofSeconds(5).toNanos();
@@ -31,12 +28,11 @@ final class BookieHealthMonitor implements AutoCloseable {
     private final MachineAwarePlacement placement;
     private final Map<BookieId, Long> probeStartNanos = new ConcurrentHashMap<>();
     private final Map<BookieId, Long> lastFailureNanos = new ConcurrentHashMap<>();
-    private final SlowBookieDetector detector;
+    private final BookieLatencies latencies;
     private final PeriodicTask task;
-    private volatile Set<BookieId> slowBookies = Set.of();
 
-    BookieHealthMonitor(BookieClient client, MachineAwarePlacement placement, SlowBookieDetector detector) {
-        this.detector = detector;
+    BookieHealthMonitor(BookieClient client, MachineAwarePlacement placement, BookieLatencies latencies) {
+        this.latencies = latencies;
         this.client = client;
         this.placement = placement;
         task = PeriodicTask.start("bookie-health-monitor", PROBE_INTERVAL, this::updateHealth);
@@ -48,9 +44,9 @@ final class BookieHealthMonitor implements AutoCloseable {
      */
     boolean isDegraded(Collection<BookieId> ensemble, long sinceNanos) {
         return ensemble.stream()
-                .anyMatch(bookie -> !placement.getWritableBookies().contains(bookie)
-                        || lastFailureNanos.getOrDefault(bookie, sinceNanos) - sinceNanos > 0
-                        || (slowBookies.contains(bookie) && countHealthyMachines() >= LedgerStore.COPY_COUNT));
+                        .anyMatch(bookie -> !placement.getWritableBookies().contains(bookie)
+                                || lastFailureNanos.getOrDefault(bookie, sinceNanos) - sinceNanos > 0)
+                || (latencies.shouldRollOver(ensemble) && countHealthyMachines() >= LedgerStore.COPY_COUNT);
     }
 
     @Override
@@ -75,22 +71,19 @@ final class BookieHealthMonitor implements AutoCloseable {
             if (startNanos == null) {
                 sendProbe(bookie);
             } else {
-                detector.recordProbe(bookie, nowNanos - startNanos);
+                latencies.recordDelay(bookie, (double) (nowNanos - startNanos));
                 if (nowNanos - startNanos > STALL_NANOS) {
                     lastFailureNanos.put(bookie, nowNanos);
                 }
             }
         }
-        Set<BookieId> slow = Set.copyOf(detector.updateSlowBookies(List.copyOf(registered)));
-        if (!slow.equals(slowBookies)) {
-            LOGGER.info("Storage nodes that are much slower than their peers, and that ledgers avoid: {}", slow);
-        }
+        latencies.completeRound(registered);
+
         Set<BookieId> failed = Sets.filter(
                 lastFailureNanos.keySet(),
                 bookie -> !registered.contains(bookie)
                         || nowNanos - lastFailureNanos.getOrDefault(bookie, nowNanos) < SUSPICION_NANOS);
-        placement.setSuspectedBookies(failed, slow);
-        slowBookies = slow;
+        placement.setSuspectedBookies(failed, Sets.filter(registered, latencies::isLate));
     }
 
     private void sendProbe(BookieId bookie) {
@@ -103,7 +96,7 @@ final class BookieHealthMonitor implements AutoCloseable {
                     if (code != Code.NoSuchLedgerExistsException && code != Code.NoSuchEntryException) {
                         lastFailureNanos.put(bookie, System.nanoTime());
                     }
-                    detector.recordProbe(bookie, System.nanoTime() - startNanos);
+                    latencies.recordDelay(bookie, (double) (System.nanoTime() - startNanos));
                     probeStartNanos.remove(bookie);
                 },
                 null,

@@ -1,11 +1,11 @@
 package dev.tuvalu.storage.zookeeper;
 
-import com.google.protobuf.ByteString;
 import dev.tuvalu.storage.common.PeriodicTask;
 import dev.tuvalu.storage.common.StorageSettings;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -26,7 +26,7 @@ import org.apache.zookeeper.ZooKeeper;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A ZooKeeper handle that replaces its session as soon as its server disconnects, stalls or is reported slow, and
+ * A ZooKeeper handle that replaces its session as soon as its server disconnects, stalls or is slow, and
  * retries calls on the new one. ZooKeeper's own client needs two thirds of the session timeout to notice a paused server, and sleeps up to
  * a second before each reconnection.
  *
@@ -42,7 +42,7 @@ public final class FailoverZooKeeper extends ZooKeeperClient {
     private static final Duration MOVE_TIMEOUT = Duration.ofMillis(800);
 
     private final SessionRace race;
-    private final String reportsPath;
+
     private final MetadataIdentity identity;
     private final ZooKeeperWatcherBase watchers;
     private final ProbeTimeout probeTimeout = new ProbeTimeout();
@@ -73,7 +73,7 @@ public final class FailoverZooKeeper extends ZooKeeperClient {
         Consumer<ZooKeeper> authenticator = ZooKeeperSecurity.createAuthenticator(settings);
         authenticator.accept(this);
         this.race = new SessionRace(settings.zooKeeperServers(), identity, authenticator);
-        this.reportsPath = ZooKeeperMetadataStore.getZnodePath(settings.metadataRoot(), SlowCoordinators.PATH);
+
         this.watchers = watchers;
         watchers.addChildWatcher(event -> {
             if (event.getState() == KeeperState.Disconnected) {
@@ -88,6 +88,10 @@ public final class FailoverZooKeeper extends ZooKeeperClient {
     /** Returns empty during a replacement, and while calls can still reach the superclass's own first session. */
     public Optional<String> findServer() {
         return Optional.ofNullable(session.get()).map(DisposableSession::getServer);
+    }
+
+    public void setSlowServers(List<String> servers) {
+        race.setSlowServers(servers);
     }
 
     /** Called by the superclass, on a thread of its own, after it has closed an expired session. */
@@ -158,10 +162,7 @@ public final class FailoverZooKeeper extends ZooKeeperClient {
                 expireSession(probedSession);
             }
             probeResponse.complete(null);
-            race.setReports(SlowCoordinators.decodeReports(
-                    ByteString.copyFrom(probedSession.getData(reportsPath, false, null))));
-        } catch (KeeperException.NoNodeException _) {
-            race.setReports(SlowCoordinators.NONE);
+
         } catch (KeeperException | InterruptedException e) {
             expireSession(probedSession);
             probeResponse.complete(null);

@@ -119,7 +119,7 @@ final class GuardedQuorumPeer extends QuorumPeer {
                 && !resigning
                 && getZabState() == ZabState.BROADCAST
                 && currentLeader.getForwardingFollowers().size() == getView().size() - 1) {
-            LOGGER.warn("Resigning as ZooKeeper's leader, because most coordinators find this one slow");
+            LOGGER.warn("Resigning as ZooKeeper's leader, because this coordinator is slow");
             resigning = true;
             server.shutdown();
         }

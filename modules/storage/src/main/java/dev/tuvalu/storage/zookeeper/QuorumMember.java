@@ -15,7 +15,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.apache.zookeeper.server.DatadirCleanupManager;
@@ -51,7 +50,7 @@ public final class QuorumMember {
     private final GuardedQuorumPeer peer;
     private final CompletableFuture<Void> ready = new CompletableFuture<>();
     private volatile @Nullable PeriodicTask counterTask;
-    private volatile @Nullable CoordinatorHealthMonitor healthMonitor;
+
     private volatile boolean closed;
 
     private QuorumMember(StorageSettings storage, ServerSettings settings) throws IOException {
@@ -108,6 +107,10 @@ public final class QuorumMember {
         };
     }
 
+    public void resignLeadership() {
+        peer.resignLeadership();
+    }
+
     public void acceptLoss() {
         guard.acceptLoss();
     }
@@ -115,7 +118,7 @@ public final class QuorumMember {
     public void close() {
         closed = true;
         Optional.ofNullable(counterTask).ifPresent(PeriodicTask::close);
-        Optional.ofNullable(healthMonitor).ifPresent(CoordinatorHealthMonitor::close);
+
         if (peer.isAlive()) {
             peer.shutdown();
         }
@@ -195,9 +198,6 @@ public final class QuorumMember {
             var metadata = new ZooKeeperMetadataStore(FailoverZooKeeper.open(storage), storage.metadataRoot());
             DiskCounter counter = new DiskCounter(directory, record, metadata);
             counterTask = PeriodicTask.start("disk-counter", DiskCounter.INTERVAL, counter::increment);
-            List<String> servers = storage.zooKeeperServers();
-            healthMonitor = new CoordinatorHealthMonitor(
-                    servers.get((int) peer.getMyId()), servers, metadata, peer::resignLeadership);
         }
     }
 

@@ -27,7 +27,7 @@ final class SessionRace {
     private final List<String> servers;
     private final MetadataIdentity identity;
     private final Consumer<ZooKeeper> authenticator;
-    private volatile SlowCoordinators reports = SlowCoordinators.NONE;
+    private volatile List<String> slowServers = List.of();
 
     SessionRace(List<String> servers, MetadataIdentity identity, Consumer<ZooKeeper> authenticator) {
         this.servers = servers;
@@ -35,12 +35,12 @@ final class SessionRace {
         this.authenticator = authenticator;
     }
 
-    void setReports(SlowCoordinators reports) {
-        this.reports = reports;
+    void setSlowServers(List<String> slowServers) {
+        this.slowServers = slowServers;
     }
 
     boolean isSlow(String server) {
-        return reports.isSlow(server, servers.size());
+        return slowServers.contains(server);
     }
 
     /** Blocks until a session works, or returns empty once {@code cancellation} completes. */
