@@ -48,3 +48,24 @@ Not tried: a shorter wait for late pushes, 16-bit gradients, and fewer, larger t
 
 The first missed the scoring bound with 53 ms, because one load generator was short of CPU. A second ran with six generators replaced, but
 only 6 of its 40 partial reports were copied before the machines were released. It has no audit result and no figures.
+
+## Stepping whenever the previous append is done
+
+Commit `cbf9fd2` ignores the ticks of the pushes. The variants were switched every 6 s at 2M events/s, with 15 trainers, 20M rows, and 8 replicas that each served 4,750 requests/s.
+The hosts withheld 0.3 cores per machine on average, and that varied more than the variants do. A dash is a period that a bug in the experiment spoiled.
+
+| Variant | Freshness p50 / p99 of each round, ms | Steps/s | Busy cores of a replica |
+|---|---|--:|--:|
+| **Wait for the tick's pushes** | 73/160, 68/129, 120/326, 51/104 | 1,450 | 1.8 |
+| Step when the append is done | 63/160, 78/350, -, 44/78 | 2,750 | 2.0 |
+| The same, with the workers' ticks out of phase | 59/304, 78/245, -, - | 2,800 | 2.0 |
+| The same in phase, applying a step during its append (unsafe) | 68/434, 97/228, -, - | 2,800 | 2.1 |
+| Step every 10 ms | 138/376, 55/129, 78/213, 63/263 | 1,500 | 1.8 |
+| The same, out of phase | 78/198, 112/304, -, - | 1,500 | 1.8 |
+| Ticks and steps every 7 ms, out of phase | 120/434, 68/138, 90/198, 63/149 | 2,000 | 1.9 |
+
+Stepping at once gained 7 to 10 ms at the median in two of three adjacent pairs, and nothing consistent at p99. It doubles the steps, which cost these replicas 0.2 cores although they relayed none. At the peak, where
+the last replica sets the freshness and spare CPU sets the request rate, I expect twice that cost. It was not kept.
+
+Building a step takes 1.0 ms at the median, or 0.5 ms at the higher rate, which bounds the gain of building it during the previous append. A version with two appends in flight crashed on its head reads and has no figures.
+A safe one would need a table that hides uncommitted steps from pulls, checkpoints and donors, and rolls them back.

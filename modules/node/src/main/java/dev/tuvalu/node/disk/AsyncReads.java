@@ -38,8 +38,7 @@ final class AsyncReads {
         MemorySegment id = arena.allocate(JAVA_LONG);
         long result = SystemCall.IO_SETUP.invokeCall(MAX_READ_RANGES, id.address());
         if (result < 0) {
-            throw new IOException(
-                    "io_setup failed with errno %d; check fs.aio-max-nr, or set table.max_disk = 0".formatted(-result));
+            throw new IOException("io_setup failed with errno %d; check fs.aio-max-nr".formatted(-result));
         }
         contextId = id.get(JAVA_LONG, 0);
     }

@@ -61,9 +61,7 @@ public final class DirectRowFiles implements RowFiles {
     private final Queue<Integer> removedDescriptors = new ConcurrentLinkedQueue<>();
     private final Queue<AsyncReads> idleContexts = new ConcurrentLinkedQueue<>();
 
-    /** Fails if the kernel does not permit asynchronous I/O. */
-    public DirectRowFiles(Path directory) throws IOException {
-        idleContexts.add(new AsyncReads());
+    public DirectRowFiles(Path directory) {
         this.directory = directory;
         this.descriptors = CacheBuilder.newBuilder()
                 .concurrencyLevel(16)
@@ -171,6 +169,7 @@ public final class DirectRowFiles implements RowFiles {
     }
 
     /** Waits for the earlier lookups without excluding later ones, because closing a deleted file can take milliseconds. */
+    @SuppressWarnings("LockNotBeforeTry") // Nothing runs under the lock.
     private void awaitLookups() {
         descriptorLock.writeLock().lock();
         descriptorLock.writeLock().unlock();

@@ -83,10 +83,12 @@ public final class LocalDisk implements AutoCloseable {
             } else {
                 checkArgument(
                         maxBytes.isEmpty(),
-                        "%s is set, but %s is not on a disk with direct I/O",
+                        "%s is set, but %s is not on a disk with direct, asynchronous I/O",
                         MAX_DISK_KEY,
                         directory);
-                LOGGER.warn("{} is not on a disk with direct I/O, so all rows must fit in table.max_memory", directory);
+                LOGGER.warn(
+                        "{} is not on a disk with direct, asynchronous I/O, so all rows must fit in table.max_memory",
+                        directory);
                 deleteRowFiles(directory);
             }
         }
@@ -144,6 +146,7 @@ public final class LocalDisk implements AutoCloseable {
 
     private static boolean isDirectDisk(Path file) {
         try (var _ = FileChannel.open(file, READ, DirectRowFiles.DIRECT)) {
+            var _ = new AsyncReads();
             FileStore store = Files.getFileStore(file);
             return !store.type().equals("tmpfs") && RowFiles.PAGE_BYTES % store.getBlockSize() == 0;
         } catch (IOException | UnsupportedOperationException _) {
