@@ -1,5 +1,8 @@
 package dev.tuvalu.model;
 
+import static dev.tuvalu.model.Int4Gradients.BLOCK_BYTES;
+import static dev.tuvalu.model.Int4Gradients.BLOCK_LENGTH;
+
 import dev.tuvalu.core.data.RowBatch;
 import dev.tuvalu.core.data.Schema;
 import java.util.Arrays;
@@ -16,7 +19,8 @@ import java.util.Arrays;
  * values are the embedding's gradient, each bias's gradient, each bias's limiting curvature, the embedding's total
  * curvature and its limiting curvature along the gradient. The <i>weighted</i> encoding adds the biases' total
  * curvature and the sum of share times weight; without it, every share and weight is 1. bfloat16 has the range of a
- * float, which a sum over any number of events needs.
+ * float, which a sum over any number of events needs. Each whole block of the embedding's gradient is instead encoded by
+ * {@link Int4Gradients}.
  */
 public final class RowGradients {
     // The indexes of a row's values after the curvatures of its biases.
@@ -32,6 +36,7 @@ public final class RowGradients {
     private final int objectiveCount;
     private final int summaryOffset;
     private final int valueCount;
+    private final int blockCount;
     private float[] values = new float[0];
     private int[] eventCounts = new int[0];
     private int rowCount;
@@ -41,6 +46,7 @@ public final class RowGradients {
         objectiveCount = schema.getObjectiveCount();
         summaryOffset = dimension + 2 * objectiveCount;
         valueCount = summaryOffset + WEIGHTED_BIASES + objectiveCount;
+        blockCount = dimension / BLOCK_LENGTH;
     }
 
     /** Adds rows of zeros until there are {@code count}; existing rows keep their sums. */
@@ -69,30 +75,39 @@ public final class RowGradients {
 
     /** Returns the size of one row's encoded values. */
     public int getEncodedBytes(boolean weighted) {
-        return (countEncodedFloats(weighted) + objectiveCount) * Short.BYTES;
+        return blockCount * BLOCK_BYTES + (countBfloat16Values(weighted) + objectiveCount) * Short.BYTES;
     }
 
     /** Encodes one row. {@code pulledRows} are the rows at which the sums were computed, in the same order. */
     public void encodeValues(int row, boolean weighted, RowBatch pulledRows, byte[] target, int targetOffset) {
-        int floatCount = countEncodedFloats(weighted);
-        Bfloat16.encodeValues(values, getRowOffset(row), target, targetOffset, floatCount);
+        int floatCount = countBfloat16Values(weighted);
+        int valueOffset = getRowOffset(row);
+        int byteOffset = targetOffset;
+        for (int block = 0; block != blockCount; block++, valueOffset += BLOCK_LENGTH, byteOffset += BLOCK_BYTES) {
+            Int4Gradients.encodeBlock(values, valueOffset, target, byteOffset);
+        }
+        Bfloat16.encodeValues(values, valueOffset, target, byteOffset, floatCount);
         int biasOffset = row * pulledRows.getRowLength() + dimension;
         for (int objective = 0; objective != objectiveCount; objective++) {
             short pulledBias = pulledRows.getWeights()[biasOffset + objective];
-            Bfloat16.INT16_LE.set(target, targetOffset + (floatCount + objective) * Short.BYTES, pulledBias);
+            Bfloat16.INT16_LE.set(target, byteOffset + (floatCount + objective) * Short.BYTES, pulledBias);
         }
     }
 
     public void addEncodedValues(int row, boolean weighted, int eventCount, byte[] source, int sourceOffset) {
-        int floatCount = countEncodedFloats(weighted);
+        int floatCount = countBfloat16Values(weighted);
         int summary = getRowOffset(row) + summaryOffset;
-        Bfloat16.addValues(source, sourceOffset, values, getRowOffset(row), floatCount);
+        int valueOffset = getRowOffset(row);
+        int byteOffset = sourceOffset;
+        for (int block = 0; block != blockCount; block++, valueOffset += BLOCK_LENGTH, byteOffset += BLOCK_BYTES) {
+            Int4Gradients.addBlock(source, byteOffset, values, valueOffset);
+        }
+        Bfloat16.addValues(source, byteOffset, values, valueOffset, floatCount);
+        int curvatureOffset = byteOffset + (dimension % BLOCK_LENGTH + objectiveCount) * Short.BYTES;
         float curvatureSum = 0;
         for (int objective = 0; objective != objectiveCount; objective++) {
-            float curvature =
-                    Bfloat16.readValue(source, sourceOffset + (dimension + objectiveCount + objective) * Short.BYTES);
-            var pulledBias =
-                    (short) Bfloat16.INT16_LE.get(source, sourceOffset + (floatCount + objective) * Short.BYTES);
+            float curvature = Bfloat16.readValue(source, curvatureOffset + objective * Short.BYTES);
+            var pulledBias = (short) Bfloat16.INT16_LE.get(source, byteOffset + (floatCount + objective) * Short.BYTES);
             values[summary + WEIGHTED_BIASES + objective] += curvature * pulledBias;
             curvatureSum += curvature;
         }
@@ -190,8 +205,8 @@ public final class RowGradients {
         return alignment < 1 ? alignment : 1;
     }
 
-    private int countEncodedFloats(boolean weighted) {
-        return summaryOffset + (weighted ? WEIGHTED_BIASES : TOTAL_BIAS_CURVATURE);
+    private int countBfloat16Values(boolean weighted) {
+        return summaryOffset - blockCount * BLOCK_LENGTH + (weighted ? WEIGHTED_BIASES : TOTAL_BIAS_CURVATURE);
     }
 
     private float getSummary(int row, int index) {

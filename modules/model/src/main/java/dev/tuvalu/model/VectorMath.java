@@ -31,7 +31,7 @@ final class VectorMath {
     private static final float MAX_LOGIT = 30;
 
     /** Adding this rounds a small float to the nearest integer, which then fills the sum's lowest bits. */
-    private static final float ROUNDING_OFFSET = 0x1.8p23f;
+    static final float ROUNDING_OFFSET = 0x1.8p23f;
 
     private VectorMath() {}
 

@@ -15,9 +15,9 @@ import java.nio.ByteOrder;
 /**
  * The row gradients that a worker pushes to one shard. No rows are encoded as zero bytes.
  *
- * <p>Format, little-endian: a uint8 encoding (1, or 2 for the weighted one) and the int32 number of {@link SkipRecords};
- * for each row its uint8 feature, uint24 event count, int64 ID and the values that {@link RowGradients} encodes; then the
- * records.
+ * <p>Format, little-endian: a uint8 encoding (1, or 2 for the weighted one), the int32 number of {@link SkipRecords} and
+ * the uint8 size of an event count (1 or 3 bytes); for each row its uint8 feature, unsigned event count, int64 ID and the
+ * values that {@link RowGradients} encodes; then the records.
  */
 final class GradientCodec {
     static final int MAX_EVENT_COUNT = (1 << 24) - 1;
@@ -25,9 +25,9 @@ final class GradientCodec {
     private static final byte PLAIN_ENCODING = 1;
     private static final byte WEIGHTED_ENCODING = 2;
     private static final int RECORD_COUNT_OFFSET = 1;
-    private static final int HEADER_BYTES = 5;
-    private static final int ID_OFFSET = 4;
-    private static final int VALUES_OFFSET = 12;
+    private static final int COUNT_BYTES_OFFSET = 5;
+    private static final int HEADER_BYTES = 6;
+    private static final int KEY_BYTES = 1 + Long.BYTES;
     private static final VarHandle INT32_LE =
             MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle INT64_LE =
@@ -48,16 +48,23 @@ final class GradientCodec {
         if (fromRow == toRow) {
             return ByteString.EMPTY;
         }
-        int rowBytes = VALUES_OFFSET + gradients.getEncodedBytes(weighted);
+        int maxEventCount = 0;
+        for (int row = fromRow; row < toRow; row++) {
+            maxEventCount = Math.max(maxEventCount, gradients.getEventCount(row));
+        }
+        int countBytes = maxEventCount <= 0xFF ? 1 : 3;
+        int rowBytes = KEY_BYTES + countBytes + gradients.getEncodedBytes(weighted);
         int recordOffset = HEADER_BYTES + (toRow - fromRow) * rowBytes;
         var bytes = new byte[recordOffset + records.getSize() * SkipRecords.RECORD_BYTES];
         INT32_LE.set(bytes, RECORD_COUNT_OFFSET, records.getSize());
         records.encodeTo(ByteBuffer.wrap(bytes).position(recordOffset));
         bytes[0] = weighted ? WEIGHTED_ENCODING : PLAIN_ENCODING;
+        bytes[COUNT_BYTES_OFFSET] = (byte) countBytes;
         for (int row = fromRow, offset = HEADER_BYTES; row < toRow; row++, offset += rowBytes) {
             INT32_LE.set(bytes, offset, gradients.getEventCount(row) << Byte.SIZE | keys.getFeature(row));
-            INT64_LE.set(bytes, offset + ID_OFFSET, keys.getId(row));
-            gradients.encodeValues(row, weighted, pulledRows, bytes, offset + VALUES_OFFSET);
+            // The ID overwrites the unused bytes of the event count.
+            INT64_LE.set(bytes, offset + 1 + countBytes, keys.getId(row));
+            gradients.encodeValues(row, weighted, pulledRows, bytes, offset + KEY_BYTES + countBytes);
         }
         return UnsafeByteOperations.unsafeWrap(bytes);
     }
@@ -73,7 +80,9 @@ final class GradientCodec {
             throw new IllegalArgumentException("The row gradients have encoding %d; expected %d or %d"
                     .formatted(encoded.byteAt(0), PLAIN_ENCODING, WEIGHTED_ENCODING));
         }
-        int rowBytes = VALUES_OFFSET + sums.getEncodedBytes(weighted);
+        int countBytes = size >= HEADER_BYTES && encoded.byteAt(COUNT_BYTES_OFFSET) == 1 ? 1 : 3;
+        int countMask = (1 << (countBytes * Byte.SIZE)) - 1;
+        int rowBytes = KEY_BYTES + countBytes + sums.getEncodedBytes(weighted);
         if (size > buffer.length) {
             buffer = new byte[Math.max(size, buffer.length * 2)];
         }
@@ -85,25 +94,25 @@ final class GradientCodec {
                     .formatted(totalRowBytes, rowBytes));
         }
         int rowCount = (int) (totalRowBytes / rowBytes);
-        findRows(rowCount, rowBytes, index);
+        findRows(rowCount, rowBytes, countBytes, index);
         sums.growTo(index.getKeys().getSize());
         for (int entry = 0; entry < rowCount; entry++) {
             int offset = HEADER_BYTES + entry * rowBytes;
-            int eventCount = (int) INT32_LE.get(buffer, offset) >>> Byte.SIZE;
-            sums.addEncodedValues(rows[entry], weighted, eventCount, buffer, offset + VALUES_OFFSET);
+            int eventCount = ((int) INT32_LE.get(buffer, offset) >>> Byte.SIZE) & countMask;
+            sums.addEncodedValues(rows[entry], weighted, eventCount, buffer, offset + KEY_BYTES + countBytes);
         }
         runs.growTo(index.getKeys().getSize());
         runs.addEncoded(ByteBuffer.wrap(buffer, 0, size).position(HEADER_BYTES + rowCount * rowBytes), rows);
     }
 
-    private void findRows(int rowCount, int rowBytes, KeyIndex index) {
+    private void findRows(int rowCount, int rowBytes, int countBytes, KeyIndex index) {
         if (rowCount > rows.length) {
             rows = new int[2 * rowCount];
         }
         pushedKeys.clear();
         for (int entry = 0; entry < rowCount; entry++) {
             int offset = HEADER_BYTES + entry * rowBytes;
-            pushedKeys.add(buffer[offset] & 0xFF, (long) INT64_LE.get(buffer, offset + ID_OFFSET));
+            pushedKeys.add(buffer[offset] & 0xFF, (long) INT64_LE.get(buffer, offset + 1 + countBytes));
         }
         index.addKeys(pushedKeys, rows);
     }

@@ -33,7 +33,7 @@ class TrainingBatchTest {
     @Test
     void deliversEachRowToItsShardWithItsExactEventCount() {
         var random = new Random(1);
-        for (int eventCount : new int[] {1000, 1, 70_000, 0, 65}) {
+        for (int eventCount : new int[] {1000, 1, 70_000, 0, 65, 255, 256}) {
             var events = new EventBatch(4);
             Multiset<Key> expected = HashMultiset.create();
             for (int event = 0; event < eventCount; event++) {
@@ -138,7 +138,7 @@ class TrainingBatchTest {
                 .withMessageContaining("encoding 3");
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> accumulator.addGradients(valid.substring(0, valid.size() - 1)))
-                .withMessageContaining("expected a multiple of 54");
+                .withMessageContaining("expected a multiple of 30");
         assertThat(accumulator.getRowCount()).isZero();
     }
 
