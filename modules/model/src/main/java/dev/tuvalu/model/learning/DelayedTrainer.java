@@ -7,6 +7,7 @@ import com.typesafe.config.Config;
 import dev.tuvalu.core.data.EventBatch;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.model.ModelSettings;
+import dev.tuvalu.model.RowQuantizer;
 import dev.tuvalu.table.TableSettings;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,6 +24,7 @@ final class DelayedTrainer implements AutoCloseable {
     private final int shardCount;
     private final LocalModel model;
     private final TrainingBatch batch;
+    private final RowQuantizer quantizer;
     /** A ring that holds the open step and the {@code delaySteps} uncommitted steps before it. */
     private final PendingStep[] steps;
 
@@ -33,6 +35,7 @@ final class DelayedTrainer implements AutoCloseable {
         ModelSettings settings = ModelSettings.fromConfig(config);
         model = new LocalModel(schema, settings, TableSettings.fromConfig(config));
         batch = new TrainingBatch(schema, settings);
+        quantizer = new RowQuantizer(schema);
         steps = new PendingStep[delaySteps + 1];
         Arrays.setAll(steps, step -> new PendingStep(ArrayListMultimap.create(), new ArrayList<>()));
     }
@@ -41,6 +44,7 @@ final class DelayedTrainer implements AutoCloseable {
     void trainBatch(EventBatch events, PredictionRecorder recorder) {
         batch.prepareEvents(events);
         model.readRows(batch.getKeys(), batch.getRows());
+        quantizer.quantizeRows(batch.getRows(), batch.getKeys().getSize());
         batch.computeGradients(model.getNetwork());
         batch.recordPredictions(recorder);
         for (int shard = 0; shard < shardCount; shard++) {

@@ -12,9 +12,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param maxWait how long to wait for the copies to reflect {@code minToken}
  * @param allowStale whether a lagging copy may be read when no fresh one is available
+ * @param quantized whether peers send embeddings with 8 bits per weight, which suffices for computing gradients
  */
-public record ReadOptions(Token minToken, Duration maxWait, boolean allowStale, boolean withEventCounts) {
-    public static final ReadOptions DEFAULT = new ReadOptions(Token.EMPTY, Duration.ZERO, false, false);
+public record ReadOptions(
+        Token minToken, Duration maxWait, boolean allowStale, boolean withEventCounts, boolean quantized) {
+    public static final ReadOptions DEFAULT = new ReadOptions(Token.EMPTY, Duration.ZERO, false, false, false);
+    public static final ReadOptions QUANTIZED = new ReadOptions(Token.EMPTY, Duration.ZERO, false, false, true);
 
     /** Returns the options of a public request, whose {@code max_wait_ms} is null when it is not set. */
     public static ReadOptions parseOptions(
@@ -26,6 +29,6 @@ public record ReadOptions(Token minToken, Duration maxWait, boolean allowStale, 
         Token token = Token.parse(minToken, "min_token");
         token.validatePartitions(schema.partitionCount(), "min_token");
         int waitMillis = token.isEmpty() ? 0 : Objects.requireNonNullElse(maxWaitMillis, Limits.DEFAULT_WAIT_MILLIS);
-        return new ReadOptions(token, Duration.ofMillis(waitMillis), allowStale, withEventCounts);
+        return new ReadOptions(token, Duration.ofMillis(waitMillis), allowStale, withEventCounts, false);
     }
 }

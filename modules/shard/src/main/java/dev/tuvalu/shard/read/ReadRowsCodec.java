@@ -45,6 +45,7 @@ final class ReadRowsCodec {
                 .setMinToken(token.isEmpty() ? "" : token.encode())
                 .setMaxWaitMillis((int) maxWait.toMillis())
                 .setAllowStale(allowLag)
+                .setQuantized(read.getOptions().quantized())
                 .setWithEventCounts(read.getOptions().withEventCounts());
         for (int shard = shards.nextSetBit(0); shard >= 0; shard = shards.nextSetBit(shard + 1)) {
             request.addShards(shard).addMinVersions(read.getMinVersion(shard));
@@ -63,7 +64,8 @@ final class ReadRowsCodec {
                 Token.parse(request.getMinToken(), "min_token"),
                 Duration.ofMillis(request.getMaxWaitMillis()),
                 request.getAllowStale(),
-                request.getWithEventCounts());
+                request.getWithEventCounts(),
+                request.getQuantized());
         read.begin(options, request.getShards(request.getShardsCount() - 1) == denseShard, nowNanos);
         for (int index = 0; index < request.getShardsCount(); index++) {
             read.setMinVersion(request.getShards(index), request.getMinVersions(index));
@@ -77,13 +79,20 @@ final class ReadRowsCodec {
         int rowLength = rows.getRowLength();
         var response = ReadRowsResponse.newBuilder();
         var presence = new byte[keyCount];
-        var weightBytes = new byte[keyCount * rowLength * Short.BYTES];
+        int rowBytes = getRowBytes(read);
+        int presentCount = 0;
+        var weightBytes = new byte[keyCount * rowBytes];
         ShortBuffer weights =
                 ByteBuffer.wrap(weightBytes).order(ByteOrder.LITTLE_ENDIAN).asShortBuffer();
         for (int index = 0; index < keyCount; index++) {
             if (rows.getPresence()[index] && !pending.get(read.getKeyShard(index))) {
                 presence[index] = 1;
-                weights.put(rows.getWeights(), index * rowLength, rowLength);
+                if (read.getOptions().quantized()) {
+                    read.getQuantizer().encodeRow(rows, index, weightBytes, presentCount * rowBytes);
+                } else {
+                    weights.put(rows.getWeights(), index * rowLength, rowLength);
+                }
+                presentCount++;
                 if (read.getOptions().withEventCounts()) {
                     response.addEventCounts(rows.getEventCounts()[index]);
                 }
@@ -94,7 +103,7 @@ final class ReadRowsCodec {
             response.addVersions(pending.get(shard) ? NOT_SUPPLIED : read.getVersion(shard));
         }
         return response.setPresence(UnsafeByteOperations.unsafeWrap(presence))
-                .setWeights(UnsafeByteOperations.unsafeWrap(weightBytes, 0, weights.position() * Short.BYTES))
+                .setWeights(UnsafeByteOperations.unsafeWrap(weightBytes, 0, presentCount * rowBytes))
                 .setDenseNetwork(
                         shards.get(denseShard) && !pending.get(denseShard)
                                 ? read.getEncodedNetwork()
@@ -113,12 +122,17 @@ final class ReadRowsCodec {
                 .asReadOnlyByteBuffer()
                 .order(ByteOrder.LITTLE_ENDIAN)
                 .asShortBuffer();
+        byte[] quantizedWeights =
+                read.getOptions().quantized() ? response.getWeights().toByteArray() : null;
+        int rowBytes = getRowBytes(read);
         int presentCount = 0;
         for (int index : keyIndexes) {
             boolean isPresent = presence.get() != 0;
             if (pending.get(read.getKeyShard(index))) {
                 rows.getPresence()[index] = isPresent;
-                if (isPresent) {
+                if (isPresent && quantizedWeights != null) {
+                    read.getQuantizer().decodeRow(quantizedWeights, presentCount * rowBytes, rows, index);
+                } else if (isPresent) {
                     weights.get(presentCount * rowLength, rows.getWeights(), index * rowLength, rowLength);
                 } else {
                     Arrays.fill(rows.getWeights(), index * rowLength, (index + 1) * rowLength, (short) 0);
@@ -140,5 +154,11 @@ final class ReadRowsCodec {
             }
             read.resolveShard(shard, version, response.getAgeNanos(), response.getTokenReflected());
         }
+    }
+
+    private static int getRowBytes(RowRead read) {
+        return read.getOptions().quantized()
+                ? read.getQuantizer().getRowBytes()
+                : read.getRows().getRowLength() * Short.BYTES;
     }
 }

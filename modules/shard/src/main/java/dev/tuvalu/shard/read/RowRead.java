@@ -8,6 +8,7 @@ import dev.tuvalu.core.data.RowBatch;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.model.DenseNetwork;
 import dev.tuvalu.model.ModelSettings;
+import dev.tuvalu.model.RowQuantizer;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -27,6 +28,7 @@ public final class RowRead {
     private final int shardCount;
     private final KeyBatch keys;
     private final RowBatch rows;
+    private final RowQuantizer quantizer;
     private final BitSet selectedShards = new BitSet();
     private final BitSet pendingShards = new BitSet();
     private final long[] minVersions;
@@ -54,6 +56,7 @@ public final class RowRead {
         this.shardCount = schema.shardCount();
         this.keys = keys;
         this.rows = rows;
+        this.quantizer = new RowQuantizer(schema);
         this.minVersions = new long[shardCount + 1];
         this.versions = new long[shardCount + 1];
         this.pinnedVersions = new long[shardCount + 1];
@@ -146,6 +149,10 @@ public final class RowRead {
             network = DenseNetwork.decode(schema, settings, encodedNetwork);
         }
         return network;
+    }
+
+    RowQuantizer getQuantizer() {
+        return quantizer;
     }
 
     ByteString getEncodedNetwork() {

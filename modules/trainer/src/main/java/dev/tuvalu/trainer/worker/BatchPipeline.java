@@ -173,7 +173,7 @@ final class BatchPipeline {
         if (events.getSize() == 0) {
             batch.range = range;
         } else {
-            batch.read.begin(ReadOptions.DEFAULT, true, startNanos);
+            batch.read.begin(ReadOptions.QUANTIZED, true, startNanos);
             pullRows(batch, range);
         }
     }
