@@ -14,17 +14,22 @@ import java.util.List;
 final class PartitionPlanner {
     private PartitionPlanner() {}
 
-    /** Returns the node of each partition, or an empty name when the pool is empty. Makes at most one optional move. */
-    static List<String> assignPartitions(List<String> previous, NodePool pool) {
+    /**
+     * Returns the node of each partition, or an empty name when the pool is empty. Makes at most one optional move.
+     *
+     * @param shardOwners breaks ties, so that a failed trainer's workers and shards move to different trainers
+     */
+    static List<String> assignPartitions(List<String> previous, NodePool pool, List<String> shardOwners) {
         if (pool.targets().isEmpty()) {
             return Collections.nCopies(previous.size(), "");
         }
         List<String> assigned = new ArrayList<>(previous);
         Multiset<String> partitionCounts = HashMultiset.create(previous);
         Comparator<String> byCount = Comparator.comparingInt(partitionCounts::count);
+        Comparator<String> byLoad = byCount.thenComparingInt(HashMultiset.create(shardOwners)::count);
         for (int partition = 0; partition < assigned.size(); partition++) {
             if (!pool.canKeepWork(assigned.get(partition))) {
-                String target = Collections.min(Lists.transform(pool.targets(), LiveNode::getName), byCount);
+                String target = Collections.min(Lists.transform(pool.targets(), LiveNode::getName), byLoad);
                 assigned.set(partition, target);
                 partitionCounts.add(target);
             }

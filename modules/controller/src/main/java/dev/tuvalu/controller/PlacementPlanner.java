@@ -62,12 +62,6 @@ record PlacementPlanner(ControllerSettings settings, int shardCount, int partiti
                     .setSlow(node.isSlow())
                     .setServingGroup(replicas.getServingGroup(node.getName())));
         }
-        leaders = PartitionPlanner.assignPartitions(leaders, createPool(observation, Role.INGEST, leaders));
-        workers = PartitionPlanner.assignPartitions(workers, trainers);
-        for (int partition = 0; partition < partitionCount; partition++) {
-            placement.addPartitions(
-                    describePartition(partitions.get(partition), leaders.get(partition), workers.get(partition)));
-        }
         // The pool omits live trainers while they are joining after an outage.
         Set<String> expectedNames = new HashSet<>(observation.reserved());
         observation.listNodes(Role.TRAINER).stream()
@@ -82,6 +76,15 @@ record PlacementPlanner(ControllerSettings settings, int shardCount, int partiti
             placement.addShards(describeWriters(assignment, holders, observation.controller())
                     .addAllReplicas(Lists.transform(shardReplicas.holders(), LiveNode::getName))
                     .addAllLoaded(listLoaded(shard, holders.trainers, shardReplicas.offered())));
+        }
+
+        List<String> owners =
+                Lists.transform(placement.getShardsList().subList(0, shardCount), ShardAssignment::getOwner);
+        leaders = PartitionPlanner.assignPartitions(leaders, createPool(observation, Role.INGEST, leaders), owners);
+        workers = PartitionPlanner.assignPartitions(workers, trainers, owners);
+        for (int partition = 0; partition < partitionCount; partition++) {
+            placement.addPartitions(
+                    describePartition(partitions.get(partition), leaders.get(partition), workers.get(partition)));
         }
         return new Plan(placement.build(), replicas.getAssignments());
     }

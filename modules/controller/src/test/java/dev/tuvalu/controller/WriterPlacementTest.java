@@ -14,6 +14,7 @@ import dev.tuvalu.core.proto.Placement;
 import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.core.proto.ShardAssignment;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -61,6 +62,22 @@ final class WriterPlacementTest {
                     .isEqualTo(previous.getOwner().equals("trainer-3") ? previous.getStandbys(0) : previous.getOwner());
             assertThat(after.getShards(shard).getStandbysCount()).isEqualTo(1);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 9, 15})
+    void movesWorkerAndShardOfFailedTrainerToDifferentTrainers(int trainerIndex) {
+        createCluster(16);
+        fixture.nodes.remove("trainer-" + trainerIndex);
+
+        Placement placement = fixture.planOnce();
+
+        List<String> owners = listOwners(placement);
+        List<String> workers = placement.getPartitionsList().stream()
+                .map(PartitionAssignment::getWorker)
+                .toList();
+        assertThat(workers)
+                .allMatch(name -> Collections.frequency(workers, name) + Collections.frequency(owners, name) <= 3);
     }
 
     @ParameterizedTest
