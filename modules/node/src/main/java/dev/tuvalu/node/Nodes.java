@@ -115,7 +115,8 @@ public final class Nodes implements AutoCloseable {
         }
         NodeServices services = switch (settings.role()) {
             case INGEST -> startIngest(assembler, connectStorage(cluster, metrics), warmUp);
-            case TRAINER -> assembler.startTrainer(connectStorage(cluster, metrics), createTableMemory(context));
+            case TRAINER ->
+                startTrainer(assembler, connectStorage(cluster, metrics), createTableMemory(context), warmUp);
             default -> startReplica(assembler, createTableMemory(context), warmUp, metrics);
         };
         var frontend = FrontendSettings.fromConfig(config, settings.listenHost(), settings.getPublicPort());
@@ -136,6 +137,15 @@ public final class Nodes implements AutoCloseable {
         var isWarm = new AtomicBoolean();
         NodeServices services = assembler.startIngest(storage, isWarm::get);
         var _ = warmUp.compileBatchPath(services.admin()).whenComplete((_, _) -> isWarm.set(true));
+        return services;
+    }
+
+    private NodeServices startTrainer(RoleAssembler assembler, Storage storage, TableMemory memory, WarmUp warmUp) {
+        var isWarm = new AtomicBoolean();
+        NodeServices services = assembler.startTrainer(storage, memory, isWarm::get);
+        var _ = warmUp.compileTrainingPath(
+                        () -> assembler.getCluster().getView().isWriterOrWorker(settings.name()))
+                .whenComplete((_, _) -> isWarm.set(true));
         return services;
     }
 

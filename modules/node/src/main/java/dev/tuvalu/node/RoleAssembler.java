@@ -120,7 +120,7 @@ public final class RoleAssembler {
         return new NodeServices(admin, ingest, null, null);
     }
 
-    public NodeServices startTrainer(Storage storage, TableMemory memory) {
+    public NodeServices startTrainer(Storage storage, TableMemory memory, BooleanSupplier isWarm) {
         var health = new StorageHealth(storage, context.controlLoop());
         var trainer = new TrainerNode(context, cluster, health.getMonitoredStorage(), memory);
         var capacity = new CapacityReporter(context, cluster, trainer.getStore(), Role.TRAINER);
@@ -128,7 +128,9 @@ public final class RoleAssembler {
         NodeAdmin admin = joinCluster(new MemberRole(
                 trainer::start,
                 () -> health.isProbed() && trainer.isReady(),
-                () -> health.completeReport(trainer.getStore().addMemoryReport(trainer.createReport())),
+                () -> addPreparation(
+                        health.completeReport(trainer.getStore().addMemoryReport(trainer.createReport())),
+                        isWarm.getAsBoolean()),
                 () -> capacity.addCapacity(health.completeStatus(trainer.buildStatus(), /* diskSpaceError= */ "")),
                 trainer.getStore()));
         return new NodeServices(admin, null, null, trainer.getRowService());

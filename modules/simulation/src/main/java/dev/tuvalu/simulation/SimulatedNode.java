@@ -147,7 +147,8 @@ public final class SimulatedNode {
         switch (member.getRole()) {
             case COORDINATOR -> assembler.startCoordinator(started.getStorage());
             case INGEST -> services = assembler.startIngest(started.getStorage(), () -> isWarm);
-            case TRAINER -> services = assembler.startTrainer(started.getStorage(), disk.createTableMemory(started));
+            case TRAINER ->
+                services = assembler.startTrainer(started.getStorage(), disk.createTableMemory(started), () -> isWarm);
             default -> services = assembler.startReplica(disk.createTableMemory(started), () -> isWarm);
         }
     }

@@ -126,10 +126,11 @@ class TakeoverTest {
         scenario.cluster.runUntil("the work has returned", hasWork, Scenario.TIMEOUT);
     }
 
-    @Test
-    void restartedIngestNodeGetsNoPartitionUntilItIsWarm() {
+    @ParameterizedTest
+    @CsvSource({"ingest-0", "trainer-0"})
+    void restartedNodeGetsNoWorkUntilItIsWarm(String name) {
         var scenario = Scenario.startIdle(SPEC);
-        SimulatedNode node = scenario.cluster.getNode("ingest-0");
+        SimulatedNode node = scenario.cluster.getNode(name);
         BooleanSupplier hasWork = () -> scenario.cluster.getView().isWriterOrWorker(node.getName());
         node.getProcess().crash();
         scenario.cluster.runUntil("the work has moved", () -> !hasWork.getAsBoolean(), Scenario.TIMEOUT);

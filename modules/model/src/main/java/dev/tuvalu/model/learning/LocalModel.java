@@ -22,7 +22,7 @@ import java.util.SplittableRandom;
  * The committed state of a model, changed by the same encoded steps as a cluster's. It is sharded as a cluster is,
  * because the sums and the rows of one shard's step stay in the L2 cache from the first push until the commit.
  */
-final class LocalModel implements AutoCloseable {
+public final class LocalModel implements AutoCloseable {
     /** The shard clock stands still, so no row expires. */
     private static final long CLOCK_MILLIS = 0;
 
@@ -37,7 +37,7 @@ final class LocalModel implements AutoCloseable {
     private DenseNetwork network;
     private ByteString denseState = ByteString.EMPTY;
 
-    LocalModel(Schema schema, ModelSettings settings, TableSettings tableSettings) {
+    public LocalModel(Schema schema, ModelSettings settings, TableSettings tableSettings) {
         memory = new TableMemory(tableSettings.maxMemoryBytes());
         int shardCount = schema.shardCount();
         // Each segment allocates a page for its first row, so the shards share the configured number of segments.
@@ -53,7 +53,7 @@ final class LocalModel implements AutoCloseable {
         network = DenseNetwork.createInitial(schema, settings);
     }
 
-    DenseNetwork getNetwork() {
+    public DenseNetwork getNetwork() {
         return network;
     }
 
@@ -61,7 +61,14 @@ final class LocalModel implements AutoCloseable {
         reader.readRows(tables, keys, rows, versions, false);
     }
 
-    void commitRowStep(int shard, List<ByteString> rowGradients) {
+    /** Reads only the keys of {@code shard}, as a node does that holds no other shard. */
+    public void readShard(int shard, KeyBatch keys, RowBatch rows) {
+        var heldTables = new ShardTable[tables.length];
+        heldTables[shard] = tables[shard];
+        reader.readRows(heldTables, keys, rows, versions, false);
+    }
+
+    public void commitRowStep(int shard, List<ByteString> rowGradients) {
         if (rowGradients.isEmpty()) {
             return;
         }
@@ -72,7 +79,7 @@ final class LocalModel implements AutoCloseable {
         table.applyStep(table.getMinVersion() + 1, CLOCK_MILLIS, step.rows(), step.optimizer());
     }
 
-    void commitDenseStep(List<ByteString> denseGradients) {
+    public void commitDenseStep(List<ByteString> denseGradients) {
         DenseOptimizer.Result result = denseOptimizer.applyGradients(network, denseState, denseGradients);
         network = result.network();
         denseState = result.state();

@@ -11,14 +11,12 @@ import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.core.service.AdminService;
 import dev.tuvalu.frontend.NodeServices;
-import dev.tuvalu.model.learning.Evaluator;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
-import java.util.Arrays;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import javax.management.JMException;
 import javax.management.ObjectName;
@@ -34,13 +32,11 @@ public final class WarmUp {
     private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);
     private static final Config SMALL_TABLE =
             ConfigFactory.parseString("table { segments = 4, max_rows = 0, max_memory = 0 }");
-    private static final int TRAINING_ROUND_EVENTS = 250;
-    private static final Duration TRAINING_TICK = Duration.ofMillis(10);
 
     /** The kernels loop, so few calls reach the optimizing compiler's threshold. */
     private static final int IDLE_KERNEL_ROUNDS = 64;
 
-    /** A method without loops reaches that threshold after 5,000 calls, and a round has 16 requests per protocol. */
+    /** A method without loops reaches that threshold after 5,000 calls, and a round has 16 batches, or 16 requests per protocol. */
     private static final int IDLE_REQUEST_ROUNDS = 320;
 
     /** Leaves a shared core to the compilers, but is below the 50 ms after which they drop an unused method's task. */
@@ -53,8 +49,7 @@ public final class WarmUp {
     private final Config config;
     private final Schema schema;
     private final Stopwatch stopwatch = Stopwatch.createStarted();
-    private final SplittableRandom random = new SplittableRandom(1);
-    private long timestampMillis;
+    private BooleanSupplier isCancelled = () -> false;
     private long seenRequestCount;
 
     /** Starts the time limit {@code node.max_warm_up}, which covers both phases. */
@@ -101,6 +96,18 @@ public final class WarmUp {
                 : completedFuture(null);
     }
 
+    /**
+     * Compiles the methods that a trainer calls once per batch or step, after {@link #compileKernels} has completed.
+     *
+     * @param hasWork cancels the phase, because real batches compile the same code and need the CPU
+     */
+    public CompletableFuture<Void> compileTrainingPath(BooleanSupplier hasWork) {
+        isCancelled = hasWork;
+        return config.getBoolean("node.warm_up_requests")
+                ? startPhase("training path", this::trainVariedBatches)
+                : completedFuture(null);
+    }
+
     private CompletableFuture<Void> startPhase(String name, Runnable phase) {
         if (!hasTimeLeft()) {
             return completedFuture(null);
@@ -121,9 +128,16 @@ public final class WarmUp {
     }
 
     private void compileTrainerKernels() {
-        var ids = new long[schema.getFeatureCount()];
-        try (var evaluator = new Evaluator(schema, config, TRAINING_TICK)) {
-            repeatUntilCompiled(() -> trainStep(evaluator, ids), IDLE_KERNEL_ROUNDS);
+        try (var workload = new TrainerWorkload(schema, config)) {
+            repeatUntilCompiled(workload::trainMediumBatch, IDLE_KERNEL_ROUNDS);
+        }
+    }
+
+    private void trainVariedBatches() {
+        try (var workload = new TrainerWorkload(schema, config)) {
+            repeatUntilCompiled(workload::trainVariedBatches, IDLE_REQUEST_ROUNDS);
+        } catch (RuntimeException error) {
+            LOGGER.warn("A synthetic batch of the warm-up failed", error);
         }
     }
 
@@ -170,7 +184,7 @@ public final class WarmUp {
     /** Compilation is asynchronous, so only the rounds that leave the compilers idle are counted. */
     private void repeatUntilCompiled(Runnable round, int requiredRoundCount) {
         int idleRoundCount = 0;
-        while (idleRoundCount < requiredRoundCount && hasTimeLeft()) {
+        while (idleRoundCount < requiredRoundCount && hasTimeLeft() && !isCancelled.getAsBoolean()) {
             round.run();
             if (isCompiling()) {
                 Uninterruptibles.sleepUninterruptibly(COMPILATION_PAUSE);
@@ -194,14 +208,5 @@ public final class WarmUp {
         } catch (JMException error) {
             throw new IllegalStateException("The JVM does not support the command Compiler.queue", error);
         }
-    }
-
-    /** The IDs are skewed, so that a step has new, resident and repeated rows, and the JIT compiles each branch. */
-    private void trainStep(Evaluator evaluator, long[] ids) {
-        for (int event = 0; event < TRAINING_ROUND_EVENTS; event++) {
-            Arrays.setAll(ids, _ -> random.nextLong(1L << random.nextInt(2, 20)));
-            evaluator.addEvent(ids, random.nextBoolean(), timestampMillis);
-        }
-        timestampMillis += TRAINING_TICK.toMillis();
     }
 }
