@@ -70,7 +70,7 @@ and most returns after a pause cost under 0.5 s.
 
 The JIT is the likelier cause. In one local run at 200,000 events/s, on a busy machine, freshness rose from about 50 to 375 ms on the return. The trainer's compilation log had 2,000 lines in those two seconds.
 Real pushes and batches deoptimized six methods that the warm-up had compiled, among them `GradientCodec.addRows`, `BatchKeys.sortKeysByShard` and `SkipRuns.scanRecords`.
-The warm-up has batches of one size, and neither pulls nor pushes over the transport. This is not fixed.
+The warm-up had batches of one size and no pulls. It now has [a second phase](warm-up.md#a-returning-trainer).
 
 ## Who follows a partition
 

@@ -86,3 +86,27 @@ and the machine's load hides differences of this size.
 
 JDK 25's ahead-of-time cache was not tried. It must be made by the exact JDK build that runs it, so the archive cannot carry
 one, and it stores profiles and not compiled code, so the compilers would still need their CPU time.
+
+## A returning trainer
+
+A few hundred batches of 250 events compiled the loops, but not the methods that run once per batch, some of which use vectors.
+The pull codec never ran. Real input then deoptimized methods through buffer growth, another subclass of `ByteString`, event counts
+above 255 and runs of skips.
+
+| Option | Result |
+|---|---|
+| Thousands of varied batches before the join | 12.2 s instead of 5.4 s. A restart then risks `controller.replica_grace`, and with it the trainer's copies. |
+| The same in the background | Work returned after 7 s. The compilers were then never idle, so synthetic batches competed with real ones for 20 s. |
+| **The same while the trainer loads, with no optional work until it ends** | It takes 8 to 9 s, and work returns 3 to 4 s later. Work that no other trainer can take cancels it. |
+
+One of three trainers was killed and restarted at 200,000 events/s, twice per version, on a 32-core machine at a load of 25 to 110. The counts cover the model, the table and row reads in
+the 4 s after its first takeover (`-Xlog:jit+compilation=debug`). The first new run lacked hot IDs, delayed pushes and local pulls.
+
+| | Before | Now |
+|---|--:|--:|
+| Deoptimized C2 methods | 12, 14 | 9, 6 |
+| C2 compilations | 51, 70 | 33, 26 |
+| CPU time of the workers' thread in its busiest 500 ms, ms | 264, 187 | 164, 157 |
+
+That thread takes about 110 ms a few seconds later. The owners' threads showed no gain. The transport, BookKeeper's appends, event
+decoding and the classes around `ShardOwner` and `Worker` still start cold, and the effect on freshness at the peak was not measured.
