@@ -101,6 +101,26 @@ class FreshnessGateTest {
     }
 
     @Test
+    void replicasStayFreshWhileTheOnlyLiveIngestNodeIsOnProbation() {
+        var scenario = Scenario.startWithTraffic(ClusterSpec.DEFAULT.withOverrides("serving.max_lag=5s"));
+        SimulatedNode survivor = scenario.cluster.getNode("ingest-0");
+        scenario.network.setSendDelay(survivor.getProcess(), ofMillis(100));
+        scenario.cluster.runUntil(
+                "ingest-0 is slow", () -> scenario.cluster.getView().isSlow("ingest-0"), Scenario.TIMEOUT);
+        scenario.network.heal();
+
+        scenario.cluster.getNode("ingest-1").getProcess().crash();
+
+        // The checks span the probation of 15 s, which exceeds serving.max_lag.
+        for (int check = 0; check < 80; check++) {
+            scenario.simulator.runFor(ofMillis(250));
+            assertThat(scenario.cluster.listNodes(Role.REPLICA))
+                    .noneMatch(
+                            replica -> scenario.scoreCandidates(replica, false).getStale());
+        }
+    }
+
+    @Test
     void replicaWhoseMessagesAreAllDelayedRefusesAfterMaxLagUnlessStaleIsAllowed() {
         var scenario = Scenario.startWithTraffic(ClusterSpec.DEFAULT);
         SimulatedNode replica = scenario.cluster.getNode("replica-0");
