@@ -131,8 +131,9 @@ public final class Convergence {
             cluster.runUntil(
                     "every read", () -> responses.values().stream().allMatch(CompletableFuture::isDone), TIMEOUT);
             responses.forEach((node, future) -> {
-                // A holder's disk admits four large reads at once, so a refused read must succeed when it runs alone.
-                boolean isRefused = future.isCompletedExceptionally()
+                // Together these reads can fill a disk's queue, and no other. A refused one must then succeed alone.
+                boolean isRefused = SimulatedDisk.isEnabled(cluster.getHistory().getConfig())
+                        && future.isCompletedExceptionally()
                         && future.exceptionNow() instanceof TuvaluException failure
                         && failure.getCode() == ErrorCode.OVERLOADED;
                 RowsResponse response = cluster.awaitResult(
