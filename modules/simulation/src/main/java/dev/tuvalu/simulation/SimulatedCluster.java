@@ -55,7 +55,8 @@ public final class SimulatedCluster {
                 Configuration.parseConfig(null, List.of(overrides)).withFallback(config),
                 name,
                 role,
-                COORDINATORS));
+                COORDINATORS,
+                history));
         return nodes.getLast();
     }
 

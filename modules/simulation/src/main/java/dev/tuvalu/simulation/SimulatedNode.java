@@ -17,6 +17,7 @@ import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.service.AdminService;
 import dev.tuvalu.frontend.NodeServices;
 import dev.tuvalu.node.RoleAssembler;
+import dev.tuvalu.simulation.history.History;
 import dev.tuvalu.testkit.SimulatedProcess;
 import dev.tuvalu.testkit.Simulator;
 import io.micrometer.core.instrument.Counter;
@@ -33,6 +34,7 @@ public final class SimulatedNode {
     private static final int DATA_LOOP_COUNT = 2;
 
     private final Config config;
+    private final History history;
     private final Member member;
     private final List<String> coordinators;
     private final SimulatedDisk disk = new SimulatedDisk();
@@ -42,7 +44,8 @@ public final class SimulatedNode {
     private Supplier<CompletableFuture<Void>> leaveCluster = () -> completedFuture(null);
     private @Nullable Cluster cluster;
 
-    SimulatedNode(Simulator simulator, Config config, String name, Role role, List<String> coordinators) {
+    SimulatedNode(
+            Simulator simulator, Config config, String name, Role role, List<String> coordinators, History history) {
         this.member = Member.newBuilder()
                 .setName(name)
                 .setRole(role)
@@ -51,6 +54,7 @@ public final class SimulatedNode {
                 .setMachine(name)
                 .build();
         this.config = config;
+        this.history = history;
         this.coordinators = coordinators;
         this.process = simulator.startProcess(name, config, DATA_LOOP_COUNT, this::startRole);
     }
@@ -144,6 +148,9 @@ public final class SimulatedNode {
         var assembler = new RoleAssembler(started.getContext(), member, coordinators);
         cluster = assembler.getCluster();
         leaveCluster = assembler::leaveCluster;
+        if (member.getRole() == Role.TRAINER) {
+            cluster.addListener(() -> history.recordTrainerView(getView()));
+        }
         switch (member.getRole()) {
             case COORDINATOR -> assembler.startCoordinator(started.getStorage());
             case INGEST -> services = assembler.startIngest(started.getStorage(), () -> isWarm);

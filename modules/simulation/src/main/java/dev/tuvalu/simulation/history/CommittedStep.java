@@ -15,7 +15,13 @@ import org.jspecify.annotations.Nullable;
  * @param changes the rows that those batches name, and the rows that the step removed
  */
 public record CommittedStep(
-        int shard, long version, List<CommittedBatch> batches, List<RowChange> changes, OperationState operationState) {
+        int shard,
+        long version,
+        List<CommittedBatch> batches,
+        List<RowChange> changes,
+        OperationState operationState,
+        long clockMillis,
+        boolean changesDormantRows) {
     /**
      * One row before and after a step.
      *

@@ -3,6 +3,7 @@ package dev.tuvalu.simulation.history;
 import com.google.protobuf.ByteString;
 import com.typesafe.config.Config;
 import dev.tuvalu.api.Token;
+import dev.tuvalu.core.cluster.ClusterView;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.storage.StoredMessages;
 import dev.tuvalu.shard.ShardFormat;
@@ -28,6 +29,8 @@ public final class History {
     /** What restores have added to the dense event count. */
     private long restoredEventCount;
 
+    private long minRowCapacity = Long.MAX_VALUE;
+
     public History(Config config, LongSupplier clockNanos) {
         this.config = config;
         this.schema = Schema.fromConfig(config);
@@ -51,6 +54,18 @@ public final class History {
     /** Returns {@code table.max_memory}; 0 is unlimited. */
     public long getMaxTableBytes() {
         return config.getBytes("table.max_memory");
+    }
+
+    /** Returns the lowest row capacity of a shard in the placements that trainers have received. */
+    public long getMinRowCapacity() {
+        return minRowCapacity;
+    }
+
+    public void recordTrainerView(ClusterView view) {
+        long rowCapacity = view.getPlacement().getShardRowCapacity();
+        if (rowCapacity > 0) {
+            minRowCapacity = Math.min(minRowCapacity, rowCapacity);
+        }
     }
 
     public Schema getSchema() {

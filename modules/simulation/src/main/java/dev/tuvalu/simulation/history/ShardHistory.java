@@ -92,6 +92,8 @@ public final class ShardHistory {
                 step.getVersion(),
                 batches,
                 rows == null ? List.of() : rows.applyStep(step, batches),
-                step.getOperationState());
+                step.getOperationState(),
+                step.getClockMillis(),
+                step.getDormant().getSerializedSize() > 0);
     }
 }

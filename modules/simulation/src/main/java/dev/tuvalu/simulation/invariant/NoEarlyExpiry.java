@@ -7,6 +7,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.Multimap;
 import com.google.common.collect.Multiset;
+import com.google.common.primitives.Longs;
 import dev.tuvalu.api.Fingerprint;
 import dev.tuvalu.api.v1.RowValues;
 import dev.tuvalu.simulation.SimulatedDisk;
@@ -28,7 +29,8 @@ import java.util.stream.IntStream;
 
 /**
  * A step removes a row only when more than its TTL has passed since its last event was logged, unless an operation deletes it or
- * the step leaves the shard at its row limit. There, an operation evicts only if it allows eviction, and counts each row that it omits.
+ * the step leaves the shard at its row limit. There it evicts only long-idle rows, and no more than its new rows or
+ * {@code table.max_rows} require. An operation evicts only if it allows eviction, and counts each row that it omits.
  */
 final class NoEarlyExpiry implements Invariant {
     /** A summary has under 2 bytes per row, and the summaries may take over a fifth of {@code table.max_memory}. */
@@ -36,7 +38,9 @@ final class NoEarlyExpiry implements Invariant {
 
     private final History history;
     private final Map<Integer, Long> omittedCountsByShard = new HashMap<>();
-    private final long minEvictingRowCount;
+    private final long minRowCapacity;
+    private final long maxShardRows;
+    private final Map<Integer, EvictionOrder> evictionOrdersByShard = new HashMap<>();
     private final Multiset<Integer> rowCountsByShard = HashMultiset.create();
     private final Map<RowKey, List<Long>> loggedNanosByKey = new HashMap<>();
     private final Multiset<RowKey> trainedEventCounts = HashMultiset.create();
@@ -59,8 +63,8 @@ final class NoEarlyExpiry implements Invariant {
             minMemoryCapacity +=
                     settings.maxMemoryBytes() / history.getSchema().shardCount() / MAX_MEMORY_PER_DORMANT_ROW;
         }
-        this.minEvictingRowCount = Math.min(
-                minMemoryCapacity, settings.getMaxShardRows(history.getSchema().shardCount()));
+        this.minRowCapacity = minMemoryCapacity;
+        this.maxShardRows = settings.getMaxShardRows(history.getSchema().shardCount());
     }
 
     @Override
@@ -77,13 +81,17 @@ final class NoEarlyExpiry implements Invariant {
 
     @Override
     public void checkStep(CommittedStep step) {
+        // A capacity only stops growth, whereas table.max_rows also shrinks a shard.
+        long rowLimit = Math.min(
+                maxShardRows,
+                Longs.max(minRowCapacity, history.getMinRowCapacity(), rowCountsByShard.count(step.shard())));
         step.changes().stream()
                 .filter(change -> change.after().isPresent())
                 .forEach(_ -> rowCountsByShard.add(step.shard()));
         step.changes().stream()
                 .filter(change -> change.before().isPresent())
                 .forEach(_ -> rowCountsByShard.remove(step.shard()));
-        boolean isFull = rowCountsByShard.count(step.shard()) >= minEvictingRowCount;
+        boolean isFull = rowCountsByShard.count(step.shard()) >= rowLimit;
         boolean isOperationStep = step.changes().stream().anyMatch(change -> change.assignedValue() != null);
         boolean mayEvict = isFull
                 && (!isOperationStep
@@ -91,6 +99,7 @@ final class NoEarlyExpiry implements Invariant {
                                 .anyMatch(batch -> batch.operation().getAllowEviction()));
         checkOmittedRows(step, isFull);
         step.batches().forEach(batch -> recordCoveredOperation(step.shard(), batch));
+        List<RowKey> evictedKeys = new ArrayList<>();
         for (RowChange change : step.changes()) {
             RowKey key = change.key();
             trainedEventCounts.add(key, change.coveredEventCount());
@@ -102,16 +111,23 @@ final class NoEarlyExpiry implements Invariant {
                 Duration ttl = history.getSchema().features().get(key.feature()).ttl();
                 boolean isExpired = idleTime.compareTo(ttl) > 0;
                 history.getCoverage().recordIf(!mayEvict, Mechanism.EXPIRY);
-                history.getCoverage().recordIf(!isExpired && change.before().isPresent(), Mechanism.EVICTION);
+                if (!isExpired && change.before().isPresent()) {
+                    evictedKeys.add(key);
+                }
                 verify(
                         mayEvict || isExpired,
-                        "%s was removed after idleTime=%s; ttl=%s, rowCount=%s",
+                        "%s was removed after idleTime=%s; ttl=%s, rowCount=%s, rowLimit=%s",
                         key,
                         idleTime,
                         ttl,
-                        rowCountsByShard.count(step.shard()));
+                        rowCountsByShard.count(step.shard()),
+                        rowLimit);
             }
         }
+        history.getCoverage().recordIf(!evictedKeys.isEmpty(), Mechanism.EVICTION);
+        evictionOrdersByShard
+                .computeIfAbsent(step.shard(), _ -> new EvictionOrder())
+                .checkStep(step, evictedKeys);
     }
 
     private void checkOmittedRows(CommittedStep step, boolean isFull) {
