@@ -51,6 +51,18 @@ on all nodes marked none. The second is one local run at 300,000 events/s, on 32
 preload of 5 million rows. The paused trainer's shards had new owners after 394 to 426 ms. The killed trainer's probes waited nine ticks before they failed,
 probably because the kernel frees a process's memory before it closes its sockets.
 
+### The number of losses
+
+Losses arrive at random, so the time to detect 2% has a tail. In 24 seeds, 23 took 855 to 2,227 ms and one took 3,826 ms, which misses the limit of 3 s.
+
+| `MIN_LOSS_COUNT` | Median of 400 seeds | Over 3 s | Marks in 1,000 onsets of equal loss | Marks in 100 runs with a 200 ms pause of two nodes | The same, with two pauses of one node |
+|--:|--:|--:|--:|--:|--:|
+| **5** | 1,428 ms | 3 | 0 | 0 | 45 |
+| 4 | 1,190 ms | 1, at 3,423 ms | 0 | 3 | 100 |
+| 3 | 1,007 ms | 0 | 1 | | |
+
+It stays at 5: only 3 meets the limit in every seed, and both lower values mark healthy nodes.
+
 ## Wrong guesses
 
 - **That a suspicion could start at 200 ms, and that every wait counts as lateness.** With 2% loss on all nodes, each retransmission caused extra

@@ -45,6 +45,8 @@ Lines of whole source files, against the release before the probes. **The aim of
 | Total | 1,198 | 1,226 |
 
 Their callers in the controller, the transport and the ZooKeeper client grew by another 95 lines.
+A second reading found no dead branch or duplicate of any size. A smaller total needs the removal of whole signals: about 65 lines for disks, 35 for
+storage stalls, 35 for broken links and 30 for packet loss.
 
 ## What remains
 
