@@ -55,3 +55,16 @@ Neither change has a measurable effect on the process's CPU over loopback. The g
 The clusters ran on 8 cores of a busy machine at 133,000 events/s per trainer, and switched the encodings every 3 to 5 s, three or four
 times. Their bytes include steps, and exclude what a trainer sends to itself. The six benchmark processes shared those cores.
 With two such processes, the last two rounds gave 576,000 and 565,000 before, and 600,000 and 634,000 with both changes. The target is 1,000,000.
+
+## On separate machines
+
+The encodings were switched every 6 s at 2M events/s, with 200M rows, 15 trainers and 8 replicas.
+
+| Variant | Freshness p50 of each period, ms | p99 | Busy cores of a trainer |
+|---|---|---|--:|
+| 16-bit gradients and rows | 55, 51, 47, 55 | 112, 90, 90, 112 | 1.9 |
+| **4-bit gradients and 8-bit rows** | 59, 63, 47, 47, 51 | 97, 112, 78, 73, 84 | 1.9 |
+| The same, hedging a pull after two ticks | 55, 51, 51, 51, 55 | 97, 97, 112, 97, 84 | 1.9 |
+
+Neither latency nor CPU changes beyond the noise, because this network charges for packets and hardly for bytes. The narrow encodings stay for their
+bandwidth, which is what a network with packets of 1,500 bytes charges for. The later hedge was not kept.
