@@ -10,6 +10,7 @@ import dev.tuvalu.log.LogWriter;
 import dev.tuvalu.shard.ShardCopy;
 import dev.tuvalu.trainer.TrainerContext;
 import java.time.Duration;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -125,6 +126,7 @@ public final class Ownership {
             return;
         }
         LOGGER.info("Owning shard {}: epoch={}, version={}", copy.getShard(), epoch, copy.getVersion());
+        copy.getPublisher().setRelayPath(List.of());
         var owner = new ShardOwner(context, copy, logWriter, this::handleFailure);
         deltaLog.setOwner(owner);
         copy.getLoop().onComplete(owner.readHead(), head -> markActive(owner), error -> {});
