@@ -63,3 +63,4 @@ its shards for ever. `failed-disk-trainer` showed visibility within 0.7 s withou
 
 Enforcing every limit would fail nearly every run on a shared machine: at a load average of 40 on 32 cores, the scoring p99 outside faults
 was 62 to 79 ms. `scripts/test-history` therefore enforces the limits that are measured in seconds, and only reports scoring and the ratios.
+In three later runs, that p99 was 39 ms once and 79 to 80 ms beside other work, and ten ratios ranged from 0.5 to 1.9, against a limit of 2.

@@ -3,9 +3,11 @@ package dev.tuvalu.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tuvalu.api.Token;
+import dev.tuvalu.api.v1.DeleteRowsRequest;
 import dev.tuvalu.api.v1.RowOperation;
 import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.core.data.DeletionSet;
+import dev.tuvalu.core.data.RowOperations;
 import dev.tuvalu.core.proto.Role;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -68,6 +70,22 @@ class DeletionFenceTest {
             assertThat(recorded.findTimestamp("user", id) > 0 || isFenced(sendEvent(id, token)))
                     .isTrue();
         }
+    }
+
+    @Test
+    void announcedKeyIsRecordedBeforeItsDeletionIsLogged() {
+        var request =
+                DeleteRowsRequest.newBuilder().setFeature("user").addIds(7).build();
+        RowOperation deletion =
+                RowOperations.createDeletion(scenario.cluster.getHistory().getSchema(), request);
+
+        model.sendOperation(RowOperation.newBuilder()
+                .setAnnouncedKeys(deletion.getDeletedKeys())
+                .build());
+
+        var recorded = DeletionSet.fromRecord(
+                model.readLifecycle(0, model.createBarrier()).getDeletions());
+        assertThat(recorded.findTimestamp("user", 7)).isPositive();
     }
 
     @Test
