@@ -62,3 +62,32 @@ branched on each digit's value, which cannot be predicted. Testing the accumulat
 to 35-65 ms, and 5,000 candidates from 5.2-5.4 ms to 3.2-3.8 ms. The earlier runs had more busy neighbours, so part of that
 gain is not the change's. Messages over 48 KiB are decoded and encoded in a separate pool, so that they delay no other
 connection of the I/O thread.
+
+## Cost of the interface
+
+Latency runs from the
+scheduled send and covers answered requests; CPU time is the whole server process.
+
+| gRPC, 200 candidates, offered per second | Answered per second | CPU per request, µs | p50, ms | p99, ms |
+|---|---|---|---|---|
+| 5,000 | all | 113-117 | 0.35-0.36 | 3.3-4.3 |
+| 15,000 | all | 61-64 | 0.41-0.54 | 6.5-11 |
+| 18,000 | all | 54-55 | 0.46-0.52 | 12-40 |
+| 30,000 | 19,700-21,200; the rest `OVERLOADED` | 47-50 | 5.0-5.8 | 10-11 |
+
+A request allocates 15 KB, the fake scorer's share included. The cost falls as the rate rises because one wakeup and one
+system call then serve several requests.
+
+| HTTP/JSON, one request at a time, 19-digit IDs | p50, ms |
+|---|---|
+| 1, 500 and 50,000 events | 0.22-0.23, 0.66-0.67, 34-43 |
+| 1, 200 and 5,000 candidates | 0.14-0.15, 0.24-0.28, 3.4-4.0 |
+
+```sh
+scripts/maven -q -Dquick -DskipTests -pl modules/microbenchmarks -am package
+cd modules/microbenchmarks/target
+JAVA="java -Xms1g -Xmx1g -XX:ActiveProcessorCount=4 -cp classes:$(cat classpath.txt)"
+$JAVA -Dfrontend.io_threads=1 dev.tuvalu.microbenchmarks.frontend.BenchmarkServer 7900 &
+$JAVA dev.tuvalu.microbenchmarks.frontend.BenchmarkClient http://127.0.0.1:7900 15000 7 1
+$JAVA dev.tuvalu.microbenchmarks.frontend.HttpBenchmark 7900
+```

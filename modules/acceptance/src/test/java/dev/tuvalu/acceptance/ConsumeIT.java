@@ -192,7 +192,7 @@ class ConsumeIT {
         assertThat(consumers.scrapeMetrics(process))
                 .contains("tuvalu_consumer_skipped_offsets_total 2.0", "tuvalu_consumer_events_total 1.0")
                 .contains(
-                        findMatches("tuvalu_consumer_\\w+", readFile("deploy/alerts.yml") + readFile("docs/kafka.md")));
+                        findMatches("tuvalu_consumer_\\w+", readFile("deploy/alerts.yml") + readFile("docs/data.md")));
     }
 
     @Test

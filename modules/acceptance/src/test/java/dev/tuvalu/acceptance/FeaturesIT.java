@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs the example of docs/features.md, and reads the resulting model through the other interfaces. */
+/** Runs the example of docs/model.md, and reads the resulting model through the other interfaces. */
 @Timeout(600)
 class FeaturesIT {
     private static final JsonMapper JSON = new JsonMapper();
@@ -40,7 +40,7 @@ class FeaturesIT {
         assumeInstalled("command -v jq && command -v curl");
         directory = temporaryDirectory;
         List<String> scripts = Pattern.compile("(?s)```sh\n(.*?)```")
-                .matcher(Files.readString(ExternalTools.REPOSITORY.resolve("docs/features.md")))
+                .matcher(Files.readString(ExternalTools.REPOSITORY.resolve("docs/model.md")))
                 .results()
                 .map(match -> match.group(1))
                 .toList();
