@@ -101,3 +101,14 @@ The holders' queue was halved instead.
 A full replica with a late disk used to read the whole shard from a peer. That raised its version floor, after which I suspect that later requests needed the peer too. It now fetches only the late keys, at its own version.
 Ten such replicas had a p99 of 122, 255 and 19 ms in three runs of 30 s, with 2,133 refusals. With both changes, on other machines, 120 s had 21 ms and no refusal. One replica fetched only 99 keys from its
 peers in that time, so the cheaper reads probably gave most of the gain.
+
+## Full replicas or scorers
+
+60M rows, about 85% of them dormant, 333,000 events/s and 48,000 requests/s of `--popularity active-set`:
+
+| Layout | Runs | Scoring p50, ms | Scoring p99, ms | Cores of the replicas' processes |
+|---|---|--:|--:|--:|
+| 10 full replicas with disks | One of 120 s | 6.2 | 21 | 16 |
+| 10 scorers and 4 holders, which read one page at a time | Three of 30 s | 15, 14, 16 | 32, 29, 34 | 16 |
+
+Neither refused a request. Full replicas need fewer machines and halve the median, so use them while the model fits on one disk.

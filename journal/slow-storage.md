@@ -69,3 +69,8 @@ about 4 s. A higher rate would cost a noticeable part of a coordinator's core, m
 let two collector pauses cause an election.
 
 Both detectors were [replaced later](spare-capacity.md). The benchmark runs no controller, so it no longer has the coordinators' cases.
+
+## Median takeovers
+
+In the three runs of the first table, the median takeover took 33 to 112 ms without a fault. With a slow storage node it took 39 to 76 ms at a fifth of the CPU,
+31 to 42 ms with 100 ms of delay, 36 to 40 ms with 2% loss, and 36 to 38 ms with 100 ms per fsync.
