@@ -40,8 +40,8 @@ import org.jspecify.annotations.Nullable;
 final class Handshake extends ByteToMessageDecoder {
     static final int MAGIC = 0x54555641;
 
-    /** Raised in each release that changes any message between nodes. Release 0.1.0 has version 1. */
-    static final int PROTOCOL_VERSION = 2;
+    /** Raised with every change of a message between nodes. */
+    static final int PROTOCOL_VERSION = 3;
 
     static final int NONCE_BYTES = 32;
     static final int GREETING_BYTES = Integer.BYTES + Integer.BYTES + Byte.BYTES + NONCE_BYTES;
