@@ -3,6 +3,7 @@ package dev.tuvalu.ingest;
 import static dev.tuvalu.ingest.TestBatches.createBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.RoutingHash;
 import dev.tuvalu.api.Token;
@@ -10,8 +11,7 @@ import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.core.runtime.LoopFutures;
 import dev.tuvalu.ingest.IngestCluster.Node;
-import dev.tuvalu.log.Log;
-import dev.tuvalu.log.LogSettings;
+import dev.tuvalu.log.proto.LogMetadata;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -55,14 +55,9 @@ final class DeduplicationTest {
         return consumer.findOffsets(BATCH).size();
     }
 
-    private long readStartOffset() {
-        var context = cluster.client.getContext();
-        var log = new Log(
-                "events-0",
-                cluster.client.getStorage(),
-                context.controlLoop(),
-                LogSettings.fromConfig(context.config()));
-        return cluster.awaitValue(log.readStartOffset());
+    private long readStartOffset() throws InvalidProtocolBufferException {
+        var stored = cluster.awaitValue(cluster.client.getStorage().metadata().readLinearizable("/logs/events-0"));
+        return LogMetadata.parseFrom(stored.value()).getStartOffset();
     }
 
     @Test
@@ -191,7 +186,7 @@ final class DeduplicationTest {
     }
 
     @Test
-    void keepsTrainedEventsUntilCheckpointCoversThem() {
+    void keepsTrainedEventsUntilCheckpointCoversThem() throws InvalidProtocolBufferException {
         startCluster("");
         first.gate.closePaths("/checkpoints/");
         cluster.sendBatch(first, BATCH);
@@ -204,7 +199,7 @@ final class DeduplicationTest {
     }
 
     @Test
-    void remembersBatchAfterItsEntryIsTruncated() {
+    void remembersBatchAfterItsEntryIsTruncated() throws InvalidProtocolBufferException {
         startCluster("");
         Token token = cluster.sendBatch(first, BATCH);
         cluster.runForMillis(5000);
@@ -216,7 +211,7 @@ final class DeduplicationTest {
     }
 
     @Test
-    void startsAgainWhenLogWasTruncatedPastLoadedCheckpoint() {
+    void startsAgainWhenLogWasTruncatedPastLoadedCheckpoint() throws InvalidProtocolBufferException {
         startCluster("");
         cluster.runForMillis(3000);
         second.process.restart();
@@ -265,7 +260,7 @@ final class DeduplicationTest {
     }
 
     @Test
-    void standbyThatIsBehindTheTruncatedLogLoadsTheCheckpoint() {
+    void standbyThatIsBehindTheTruncatedLogLoadsTheCheckpoint() throws InvalidProtocolBufferException {
         startCluster("");
         cluster.runForMillis(1000);
         cluster.simulator.getNetwork().setPartitioned(first.process, second.process, true);

@@ -122,12 +122,6 @@ public final class Log {
         return reader.readEntries(fromOffset, committedEnd, maxBytes);
     }
 
-    /** Returns, linearizably, the offset of the first retained entry. */
-    public CompletableFuture<Long> readStartOffset() {
-        return futures.mapValue(
-                cell.readLinearizable(), stored -> stored.value().getStartOffset());
-    }
-
     private CompletableFuture<Versioned<LogMetadata>> claimEpoch(
             long epoch, CompletableFuture<Versioned<LogMetadata>> read, int retryCount) {
         var claimed = futures.chainStage(read, stored -> {

@@ -129,7 +129,7 @@ final class LogTest {
         writer.truncate(25);
         fixture.simulator.runFor(Duration.ofMillis(100));
 
-        long startOffset = fixture.awaitValue(second.log().readStartOffset());
+        long startOffset = fixture.getMetadata().getStartOffset();
         assertThat(startOffset).isBetween(15L, 25L).isEqualTo(writer.getStartOffset());
         assertThat(fixture.listLedgerIds()).hasSize(fixture.getMetadata().getLedgersCount());
         assertThat(fixture.awaitFailure(second.log().readEntries(0, 35, 100)))
