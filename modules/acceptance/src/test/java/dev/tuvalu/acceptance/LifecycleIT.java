@@ -78,6 +78,12 @@ class LifecycleIT {
     }
 
     @Test
+    @Order(1)
+    void unpacksNativeLibrariesInTheClusterDirectory() {
+        assertThat(directory.resolve("tmp/storage-0")).isDirectoryRecursivelyContaining("glob:**.so");
+    }
+
+    @Test
     @Order(2)
     void upLeavesRunningNodesAloneAndRefusesChangesByName() throws IOException {
         List<LocalNode> nodes = listNodes();
@@ -94,6 +100,7 @@ class LifecycleIT {
     @Order(3)
     void statusShowsStoppedAndPausedNodesAndStartRestartsOne() throws IOException {
         cluster.killNode("replica-0");
+        Path staleFile = Files.createFile(directory.resolve("tmp/replica-0/stale.so"));
         cluster.pauseNode("replica-1");
 
         JsonNode status =
@@ -105,6 +112,7 @@ class LifecycleIT {
         assertThat(status.findValuesAsText("state")).endsWith("stopped", "paused");
         assertThat(cluster.getNode("replica-0").isRunning()).isTrue();
         cluster.getLocalCluster().awaitReady();
+        assertThat(staleFile).doesNotExist();
     }
 
     @Test

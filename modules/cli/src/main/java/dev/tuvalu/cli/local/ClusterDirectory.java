@@ -32,6 +32,10 @@ record ClusterDirectory(Path root) {
         return root.resolve("data");
     }
 
+    Path getTemporaryDirectory(String nodeName) {
+        return root.resolve("tmp").resolve(nodeName);
+    }
+
     Path getLogDirectory() {
         return root.resolve("logs");
     }

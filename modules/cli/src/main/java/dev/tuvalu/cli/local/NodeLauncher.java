@@ -1,6 +1,7 @@
 package dev.tuvalu.cli.local;
 
 import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import com.typesafe.config.Config;
 import dev.tuvalu.core.security.SecuritySettings;
 import dev.tuvalu.node.disk.LocalDisk;
@@ -79,11 +80,7 @@ final class NodeLauncher {
         environment.put("JAVA_HOME", System.getProperty("java.home"));
         environment.put("TUVALU_LOG_FILE", directory.getLogFile(name).toString());
         environment.merge("TUVALU_JAVA_OPTS", getSharedMachineFlags(slot.role()), (user, local) -> local + " " + user);
-        if (Files.isDirectory(directory.root().resolve(TemporaryCluster.TEMPORARY_DIRECTORY))) {
-            environment.put(
-                    "TUVALU_JAVA_OPTS",
-                    environment.get("TUVALU_JAVA_OPTS") + " -Djava.io.tmpdir=" + TemporaryCluster.TEMPORARY_DIRECTORY);
-        }
+        environment.merge("TUVALU_JAVA_OPTS", " -Djava.io.tmpdir=" + resetTemporaryDirectory(name), String::concat);
         long pid = builder.start().pid();
         String scheme = security.tls().isPresent() ? "https" : "http";
         String url = slot.role().isStateful() ? null : "%s://%s:%d".formatted(scheme, NodeSlot.HOST, port + 1);
@@ -120,6 +117,17 @@ final class NodeLauncher {
             command.add("--create-cluster");
         }
         return command;
+    }
+
+    /**
+     * Empties the node's temporary directory, in which a killed process leaves its unpacked native libraries. Returns a
+     * path relative to the node's working directory, because {@code bin/tuvalu} splits its options at spaces.
+     */
+    private Path resetTemporaryDirectory(String name) throws IOException {
+        Path path = directory.getTemporaryDirectory(name);
+        ClusterDirectory.createPrivateDirectory(path);
+        MoreFiles.deleteDirectoryContents(path, RecursiveDeleteOption.ALLOW_INSECURE);
+        return directory.root().relativize(path);
     }
 
     /** Keeps the previous run's output, which may explain why it ended. */

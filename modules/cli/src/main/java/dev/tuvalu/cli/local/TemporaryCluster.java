@@ -10,9 +10,6 @@ import java.util.concurrent.ThreadLocalRandom;
 
 /** A local cluster that is stopped and deleted when it is closed, or when this process exits. */
 public record TemporaryCluster(LocalCluster cluster) implements AutoCloseable {
-    /** The nodes' temporary files, such as the native libraries that a killed node leaves, are deleted with the cluster. */
-    static final String TEMPORARY_DIRECTORY = "tmp";
-
     /** These ports lie below Linux's ephemeral range, from which an outgoing connection could take one at any time. */
     private static final int FIRST_PORT = 10_000;
 
@@ -36,7 +33,6 @@ public record TemporaryCluster(LocalCluster cluster) implements AutoCloseable {
         int basePort = options.basePort() == null ? findFreeBasePort() : options.basePort();
         Path path = Files.createTempDirectory("tuvalu-");
         Runtime.getRuntime().addShutdownHook(new Thread(() -> deleteCluster(path)));
-        Files.createDirectory(path.resolve(TEMPORARY_DIRECTORY));
         LocalCluster.startCluster(
                 path,
                 new LocalClusterOptions(
