@@ -117,6 +117,8 @@ final class BenchCommand extends Subcommand {
     }
 
     private PartialReport runGenerator(ClusterEndpoint endpoint, BenchSettings settings) {
+        // The first call of a process needs a longer timeout than the measured ones have.
+        endpoint.openConnection().close();
         int connectionCount =
                 Objects.requireNonNullElse(connectionsPerNode, Math.max(2, 8 / settings.generatorCount()));
         ClientSettings clientSettings = endpoint.createSettingsBuilder()
