@@ -1,4 +1,4 @@
-"""The command line: python3 -m checker record|flood|damage|restore|check|run. See docs/history-checker.md."""
+"""The command line: python3 -m checker record|flood|damage|restore|check|run. See docs/testing.md."""
 
 import argparse
 import functools

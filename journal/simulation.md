@@ -60,3 +60,25 @@ It sent without a pause, no donor sent a chunk twice after the last fault, and t
 
 Seed 305 did not depend on the rate. The final check reads all IDs through every node at once, and the only holder of a shard refused one of those reads with `OVERLOADED`.
 The calling replica reported that as `UNAVAILABLE`, and now passes the code on. With one read at a time the seed passed. The check still reads concurrently, so such a seed can still fail it.
+
+## Message rates before steps were streamed
+
+`ScaleTest`, when followers still polled with `FetchSteps`: messages per second and (kB/s), sent plus received, at the busiest node of
+each role. All nodes were ready 1.1 s (250 nodes) and 2.3 s (1,000) after a restart of all. The idle window at 1,000 nodes includes one
+placement version.
+
+| Work | Role and call | Idle, 250 | Idle, 1,000 | Restart, 250 | Restart, 1,000 |
+|---|---|--:|--:|--:|--:|
+| Placement | replica, `Heartbeat` | 18 (0.6) | 18 (10.8) | 17 (7.6) | 17 (20.9) |
+| Placement | trainer, `Heartbeat` | 42 (1.5) | 42 (11.7) | 42 (8.5) | 42 (21.9) |
+| Placement | coordinator, `Heartbeat` | 1,698 (57.4) | 6,015 (10,349.7) | 1,585 (1,210.0) | 6,220 (10,346.9) |
+| Relay trees | replica, `FetchSteps` | 110 (1.4) | 115 (3.9) | 133 (1.6) | 294 (2.8) |
+| Relay trees | trainer, `FetchSteps` | 290 (3.8) | 290 (8.0) | 361 (4.4) | 531 (8.7) |
+| Barriers | replica, `GetBarrier` | 4 (0.0) | 4 (0.1) | 4 (0.0) | 4 (0.1) |
+| Barriers | ingest, `GetBarrier` | 235 (0.7) | 254 (4.3) | 220 (1.0) | 220 (3.7) |
+| Barriers | ingest, `GetPartitionHeads` | 48 (0.1) | 479 (1.7) | 42 (0.1) | 210 (0.7) |
+| Head reads | replica, `GetShardHeads` | 16 (0.1) | 13 (0.2) | 20 (0.2) | 42 (0.9) |
+| Head reads | trainer, `GetShardHeads` | 908 (4.5) | 1,013 (15.8) | 795 (5.5) | 1,440 (26.5) |
+| Catch-up | replica, `FetchSegments` | 0 | 0 | 19 (2.3) | 50 (2.6) |
+| Catch-up | trainer, `FetchSegments` | 0 | 0 | 134 (484.6) | 479 (1,950.3) |
+| Watermarks | trainer, `Push` | 587 (21.9) | 5,047 (237.4) | 602 (25.0) | 3,978 (185.9) |

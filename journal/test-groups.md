@@ -15,3 +15,15 @@ build, the acceptance tests and the history checker.
 | Optimizing the simulator | The JFR profile is flat: 15% in the controller's evaluation of nodes, 10% in the reference and the invariants at commits, 9% in the event queue, and no method above 5%. |
 
 Wrong guess: `-DskipTests` would skip the tests on real processes. Failsafe 3.6 needs `-DskipITs`.
+
+## Stage times of an earlier, smaller suite
+
+One run each, at a load of 40 to 150 from other work, with the dependencies downloaded. Two cores were selected with `taskset`.
+
+| Stage | Contents | 32 cores | 2 cores |
+|---|---|--:|--:|
+| `scripts/install-tools` | Linters, Chromium, `grpcurl` and `promtool` | 10 s | 15 s |
+| `check_scripts` | Lint of the shell scripts, Python, the status page and the alert rules | 9 s | 12 s |
+| `./test` | Java lint, unit tests, simulation and tests on real processes | 263 s | 41 min |
+| `scripts/test-history` | The history checker in each serving topology | 147 s | 22 min |
+| `scripts/test-installation` | The demo from a fresh clone and from the release archive | 66 s | 5 min |
