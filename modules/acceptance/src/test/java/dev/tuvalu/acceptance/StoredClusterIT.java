@@ -57,6 +57,10 @@ class StoredClusterIT {
 
             assertStoredRows(cluster);
             assertStoredScores(cluster);
+            Path sourcesFile = directory.resolve("sources.txt");
+            CommandResult sources = cluster.runCommand("sources");
+            sources.assertSuccess();
+            assertThat(sources.output()).isEqualTo(Files.exists(sourcesFile) ? Files.readString(sourcesFile) : "");
 
             postJson(cluster, "ingest-0", "events", readJson("events-logged").put("batch_id", "new"));
             assertThat(readEventCount(cluster))
