@@ -48,3 +48,37 @@ By thread name, in two periods of the second row:
 The disk counters of seven servers make 14 transactions a second. At one 4 kB page on three coordinators that is 170 kB/s, so the goal for
 writes needs a counter that pauses while a disk receives only heartbeats. That changes the guard against old disks, because
 heartbeats are acknowledged entries too.
+
+## With one failure detector
+
+The coordinators no longer probe each other's ZooKeeper servers. **Both goals are still missed.** One cluster per version ran on an otherwise idle
+32-core VM, with three periods of 10 s that began 60 s after `tuvalu up`. CPU time is `utime + stime` of `/proc/PID/stat`.
+
+| Version | Cores | Written kB/s |
+|---|---|---|
+| `ba62654` | 0.93, 0.86, 0.89 | 493, 492, 557 |
+| `b18306a` | 1.47, 1.40, 1.26 | 460, 489, 515 |
+
+On a busy machine, `23a8a33` used 1.07 cores and was scheduled 9,600 times per second, over 60 s that began four minutes after the start:
+
+| Threads | Cores | Wake-ups per second |
+|---|--:|--:|
+| ZooKeeper servers | 0.23 | 3,200 |
+| Coordinators' control loops and transport | 0.15 | 740 |
+| Bookies' network and read threads | 0.10 | 960 |
+| JIT compilation | 0.09 | 80 |
+| Control loops of the other roles | 0.07 | 300 |
+| Data loops | 0.06 | 640 |
+| ZGC's director threads | 0.03 | 590 |
+| All others, below 0.03 each | 0.34 | 3,100 |
+
+Each coordinator wrote 103 kB/s and each storage node 60 kB/s. The other roles wrote nothing.
+
+No poll was removed. These options were judged from the code, and not measured:
+
+| Option | Why it was not built |
+|---|---|
+| Fewer probes of bookies (250 ms) and of each client's ZooKeeper session (200 ms) | They set the time in which a client leaves a stalled server. |
+| Fewer heartbeat entries in idle logs (500 ms) | `Timing` ties them to the stream timeout, and to the fence memory that lets the first append skip the metadata store. |
+| Slower disk counters (500 ms) | They are the guard against old disks. |
+| Watches instead of the polls of `StorageMonitor` and `DrainRequests` | Safe in principle, but watches add state to session replacement, and these reads are only part of the first row. |

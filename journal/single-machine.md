@@ -217,3 +217,72 @@ withheld 2.5 vCPUs in that run. So repeated `tuvalu bench` runs on one cluster m
 process each. The log loss fell from 0.6250 to 0.6119. Side by side on a busy machine, six rounds each gave 529,000
 (480,000-610,000) against 676,000 (542,000-711,000). Neither `int4` updates nor turning off the responsive features restored the
 speed, in two noisy rounds each. The difference was not profiled.
+
+## Runs beside `b18306a`
+
+The versions alternated on an otherwise idle VM with 32 vCPUs, each with its own load generator. Every audit passed. Latencies are
+p50 / p99 in ms, and "inf" means that over 1% of the operations failed. "Withheld" is the mean number of vCPUs that waited for the host.
+
+### 1M events/s and 30,000 requests/s
+
+```sh
+scripts/benchmarks/cases.sh '--replicas 3' '--rows 20000000 --event-rate 1000000 --score-rate 30000' \
+  '--warmup-seconds 45 --seconds 15' '--no-failover --warmup-seconds 8 --seconds 8'
+```
+
+In the second case, the client sends each request alone.
+
+| Version | Withheld | Freshness | Acknowledgement | Scoring | Second case: freshness | Acknowledgement | Scoring |
+|---|--:|---|---|---|---|---|---|
+| `3e8e2f7` | 3.8 | 52 / 133 | 13 / 41 | 4.5 / 29 | 150 / inf | 40 / 1,671 | 51 / inf (14,433 errors) |
+| | 0.4 | 40 / 125 | 9.5 / 75 | 3.0 / 18 | 70 / 295 | 16 / 135 | 6.6 / 217 |
+| | 0.1 | 18 / 43 | 4.7 / 20 | 2.0 / 6.4 | 22 / 55 | 5.6 / 27 | 1.7 / 19 |
+| `b18306a` | 2.3 | 89 / 285 | 31 / 222 | 29 / 167 | 137 / inf | 110 / 885 | 17 / inf (11,512 errors) |
+| | 1.5 | 49 / 145 | 15 / 52 | 9.5 / 85 | 31 / 87 | 7.3 / 44 | 3.6 / 83 |
+| | 0.8 | 30 / 66 | 7.7 / 26 | 3.4 / 22 | 40 / 121 | 12 / 79 | 5.5 / 179 |
+
+**The medians, 125 and 18 ms, miss the targets of 50 and 10 ms.** Only the least disturbed run met them. In the first case, both
+versions' tails rise with the withheld CPU time, so these runs show no difference between the versions.
+
+### Other workloads
+
+```sh
+scripts/benchmarks/cases.sh '--replicas 3' '--rows 5000000 --seconds 8' \
+  '--event-rate 500000 --score-rate 15000 --popularity uniform --warmup-seconds 20' \
+  '--event-rate 1000000 --score-rate 15000 --viral-rate 500000 --popularity shifting --warmup-seconds 8' \
+  '--event-rate 20000 --score-rate 30000 --batch-size 1 --candidates 10 --warmup-seconds 8' \
+  '--event-rate 500000 --score-rate 1500 --candidates 2000 --warmup-seconds 5' \
+  '--event-rate 500000 --score-rate 15000 --no-failover --warmup-seconds 8'
+scripts/benchmarks/http-and-files.sh 500000
+```
+
+One run each, on another VM. During the first command, the host withheld 0.14 vCPUs from `ba62654` and 0.06 from `b18306a`.
+
+| Workload | `ba62654`: freshness | Acknowledgement | Scoring | `b18306a`: freshness | Acknowledgement | Scoring |
+|---|---|---|---|---|---|---|
+| Uniform popularity | 18 / 43 | 4.5 / 22 | 2.4 / 5.7 | 11 / 35 | 5.1 / 21 | 2.2 / 11 |
+| Shifting popularity | 15 / 44 | 4.9 / 23 | 2.1 / 6.6 | 20 / 44 | 4.7 / 24 | 2.1 / 13 |
+| Single-event batches, 10 candidates | 7.8 / 16 | 3.4 / 10 | 3.3 / 7.2 | 14 / 24 | 3.1 / 18 | 1.8 / 14 |
+| 2,000 candidates | 18 / 35 | 4.4 / 20 | 2.3 / 5.9 | 13 / 30 | 4.0 / 16 | 2.2 / 5.7 |
+| Each request sent alone, 15,000/s | 17 / 38 | 3.9 / 21 | 0.9 / 3.4 | 13 / 33 | 3.8 / 21 | 0.9 / 3.4 |
+
+With 10 candidates, the median request takes 1.5 ms longer. The client's longer batch window is the probable cause; it was not isolated.
+
+| Work | `ba62654` | `b18306a` |
+|---|--:|--:|
+| Scoring over HTTP/JSON, second round, requests/s; p99 2 ms in both | 5,641 | 5,115 |
+| Events over HTTP/JSON, per second | 848,000 | 791,000 |
+| `tuvalu evaluate`, events/s | 94,000 | 99,000 |
+| `tuvalu replay`, events/s | 92,000 | 89,000 |
+
+### 256 shards
+
+```sh
+scripts/benchmarks/cases.sh '--replicas 3 --set cluster.shards=256' '--rows 1000000 --seconds 8' \
+  '--event-rate 500000 --score-rate 15000 --warmup-seconds WARM_UP'
+```
+
+| Version | `WARM_UP` | Withheld | Freshness | Acknowledgement | Scoring |
+|---|--:|--:|---|---|---|
+| `ba62654` | 25 | 1.5 | 131 / 705 | 15 / 90 | 6.4 / 35 |
+| `b18306a` | 25 | 0.2 | 42 / 114 | 5.7 / 93 | 4.1 / 197 |
