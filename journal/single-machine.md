@@ -286,3 +286,13 @@ scripts/benchmarks/cases.sh '--replicas 3 --set cluster.shards=256' '--rows 1000
 |---|--:|--:|---|---|---|
 | `ba62654` | 25 | 1.5 | 131 / 705 | 15 / 90 | 6.4 / 35 |
 | `b18306a` | 25 | 0.2 | 42 / 114 | 5.7 / 93 | 4.1 / 197 |
+| `ba62654` | 17 | 0.05 | 54 / 187 | 6.0 / 147 | 4.3 / 142 |
+| | 17 | 0.01 | 37 / 143 | 5.0 / 27 | 3.6 / 20 |
+| | 17 | 0.01 | 39 / 133 | 5.2 / 23 | 3.7 / 24 |
+| `b18306a` | 17 | 0.3 | 79 / 1,073 | 12 / 134 | 10 / 1,057 |
+| | 17 | 0.02 | 32 / 118 | 4.5 / 20 | 3.3 / 16 |
+| | 17 | 0.03 | 30 / 86 | 5.1 / 23 | 3.6 / 18 |
+
+The first pair suggested a sixfold regression, which three more pairs on a third VM did not confirm. **A smaller one remains:** in the two
+undisturbed pairs, the median freshness is a quarter higher, trainers use 8.2 to 8.3 vCPUs instead of 7.5 to 7.7, and a pull takes 5.0 ms
+instead of 3.8. It was not profiled.
