@@ -48,7 +48,10 @@ No run has shown a lost, doubled or wrong value. All seven defects concern liven
 ## A resend buffer of one byte
 
 Seeds 848, 902, 1977 and 2006 failed `BoundedRecovery`. Each drew steps of 3 KiB and a resend buffer of one byte, with which seed 848 trained 170 events/s, less than its traffic.
-Adding 10 ms per event to the bound passed, but loosened it, so I rejected that. The buffer now has at least 16 KiB, and all 2,048 seeds pass. No seed covers a worker that waits for each small batch any more.
+Adding 10 ms per event to the bound passed, but loosened it, so I rejected that. A minimum of 16 KiB passed all 2,048 seeds. No seed covers a worker that waits for each small batch any more.
+
+Seed 848 later failed again. I suspected probations and read retries, but a trace showed no stall: the worker trained 335 events/s throughout, and no step was full.
+Each batch of 3 events had a dense gradient of about 5 KB, so 16 KiB held three or four batches. Any minimum in bytes is too small for some network, so it is now eight dense gradients.
 
 ## The donor rate of seeds with disks
 

@@ -36,6 +36,11 @@ public final class DenseGradient {
         labelWeights = new LabelWeights(shape.objectiveCount());
     }
 
+    /** Returns a lower bound of the encoded size for one or more events. */
+    public static long computeMinEncodedBytes(Schema schema, ModelSettings settings) {
+        return (long) new ModelShape(schema, settings).getParameterCount() * Short.BYTES;
+    }
+
     public void clear() {
         Arrays.fill(values, 0);
         Arrays.fill(statistics, 0);

@@ -2,6 +2,8 @@ package dev.tuvalu.trainer;
 
 import dev.tuvalu.core.data.RequestLimits;
 import dev.tuvalu.core.data.Schema;
+import dev.tuvalu.model.DenseGradient;
+import dev.tuvalu.model.ModelSettings;
 
 /**
  * Divides a trainer's heap among its workers and owners, so that no schema, backlog or placement exhausts it. The
@@ -17,8 +19,8 @@ public record TrainerBudget(int maxBatchEvents, long resendBufferBytes, long sta
 
     private static final int MAX_BATCH_EVENTS = 8192;
 
-    /** With less, a worker with small batches waits for each commit, and cannot drain a backlog. */
-    private static final long MIN_RESEND_BUFFER_BYTES = 16 << 10;
+    /** Every batch has a whole dense gradient. With fewer uncommitted ones, small batches cannot drain a backlog. */
+    private static final int MIN_RESEND_DENSE_GRADIENTS = 2 * MAX_BATCHES_IN_FLIGHT;
 
     /** A row's keys, weights and float gradients, in arrays that grow by doubling, relative to its size in a step. */
     private static final int BUFFER_BYTES_PER_STEP_BYTE = 10;
@@ -30,7 +32,12 @@ public record TrainerBudget(int maxBatchEvents, long resendBufferBytes, long sta
     private static final int HEAP_PER_STEP_BUFFERS = 12;
 
     static TrainerBudget divideHeap(
-            long heapBytes, TrainerSettings settings, Schema schema, long workerCount, long ownerCount) {
+            long heapBytes,
+            TrainerSettings settings,
+            ModelSettings modelSettings,
+            Schema schema,
+            long workerCount,
+            long ownerCount) {
         long workerHeapBytes = heapBytes / Math.max(1, workerCount);
         long stepBytes = Math.min(
                 settings.stepBytes(),
@@ -38,11 +45,12 @@ public record TrainerBudget(int maxBatchEvents, long resendBufferBytes, long sta
         long batchStepBytes = Math.min(
                 settings.stepBytes() / 2,
                 workerHeapBytes / HEAP_PER_BATCH_BUFFERS / MAX_BATCHES_IN_FLIGHT / BUFFER_BYTES_PER_STEP_BYTE);
+        long resendBufferBytes = Math.max(
+                settings.resendBufferBytes(),
+                MIN_RESEND_DENSE_GRADIENTS * DenseGradient.computeMinEncodedBytes(schema, modelSettings));
         return new TrainerBudget(
                 Math.clamp(batchStepBytes / RequestLimits.computeMaxStepBytes(schema, 1), 1, MAX_BATCH_EVENTS),
-                Math.max(
-                        MIN_RESEND_BUFFER_BYTES,
-                        Math.min(settings.resendBufferBytes(), workerHeapBytes / HEAP_PER_RESEND_BUFFERS)),
+                Math.min(resendBufferBytes, workerHeapBytes / HEAP_PER_RESEND_BUFFERS),
                 workerHeapBytes / HEAP_PER_STALL_BUFFERS,
                 Math.max(1, stepBytes / RequestLimits.computeMaxStepRowBytes(schema)));
     }

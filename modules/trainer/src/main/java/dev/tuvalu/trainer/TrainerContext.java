@@ -63,6 +63,7 @@ public record TrainerContext(
         return TrainerBudget.divideHeap(
                 Runtime.getRuntime().maxMemory(),
                 settings,
+                modelSettings(),
                 getSchema(),
                 placement.getPartitionsList().stream()
                         .filter(partition -> partition.getWorker().equals(node.name()))
