@@ -74,7 +74,7 @@ So B removes the fan-out only while the rows in use fit one scorer. Beyond that 
 
 ## A billion rows on separate machines
 
-[Four runs](../docs/performance-cluster.md#a-billion-rows) passed their audits and missed the scoring bound. The hit rate was as computed. The estimate from five holders per copy
+Four runs passed their audits and missed the scoring bound. The hit rate was as computed. The estimate from five holders per copy
 was wrong about the cost of a miss. None of these causes has been confirmed by a change:
 
 - A scorer moved 19,000 to 26,000 packets a second, three times a full replica's. With two dormant keys per request and 24 holders, most calls carry about one read, so batching saves little.

@@ -2,7 +2,7 @@
 
 The tag `baseline` is commit `1cb307c`, the first on which the whole data path passed the benchmark's audit. Its steps carry
 absolute rows, and every replica subscribes to the owners directly. Later versions are compared with it in
-[Performance on one machine](../docs/performance-single-machine.md).
+[Performance on one machine](performance-single-machine.md).
 
 ## First measurements
 

@@ -1,6 +1,6 @@
 # Release 0.1.0 on a cluster
 
-Each figure of Tuvalu's is from one run of [`tuvalu bench`](../docs/benchmarks.md) whose audit passed. The machines are cloud VMs (AMD EPYC,
+Each figure of Tuvalu's is from one run of [`tuvalu bench`](../docs/performance.md#the-benchmark) whose audit passed. The machines are cloud VMs (AMD EPYC,
 4 GiB per core, Temurin 25) on shared hosts. Their traffic passes through a tunnel that runs on their own cores, and their
 speeds differ by up to a factor of two.
 
@@ -75,7 +75,7 @@ The target of 350 cores is **missed**. A layout of 350 cores, with four-core rep
 | Bytes per changed row to a replica | 10 for 16 four-bit codes and a bias | 12 to 13 |
 | Delta traffic per replica | About 300 MB/s before the tunnel's latency rises | 57 MB/s in, 49 out |
 | Freshness p50 | About 35 ms: seven network stages, two fsyncs and one step interval | 62 ms to the first replica, 143 to the last |
-| CPU per request | About 70 us: 400 lookups at the [memory limit](../docs/performance-per-core.md#roofline), scoring and gRPC | About 190 us, in a run with 12 replicas |
+| CPU per request | About 70 us: 400 lookups at the [memory limit](performance-per-core.md#roofline), scoring and gRPC | About 190 us, in a run with 12 replicas |
 
 ## Failures at peak
 
@@ -159,4 +159,4 @@ The p99 also rises every other second on all machines at once, together with the
 
 In a further 35 s at 200 replicas, one replica was paused for 8 s and another was killed and restarted. No call failed, scoring
 p99 stayed at 163 ms, and the worst freshness was 950 ms. Where the latency without faults is lower, on
-[one machine](../docs/performance-single-machine.md#membership-changes-with-partitioned-serving), 99% of the requests stay within 50 ms.
+[one machine](performance-single-machine.md#membership-changes-with-partitioned-serving), 99% of the requests stay within 50 ms.

@@ -85,7 +85,7 @@ differences of 3 ms at p99 are noise. From the third row on, a holder may have e
 
 When a holder was then stopped, its scorers all turned to the same copy, which stalled once: 149 ms at p99, with refusals. Scorers now order the other
 copies differently, and only a second refusal of a key lowers their limit. Holders also stopped relaying to scorers, which would have been 48 streams on each. The gains of those three
-were not measured separately. The [run with a billion rows](../docs/performance-cluster.md#a-billion-rows) then had 5 ms in the scorer instead of 12. It also had four holders per copy instead of six, and a tick of 20 ms.
+were not measured separately. The [run with a billion rows](../docs/performance.md#a-billion-rows) then had 5 ms in the scorer instead of 12. It also had four holders per copy instead of six, and a tick of 20 ms.
 
 | Cores in that run | Requests or calls | Disk | Steps | Network tunnel |
 |---|--:|--:|--:|--:|

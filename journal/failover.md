@@ -86,4 +86,4 @@ fresh against the new owners' lower heads, and an old writer would claim the new
 
 A check in heartbeats alone would race with those calls. A check in the transport's handshake would need a rule for connections
 that open before a node knows its cluster, and the simulator would not run it. The cluster's ID is therefore part of each method's
-name, for 17 bytes per request. [Storage](../docs/storage.md#a-cluster-that-is-created-again) lists the other two checks.
+name, for 17 bytes per request. [Storage](../docs/deployment.md#a-cluster-that-is-created-again) lists the other two checks.

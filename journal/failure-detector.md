@@ -101,5 +101,5 @@ pauses and kills at once, on every coordinator and ingest node. Acknowledgements
   which adds load to a saturated replica, so probes are now limited. The second run had a stricter form of that limit, which failed `RackFailureTest`, and no collapse.
 - **A preload causes 400 changes of source per second,** because every replica is late. It took 116 and 132 s, against 88 s in release 0.1.0 on 474 cores. This is not fixed.
 
-The [second run](../docs/performance-cluster.md#failures-at-peak) had one cascade. After an ingest node was paused, the probes of two others became late, presumably from its load and the clients' retries, and each lost its partitions in turn.
+The [second run](performance-cluster.md#failures-at-peak) had one cascade. After an ingest node was paused, the probes of two others became late, presumably from its load and the clients' retries, and each lost its partitions in turn.
 [The limit on slow nodes](spare-capacity.md) now prevents that. Apart from that and five replicas before the load, the log of one coordinator has no node that was marked without a fault.

@@ -156,7 +156,7 @@ place of two lowered their p99 from 110 to 74 ms, but the servers were also warm
 A minute after the second run, one trainer's host cut it to 0.6 to 0.9 cores, and kept it there for over five minutes. So a
 contended host does not always supply 2 cores, and starvation does not always move on. The run with faults and the run at twice
 the rate both failed while it did, and were repeated without that trainer: the first shorter, and the second without the
-viral row and the shifting popularity. `docs/performance-cluster.md` has the three that were audited. The controller should compare the owners'
+viral row and the shifting popularity. `journal/performance-cluster.md` has the three that were audited. The controller should compare the owners'
 step times, as it compares their append latencies, and move the work of a persistent outlier.
 
 The collapse of the ingest nodes in the failed run at twice the rate is not understood. That run had no audit, so these

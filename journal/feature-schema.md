@@ -24,4 +24,4 @@ together:
 Over the last five of eight rounds in three alternating runs, with 20,000 events a step, training then did 686,000 (562,000 to
 735,000) events per CPU second, against 696,000 (629,000 to 733,000) before the schema was generalized. The first two rounds after
 compilation are still about 5% slower. Scoring 200 candidates took 24.0 us against 25.2.
-[Performance per core](../docs/performance-per-core.md#lists-and-objectives) has the cost of lists and objectives.
+[Performance per core](performance-per-core.md#lists-and-objectives) has the cost of lists and objectives.

@@ -48,7 +48,7 @@ Unlike [an export](export.md), a snapshot is not of one version per shard. That 
 
 ## Speed
 
-[The documentation](../docs/model-lifecycle.md#speed) has the figures. All runs shared the machine with other work. With 10M rows, an earlier series
+[The documentation](../docs/performance.md) has the figures. All runs shared the machine with other work. With 10M rows, an earlier series
 took 13 to 16 s per snapshot and 28 to 33 s per restore, and a run under the profiler 29 s and 46 s. With 20M rows the first pair took
 19 s and 34 s. The next snapshot took 280 s, while the whole machine was out of memory, and that series ended there.
 

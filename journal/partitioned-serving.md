@@ -64,7 +64,7 @@ does not penalize the peer, which would move scoring to another group whenever t
 
 ## Result
 
-`docs/performance-cluster.md` has the figures. Before the request-path warm-up, distinct keys, the routing client and 50 ms
+`journal/performance-cluster.md` has the figures. Before the request-path warm-up, distinct keys, the routing client and 50 ms
 steps, the same 100 requests/s per replica gave these; the four changes were not separated on the cluster:
 
 | Replicas | Freshness p50, p99 | Scoring p50, p99 | Process CPU per request |

@@ -4,7 +4,7 @@
 
 The shard, trainer and serving protocols interact with the log and the controller through timeouts, takeovers and
 placement changes. Tests on real processes reach few interleavings and cannot repeat one. The simulation runs the
-production classes of every role on one thread in virtual time; [Cluster simulation](../docs/simulation.md) describes it.
+production classes of every role on one thread in virtual time; [Cluster simulation](../docs/testing.md) describes it.
 
 ## Choice of reference
 

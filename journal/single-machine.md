@@ -196,7 +196,7 @@ earlier ones, so a difference can also come from the VM or the longer run.
 
 ## Version 0.2.0 beside 0.1.0
 
-The targets are now 50 ms of freshness and 10 ms of scoring at p99. The [figures](../docs/performance-single-machine.md) miss both.
+The targets are now 50 ms of freshness and 10 ms of scoring at p99. The [figures](performance-single-machine.md) miss both.
 
 **Slow appends after the first minute are unexplained.** In the second and third case on each cluster, the `log` stage took 12 to
 42 ms in all six measurements of `ea51d10`, and 4 to 8 ms in those of 0.1.0. The `commit` stage was slower too, 6 to 13 ms against

@@ -40,7 +40,7 @@ Two controllers that each had themselves on probation passed the role back and f
 
 ## On separate machines
 
-[Performance on a cluster](../docs/performance-cluster.md#slow-machines) has the second run. The first, with two ingest nodes, passed
+[Performance on a cluster](performance-cluster.md#slow-machines) has the second run. The first, with two ingest nodes, passed
 its audit but could not be judged: the hosts slowed one ingest node, one replica and one load generator throughout. That generator alone had a scoring p99 of
 257 ms, against 16 to 23 on the other nine. Starving the only healthy ingest node took acknowledgement p99 to 1.8 s, and it stayed near 200 ms. The second run replaced that generator and added two ingest nodes.
 

@@ -49,7 +49,7 @@ The options below were rejected by reading ZooKeeper's election code, not by exp
 | Abstain when the files are copies, or a peer has recorded a higher counter | **Chosen.** An intact majority restarts alone, and the leader never counts an abstaining server. |
 
 No rule can reveal a block-level snapshot that is newer than all that the lagging peer knows: both servers then look
-exactly like an intact majority. [docs/storage.md](../docs/storage.md) lists this and the other limits.
+exactly like an intact majority. [docs/storage.md](../docs/deployment.md#storage) lists this and the other limits.
 
 ## Forgotten fences
 

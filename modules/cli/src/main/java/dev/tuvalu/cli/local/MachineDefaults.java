@@ -5,7 +5,7 @@ import com.typesafe.config.ConfigFactory;
 
 /**
  * The defaults of a new local cluster that depend on its machine. When 13 processes share two cores, a healthy node can
- * wait seconds for the CPU, and each needless failover adds to that wait. Each log also appends five heartbeats a
+ * wait seconds for the CPU, and each needless failover adds to that wait. Each log also appends two heartbeats a
  * second, so the default number of logs alone would occupy the cores. See journal/two-cores.md.
  */
 final class MachineDefaults {

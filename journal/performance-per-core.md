@@ -1,5 +1,7 @@
 # Performance per core
 
+Runs before release 0.2.0. [Performance](../docs/performance.md) has the current figures.
+
 The table, training and a replica's process, each beside a peer that the same script installs and measures. The machine is a
 VM with 32 AMD EPYC cores (AVX-512), Temurin 25 and ZGC. Its host is shared: the same code can run nearly twice as fast in one
 minute as in the next, so compare only figures that were measured together.
@@ -48,7 +50,7 @@ processes on an otherwise idle VM:
 | Bytes in a step | 7.85 |
 | Bytes of table memory, replica and trainer | 51.1, 70.4; with the allocator's free gaps 52.3, 71.5 |
 
-A table that fits in memory is as fast as it was before [dormant rows could move to disk](../journal/scorer-cpu.md#the-tiered-table-in-memory),
+A table that fits in memory is as fast as it was before [dormant rows could move to disk](scorer-cpu.md#the-tiered-table-in-memory),
 within a measurement error of about 5%.
 
 ### Roofline
@@ -130,7 +132,7 @@ request and of the replica's background work. `scripts/benchmarks/scoring-cost.s
 The operating system's kernel takes 28% of that time, the table 23%, Netty 17%, the model 11% and grpc-java 6%.
 
 **Batched requests** miss their target of 90 us. On a scorer with 50M rows that applies steps and serves 4,000 requests/s, the I/O threads
-take 178 us (176-190) per request in calls of four, and 149 us (148-156) in calls of eight, which a [busy client](client.md#batched-scoring) sends.
+take 178 us (176-190) per request in calls of four, and 149 us (148-156) in calls of eight, which a [busy client](../docs/client.md#batched-scoring) sends.
 These are three intervals of one process on a loaded machine. In calls of four, the table takes 38% of that time, the call 31% and the model 12%.
 
 **Applying** misses its target outside the table, which takes about 0.07 s. A step of about 1,400 rows costs one request and
@@ -150,6 +152,6 @@ or 3.7 us at 2.6 GHz. The rest is mostly passes over the block that load and sto
 These figures hold once the JIT has compiled the vector code. A trainer or replica therefore runs synthetic work for up to
 `node.max_warm_up` at its start.
 
-[journal/kernel-speed.md](../journal/kernel-speed.md), [journal/scoring-path.md](../journal/scoring-path.md),
-[journal/scorer-cpu.md](../journal/scorer-cpu.md) and
-[journal/warm-up.md](../journal/warm-up.md) record the changes.
+[journal/kernel-speed.md](kernel-speed.md), [journal/scoring-path.md](scoring-path.md),
+[journal/scorer-cpu.md](scorer-cpu.md) and
+[journal/warm-up.md](warm-up.md) record the changes.

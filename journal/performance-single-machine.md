@@ -1,9 +1,11 @@
 # Performance on one machine
 
+Runs before release 0.2.0. [Performance](../docs/performance.md) has the current figures.
+
 Unless stated otherwise, the figures are from an otherwise idle VM with 32 AMD EPYC vCPUs, 128 GB and one virtual disk, on a
 shared host. The load generator and all nodes run on it, with default settings. Every `tuvalu bench` run passed its audit.
 Latencies are p50 / p99 in ms; "inf" means that more than 1% of the operations failed. Release 0.1.0 ran alternately on the same
-VM, with its own load generator. The [journal](../journal/single-machine.md) has older runs and what is known about the tails.
+VM, with its own load generator. The [journal](single-machine.md) has older runs and what is known about the tails.
 
 ## End to end
 
@@ -59,7 +61,7 @@ Commit `8afa08a`, one run each. Version 0.2.0 achieved every rate without an err
 | 256 shards | 0.2.0 | 48 / 142 | 6.6 / 36 | 4.5 / 51 | 6.0 |
 | | 0.1.0 | 81 / 668 | 7.3 / 553 | 6.0 / 1,155 | 7.7 |
 
-The first three workloads use [batched scoring](client.md#batched-scoring): the replicas need less CPU, and the median request
+The first three workloads use [batched scoring](../docs/client.md#batched-scoring): the replicas need less CPU, and the median request
 takes 0.5 to 1.3 ms longer. With 256 shards, the generator started its operations 42 ms late at p99, which counts as latency.
 
 ## HTTP and files
@@ -108,7 +110,7 @@ single donor would need about 123 s by calculation.
 scripts/benchmarks/run.sh CatchUpBenchmark 10000000 0 600000000 EMPTY_DIRECTORY PERCENT
 ```
 
-A standby loads a shard with 10M rows in memory and 600M [dormant](dormant-rows.md) ones, under 280,000 live updates/s of rows in memory.
+A standby loads a shard with 10M rows in memory and 600M [dormant](../docs/deployment.md#dormant-rows) ones, under 280,000 live updates/s of rows in memory.
 The files have 39.9 GB, and a dormant row takes 1.39 B of memory. One run each, with equal digests, on a disk that writes 1.6 GB/s.
 
 | Files that the standby has (`PERCENT`) | Current after | Target | The owner's slowest step |
@@ -216,4 +218,4 @@ was 1,170 MiB at most on an ingest node, and 437 MiB on a storage node. Nothing 
 
 A minute after `tuvalu up`, the 13 idle nodes together use 1.7 to 1.9 cores and write 480 to 660 kB/s. This misses the goal of 0.4 cores
 and 100 kB/s. The figures are from `/proc/PID/task/*/schedstat` and `/proc/PID/io`, over three periods of 10 s, on a busy 32-core
-machine. [The journal](../journal/idle-cost.md) has the profile.
+machine. [The journal](idle-cost.md) has the profile.

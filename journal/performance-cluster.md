@@ -1,6 +1,8 @@
 # Performance on a cluster
 
-Each figure of Tuvalu's is from one run of [`tuvalu bench`](benchmarks.md) whose audit passed. The machines are cloud VMs (AMD EPYC,
+Runs before release 0.2.0. [Performance](../docs/performance.md) has the current figures.
+
+Each figure of Tuvalu's is from one run of [`tuvalu bench`](../docs/performance.md#the-benchmark) whose audit passed. The machines are cloud VMs (AMD EPYC,
 4 GiB per core, Temurin 25) on shared hosts. Their traffic passes through a tunnel that runs on their own cores, and their
 speeds differ by up to a factor of two. Ingest nodes, trainers, full replicas, scorers and generators had `-Xms3g -Xmx3g -XX:+AlwaysPreTouch`, and
 storage nodes `storage.write_cache = 512MiB`. Release 0.1.0 ran with a `trainer.step_interval` of 20 ms and a `trainer.batch_interval` of 16 ms.
@@ -57,7 +59,7 @@ The floor is a C program that sends the same scoring and relay traffic, with fix
 
 ## Failures at peak
 
-The same cluster and load for 8 minutes, with the [failure detector](../journal/failure-detector.md) and a fault every 8 s. A fault lasts 4 s, after which a killed process
+The same cluster and load for 8 minutes, with the [failure detector](failure-detector.md) and a fault every 8 s. A fault lasts 4 s, after which a killed process
 restarts; a slow process runs a fifth of the time. The build had a stricter limit on relay probes. No call failed. Each figure is the p99 of the worst second after one fault, in seconds.
 
 | Node | Latency | Killed | Paused | Slow | Cut off |
@@ -114,40 +116,3 @@ The target is at most twice the normal values, which the two bold seconds **miss
 had a scoring p99 of 23 ms (0.1.0: 58 ms).
 
 With 1M events/s and one trainer at a fifth of its CPU for 45 s, freshness rose to 1.9 s, and its p99 was about 160 ms after 5 s. Acknowledgement p99 was 31 ms, with no refusal.
-
-## A billion rows
-
-78 [scorers](scorers.md), 36 holders, 24 trainers and 4 ingest nodes of four cores, and 40 storage nodes and 3 coordinators of two. With `table.max_memory = 1800M` on the
-trainers, 87% of the rows are [only on disk](dormant-rows.md). Two of the 38 load machines were not used, because their hosts withheld CPU in a test before the run.
-
-```sh
-tuvalu bench --url ... --api-token-file ... --rows 1000000000 --event-rate 2000000 --score-rate 300000 --popularity active-set \
-  --warmup-seconds 90 --seconds 300 --freshness-rate 36 --auc-rate 72 --faulted ... --run-id ... --generator-count 36 --generator-index $INDEX
-```
-
-```hocon
-cluster { shards = 24, partitions = 24 }
-serving { copies = 9, relay_fanout = 9, scorers = "scorer-.*", active_rows = 170000000 }
-trainer.batch_interval = 20ms
-```
-
-A holder, a scorer and a trainer lose power in turn, and others load their shards. No call failed.
-
-| ms | p50 | p99 | p99.9 | Maximum | Worst 10 s, p99 | Bound | Target p99 |
-|---|--:|--:|--:|--:|--:|---|---|
-| Scoring | 13 | 32 | 58 | 303 | 40 | 50 in every 10 s: met | 30: **missed** |
-| Freshness, last scorer | 115 | 268 | 500 | 514 | 506 | 5,000: met | 200: **missed** |
-| Freshness, half of the scorers | 84 | 146 | | | | | |
-| Acknowledgement | 9.5 | 27 | 50 | 289 | 35 | | |
-
-A request spends 5 ms in its scorer, nearly all of it waiting for a round of calls and their round trip. Four scorers answered last in 97% of the slowest freshness samples.
-
-A second run raised the requests' share of uniform IDs for 10 s at a time, with `--score-uniform-shares`. A third had `--uniform-share 0.05`, which includes the events; ingest refused none.
-
-| Uniform IDs | Admitted requests/s | Their p99 in the median second, ms | Other requests | Refusals end after |
-|---|--:|--:|---|--:|
-| 5% | 125,000 | 73 | `OVERLOADED` | 1 s |
-| 100% | 6,000 | 53 | `OVERLOADED` | 1 s |
-| 5%, in events too | 108,000 | 87 | `OVERLOADED` | |
-
-The admitted requests **miss** their target of 50 ms; their times include the retries after a refusal. The [journal](../journal/dormant-rows.md#the-tail-of-dormant-reads) has the profile.
