@@ -51,3 +51,5 @@ An event can now wait behind 96 operations instead of 32. That matters only wher
 
 The window permits 90 operations/s, or 170 s for 206M rows, while an acknowledgement takes under 270 ms and visibility under 530 ms. I did not try a larger one:
 the client hedges a call after 300 ms, so a longer queue would send operations twice.
+
+On the cluster, with 209M rows, a snapshot took 77 s and its restore 125 s. The estimate for the restore was 130 to 190 s.

@@ -24,7 +24,7 @@ Clients ended 715 marks of storage nodes in one run at 2M events/s, and 2,302 in
 From their durations, at least 460 and 1,764 followed under 10 s of lateness. Two clients that I compared mostly agreed, so the lateness was probably real, but brief.
 
 One score per node replaces two windows of samples and their probations. Avoiding a node is free, and still starts after 1.5 s. A rollover waits for 10 s, unless two of the ledger's
-three nodes are late. The count of pending requests would need less code than response times, but a checkpoint's requests would make healthy nodes outliers. This has not run at the peak.
+three nodes are late. The count of pending requests would need less code than response times, but a checkpoint's requests would make healthy nodes outliers. In the failure run at 2M events/s, no ledger left a node.
 
 ## ZooKeeper servers
 
