@@ -10,7 +10,7 @@ import java.util.Arrays;
  * {@link ModelShape} has a total curvature, and a <i>limiting</i> curvature, which determines the length of its step: an
  * estimate of the curvature in the direction in which it moves.
  *
- * <p>Format, little-endian: int32 version (3), {@link LabelWeights}, int64 event count, a bfloat16 gradient per
+ * <p>Format, little-endian: int32 version (4), {@link LabelWeights}, int64 event count, a bfloat16 gradient per
  * parameter, then float32 values: each group's total curvature, each group's limiting curvature, each objective's global bias times its
  * curvature, and the sum of the events' weights. Zero events are encoded as zero bytes.
  */

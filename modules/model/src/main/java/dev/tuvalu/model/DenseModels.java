@@ -2,6 +2,8 @@ package dev.tuvalu.model;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
 import dev.tuvalu.api.v1.DenseModel;
 import dev.tuvalu.core.data.Schema;
 import java.util.Arrays;
@@ -24,7 +26,8 @@ public final class DenseModels {
 
     /**
      * Converts a model for a schema that has all features of {@code source}, in any order, and otherwise the same shape.
-     * A further feature gets hidden weights of 0 and its initial scales. Scores stay equal while its rows are absent.
+     * A further feature changes no score until it is trained: it gets hidden weights of 0, and either has no rows yet
+     * or, if it shares the table of a feature of {@code source}, gets scales of 0.
      */
     public static DenseModel convertModel(
             DenseModel model,
@@ -34,13 +37,23 @@ public final class DenseModels {
             ModelSettings targetSettings) {
         var sourceShape = new ModelShape(source, sourceSettings);
         var shape = new ModelShape(target, targetSettings);
-        int[] positions = mapPositions(source, target);
+        int[] targetFeatures = source.features().stream()
+                .mapToInt(feature -> target.findFeature(feature.name()))
+                .toArray();
+        int[] positions = mapPositions(source, target, targetFeatures);
         DenseNetwork sourceNetwork = DenseNetwork.decode(source, sourceSettings, model.getNetwork());
         float[] sourceParameters = sourceNetwork.getParameters();
         float[] parameters = DenseNetwork.createInitial(target, targetSettings)
                 .getParameters()
                 .clone();
         Arrays.fill(parameters, 0, shape.getHiddenBiasOffset(), 0);
+        var order = new InputOrder(target);
+        for (int feature = 0; feature < target.getFeatureCount(); feature++) {
+            if (!Ints.contains(targetFeatures, feature)
+                    && Ints.contains(targetFeatures, target.getFeature(feature).table())) {
+                clearScales(shape, order.getPosition(feature), parameters);
+            }
+        }
         int length = shape.getPaddedDimension() * shape.hiddenUnitCount();
         for (int position = 0; position < positions.length; position++) {
             System.arraycopy(sourceParameters, position * length, parameters, positions[position] * length, length);
@@ -60,19 +73,37 @@ public final class DenseModels {
             parameters[scale] = sourceParameters[sourceScale];
             evidence[shape.getScalarGroup(scale)] = sourceEvidence[sourceShape.getScalarGroup(sourceScale++)];
         }
+        ByteString seeds = EmbeddingSeeds.convertSeeds(
+                sourceNetwork.getEmbeddingSeeds(), targetFeatures, target.getFeatureCount());
         return model.toBuilder()
-                .setNetwork(new DenseNetwork(shape, parameters, sourceNetwork.getLabelWeights()).encode())
+                .setNetwork(new DenseNetwork(shape, parameters, sourceNetwork.getLabelWeights(), seeds).encode())
                 .setOptimizerState(DenseOptimizer.encodeState(evidence))
                 .build();
     }
 
+    /** Sets the scales of a position's bias and of all its pairs to 0. */
+    private static void clearScales(ModelShape shape, int position, float[] parameters) {
+        for (int objective = 0; objective < shape.objectiveCount(); objective++) {
+            parameters[shape.getBiasScaleOffset(objective) + position] = 0;
+            for (int other = 0; other < shape.featureCount(); other++) {
+                if (other != position) {
+                    parameters[getPairScaleIndex(shape, objective, position, other)] = 0;
+                }
+            }
+        }
+    }
+
+    private static int getPairScaleIndex(ModelShape shape, int objective, int position, int otherPosition) {
+        return shape.getPairScaleOffset(objective, Math.max(position, otherPosition))
+                + Math.min(position, otherPosition);
+    }
+
     /** Returns the target's position for each position of the source. */
-    private static int[] mapPositions(Schema source, Schema target) {
+    private static int[] mapPositions(Schema source, Schema target, int[] targetFeatures) {
         var sourceOrder = new InputOrder(source);
         var targetOrder = new InputOrder(target);
         return IntStream.range(0, source.getFeatureCount())
-                .map(position -> target.findFeature(
-                        source.getFeature(sourceOrder.getFeature(position)).name()))
+                .map(position -> targetFeatures[sourceOrder.getFeature(position)])
                 .map(targetOrder::getPosition)
                 .toArray();
     }
@@ -86,8 +117,7 @@ public final class DenseModels {
             }
             for (int later = 0; later < positions.length; later++) {
                 for (int earlier = 0; earlier < later; earlier++) {
-                    scales.add(shape.getPairScaleOffset(objective, Math.max(positions[earlier], positions[later]))
-                            + Math.min(positions[earlier], positions[later]));
+                    scales.add(getPairScaleIndex(shape, objective, positions[earlier], positions[later]));
                 }
             }
             IntStream.range(shape.getDimensionScaleOffset(objective), shape.getBiasScaleOffset(objective + 1))

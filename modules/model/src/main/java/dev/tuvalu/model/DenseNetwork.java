@@ -9,13 +9,13 @@ import java.util.Random;
 
 /**
  * The immutable, finite parameters that all events share: one ReLU layer over all embeddings, and each objective's output
- * weights, global bias and scales. It also takes the {@link LabelWeights} of past events to the workers; scores do not
- * depend on them.
+ * weights, global bias and scales. It also takes the {@link LabelWeights} of past events and the {@link EmbeddingSeeds}
+ * to the workers; scores do not depend on them.
  *
- * <p>Format, little-endian: int32 version (3), int32 feature count, int32 dimension, int32 hidden unit count, int32
- * objective count, the label weights, then the float32 parameters in the order of {@link ModelShape}. Version 2 lacks
- * the label weights. Version 1 has one objective, and also lacks that count and the scales; with their initial values it
- * gives the same scores as before.
+ * <p>Format, little-endian: int32 version (4), int32 feature count, int32 dimension, int32 hidden unit count, int32
+ * objective count, the label weights, a uint8 seed per feature, then the float32 parameters in the order of {@link
+ * ModelShape}. Version 3 lacks the seeds, and has the initial ones. Version 2 also lacks the label weights. Version 1 has
+ * one objective, and also lacks that count and the scales; with their initial values it gives the same scores as before.
  */
 public final class DenseNetwork {
     private static final String NAME = "The dense network";
@@ -26,12 +26,14 @@ public final class DenseNetwork {
     private final ModelShape shape;
     private final float[] parameters;
     private final LabelWeights labelWeights;
+    private final ByteString embeddingSeeds;
     private final Matrix hiddenWeights;
     private final Matrix hiddenBiases;
     private final Matrix[] outputWeights;
     private final Matrix[] dimensionScales;
 
-    DenseNetwork(ModelShape shape, float[] parameters, LabelWeights labelWeights) {
+    DenseNetwork(ModelShape shape, float[] parameters, LabelWeights labelWeights, ByteString embeddingSeeds) {
+        this.embeddingSeeds = embeddingSeeds;
         this.shape = shape;
         this.labelWeights = labelWeights;
         this.parameters = parameters;
@@ -76,7 +78,11 @@ public final class DenseNetwork {
         for (int index = 0; index < priors.length; index++) {
             parameters[shape.getBiasScaleOffset(0) + index] = priors[index].initialValue();
         }
-        return new DenseNetwork(shape, parameters, new LabelWeights(shape.objectiveCount()));
+        return new DenseNetwork(
+                shape,
+                parameters,
+                new LabelWeights(shape.objectiveCount()),
+                EmbeddingSeeds.createInitial(shape.featureCount()));
     }
 
     /** Throws IllegalArgumentException when {@code encoded} is corrupt or has a newer version or another shape. */
@@ -85,12 +91,13 @@ public final class DenseNetwork {
         int version = BinaryFormat.readVersion(NAME, encoded);
         boolean hasScales = version > 1;
         int labelWeightBytes = version > 2 ? LabelWeights.getEncodedBytes(shape.objectiveCount()) : 0;
+        int seedBytes = version > 3 ? shape.featureCount() : 0;
         float[] parameters =
                 hasScales ? new float[shape.getParameterCount()] : createInitial(schema, settings).parameters;
         int storedCount = hasScales ? parameters.length : shape.getBiasScaleOffset(0);
         int headerBytes = hasScales ? HEADER_BYTES : HEADER_BYTES - Integer.BYTES;
-        ByteBuffer body =
-                BinaryFormat.openMessage(NAME, encoded, headerBytes + labelWeightBytes + storedCount * Float.BYTES);
+        ByteBuffer body = BinaryFormat.openMessage(
+                NAME, encoded, headerBytes + labelWeightBytes + seedBytes + storedCount * Float.BYTES);
         var storedShape = new ModelShape(body.getInt(), body.getInt(), body.getInt(), hasScales ? body.getInt() : 1);
         if (!storedShape.equals(shape)) {
             throw new IllegalArgumentException("%s has %s; expected %s".formatted(NAME, storedShape, shape));
@@ -99,6 +106,9 @@ public final class DenseNetwork {
         if (labelWeightBytes > 0) {
             labelWeights.addEncoded(body);
         }
+        ByteString seeds = seedBytes > 0
+                ? ByteString.copyFrom(body, seedBytes)
+                : EmbeddingSeeds.createInitial(shape.featureCount());
         body.asFloatBuffer().get(parameters, 0, storedCount);
         for (int index = 0; index < parameters.length; index++) {
             if (!Float.isFinite(parameters[index])) {
@@ -106,23 +116,29 @@ public final class DenseNetwork {
                         .formatted(index, parameters[index]));
             }
         }
-        return new DenseNetwork(shape, parameters, labelWeights);
+        return new DenseNetwork(shape, parameters, labelWeights, seeds);
     }
 
     public ByteString encode() {
         ByteBuffer message = BinaryFormat.startMessage(HEADER_BYTES
                         + LabelWeights.getEncodedBytes(shape.objectiveCount())
+                        + embeddingSeeds.size()
                         + parameters.length * Float.BYTES)
                 .putInt(shape.featureCount())
                 .putInt(shape.dimension())
                 .putInt(shape.hiddenUnitCount())
                 .putInt(shape.objectiveCount());
-        return BinaryFormat.finishMessage(labelWeights.encodeTo(message), parameters);
+        embeddingSeeds.copyTo(labelWeights.encodeTo(message));
+        return BinaryFormat.finishMessage(message, parameters);
     }
 
     /** Returns a pseudorandom number that changes with nearly every training step. */
     public long computeSamplingHash() {
         return KeyBatch.hashKey(0, Float.floatToRawIntBits(getGlobalBias(0)));
+    }
+
+    public ByteString getEmbeddingSeeds() {
+        return embeddingSeeds;
     }
 
     /** Returns the backing array, which the caller must not modify. */

@@ -8,7 +8,7 @@ import java.util.List;
 /**
  * Computes one step of the dense network, as a pure function of committed state and the step's gradients.
  *
- * <p>State format, little-endian: int32 version (2 or 3), then the float32 evidence of each group of {@link ModelShape}.
+ * <p>State format, little-endian: int32 version (2 to 4), then the float32 evidence of each group of {@link ModelShape}.
  * Version 1 lacks the groups of the scales. The state of the initial network is empty.
  */
 public final class DenseOptimizer {
@@ -71,7 +71,8 @@ public final class DenseOptimizer {
         var next = new DenseNetwork(
                 shape,
                 network.getParameters().clone(),
-                network.getLabelWeights().mergeWith(gradient.getLabelWeights()));
+                network.getLabelWeights().mergeWith(gradient.getLabelWeights()),
+                network.getEmbeddingSeeds());
         updateInPlace(next, evidence, gradient);
         return new Result(next, encodeState(evidence), eventCount);
     }

@@ -1,5 +1,6 @@
 package dev.tuvalu.model;
 
+import com.google.protobuf.ByteString;
 import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowBatch;
 import dev.tuvalu.core.data.Schema;
@@ -29,11 +30,13 @@ public final class RowOptimizer {
     private final LearningRate[] embeddingRates;
     private final Damping currentDamping;
     private final Damping delayedDamping;
+    private ByteString embeddingSeeds;
 
     public RowOptimizer(Schema schema, ModelSettings settings) {
         dimension = schema.dimension();
         objectiveCount = schema.getObjectiveCount();
         int featureCount = schema.getFeatureCount();
+        embeddingSeeds = EmbeddingSeeds.createInitial(featureCount);
         initialMagnitudes = new short[featureCount];
         embeddingDecays = new float[featureCount];
         initialRow = new short[dimension + objectiveCount];
@@ -51,10 +54,15 @@ public final class RowOptimizer {
         }
     }
 
-    /** Writes a new row: zero biases, and an embedding whose signs are derived from the key. */
+    /** Takes a result of {@link DenseNetwork#getEmbeddingSeeds}. */
+    public void setEmbeddingSeeds(ByteString embeddingSeeds) {
+        this.embeddingSeeds = embeddingSeeds;
+    }
+
+    /** Writes a new row: zero biases, and an embedding whose signs are derived from the feature's seed and the ID. */
     public void initializeRow(int feature, long id, short[] weights, int offset) {
         int magnitude = initialMagnitudes[feature];
-        long signs = KeyBatch.hashKey(feature, id);
+        long signs = KeyBatch.hashKey(Byte.toUnsignedInt(embeddingSeeds.byteAt(feature)), id);
         for (int index = 0; index < dimension; index++) {
             if (index % Long.SIZE == 0) {
                 signs = KeyBatch.hashKey(index, signs);

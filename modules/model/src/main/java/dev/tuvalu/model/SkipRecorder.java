@@ -58,6 +58,7 @@ public final class SkipRecorder {
             records.clear();
         }
         categories.clear();
+        optimizer.setEmbeddingSeeds(network.getEmbeddingSeeds());
         if (keys.getSize() > categoryIndexes.length) {
             categoryIndexes = new int[2 * keys.getSize()];
         }

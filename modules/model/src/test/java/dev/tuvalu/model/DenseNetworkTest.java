@@ -26,11 +26,11 @@ class DenseNetworkTest {
     @Test
     void refusesNewerFormatVersion() {
         byte[] bytes = network.encode().toByteArray();
-        bytes[0] = 4;
+        bytes[0] = 5;
 
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> decodeNetwork(MODEL, ByteString.copyFrom(bytes)))
-                .withMessageContaining("format version 4");
+                .withMessageContaining("format version 5");
     }
 
     @Test
@@ -64,6 +64,21 @@ class DenseNetworkTest {
 
         assertThat(decoded.getParameters()).isEqualTo(parameters);
         assertThat(decoded.getLabelWeights().getMeanWeight(0, 0)).isOne();
+    }
+
+    @Test
+    void readsFormatVersion3WithTheFeatureIdsAsSeeds() {
+        int seedOffset = 5 * Integer.BYTES + LabelWeights.getEncodedBytes(1);
+        byte[] bytes = network.encode()
+                .substring(0, seedOffset)
+                .concat(network.encode().substring(seedOffset + 4))
+                .toByteArray();
+        bytes[0] = 3;
+
+        DenseNetwork decoded = decodeNetwork(MODEL, ByteString.copyFrom(bytes));
+
+        assertThat(decoded.getParameters()).isEqualTo(network.getParameters());
+        assertThat(decoded.getEmbeddingSeeds().toByteArray()).containsExactly(0, 1, 2, 3);
     }
 
     @Test

@@ -54,7 +54,11 @@ record TestModel(Schema schema, ModelSettings settings) {
         for (int index = shape.getHiddenBiasOffset(); index < endIndex; index++) {
             parameters[index] = random.nextFloat() - 0.5f;
         }
-        return new DenseNetwork(shape, parameters, new LabelWeights(shape.objectiveCount()));
+        return new DenseNetwork(
+                shape,
+                parameters,
+                new LabelWeights(shape.objectiveCount()),
+                EmbeddingSeeds.createInitial(shape.featureCount()));
     }
 
     RowBatch createRandomRows(int rowCount, Random random) {

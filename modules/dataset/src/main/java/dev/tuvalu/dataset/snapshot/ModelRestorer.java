@@ -27,11 +27,13 @@ import java.util.random.RandomGenerator;
  *
  * <ol>
  *   <li>begins, which supersedes any incomplete restore, and waits until the verdict says so;
+ *   <li>sets the dense network, whose embedding seeds must be in effect when concurrent events train restored rows;
  *   <li>replaces every key range without evicting, because an eviction would prefer the restored rows, which are idle, to
  *       those that later ranges delete;
  *   <li>writes the rows again if a full shard has omitted or evicted any. Only the rows of concurrent events now share
  *       the capacity with them;
- *   <li>replaces the dense network, and only then sets the offsets of the sources, which a consumer follows at once;
+ *   <li>sets the dense network again, which concurrent events have trained on mixed rows, and only then sets the offsets
+ *       of the sources, which a consumer follows at once;
  *   <li>finishes.
  * </ol>
  */
@@ -99,9 +101,9 @@ public final class ModelRestorer {
         }
         try {
             beginRestore();
+            setDenseModel(denseOperation);
             Result result = restoreRows();
-            sendOperation(denseOperation.toBuilder());
-            cluster.waitUntilVisible();
+            setDenseModel(denseOperation);
             restoreSources(initialSources);
             finishRestore();
             return result;
@@ -122,6 +124,11 @@ public final class ModelRestorer {
         for (DeletionRecord record : deletions.listCarriedRecords(readOwnLifecycle())) {
             sendOperation(RowOperation.newBuilder().setCarriedDeletions(record));
         }
+        cluster.waitUntilVisible();
+    }
+
+    private void setDenseModel(RowOperation denseOperation) {
+        sendOperation(denseOperation.toBuilder());
         cluster.waitUntilVisible();
     }
 

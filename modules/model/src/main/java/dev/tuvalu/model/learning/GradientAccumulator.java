@@ -12,7 +12,7 @@ import dev.tuvalu.model.SkipRuns;
 
 /** The shard owner's side of training: sums the pushes of one step per row, and runs the optimizer once per row. */
 public final class GradientAccumulator implements RowUpdates {
-    private final GradientCodec codec = new GradientCodec();
+    private final GradientCodec codec;
     private final KeyIndex keyIndex = new KeyIndex();
     private final int dimension;
     private final RowGradients sums;
@@ -23,6 +23,7 @@ public final class GradientAccumulator implements RowUpdates {
 
     public GradientAccumulator(Schema schema, ModelSettings settings) {
         dimension = schema.dimension();
+        codec = new GradientCodec(schema.getFeatureCount());
         sums = new RowGradients(schema);
         optimizer = new RowOptimizer(schema, settings);
         skipRuns = new SkipRuns(schema, settings);
@@ -36,7 +37,7 @@ public final class GradientAccumulator implements RowUpdates {
      * @throws IllegalArgumentException when its encoding or size is wrong; nothing has changed then
      */
     public void addGradients(ByteString encoded) {
-        codec.addRows(encoded, keyIndex, sums, skipRuns);
+        codec.addRows(encoded, keyIndex, sums, skipRuns, optimizer);
     }
 
     public int getRowCount() {

@@ -5,6 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowBatch;
 import dev.tuvalu.model.RowGradients;
+import dev.tuvalu.model.RowOptimizer;
 import dev.tuvalu.model.SkipRecords;
 import dev.tuvalu.model.SkipRuns;
 import java.lang.invoke.MethodHandles;
@@ -17,7 +18,7 @@ import java.nio.ByteOrder;
  *
  * <p>Format, little-endian: a uint8 encoding (1, or 2 for the weighted one), the int32 number of {@link SkipRecords} and
  * the uint8 size of an event count (1 or 3 bytes); for each row its uint8 feature, unsigned event count, int64 ID and the
- * values that {@link RowGradients} encodes; then the records.
+ * values that {@link RowGradients} encodes; the records; then the network's uint8 embedding seed of each feature.
  */
 final class GradientCodec {
     static final int MAX_EVENT_COUNT = (1 << 24) - 1;
@@ -33,15 +34,21 @@ final class GradientCodec {
     private static final VarHandle INT64_LE =
             MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
+    private final int featureCount;
     private final KeyBatch pushedKeys = new KeyBatch();
     private byte[] buffer = new byte[0];
     private int[] rows = new int[0];
+
+    GradientCodec(int featureCount) {
+        this.featureCount = featureCount;
+    }
 
     static ByteString encodeRows(
             KeyBatch keys,
             RowBatch pulledRows,
             RowGradients gradients,
             SkipRecords records,
+            ByteString embeddingSeeds,
             boolean weighted,
             int fromRow,
             int toRow) {
@@ -55,7 +62,9 @@ final class GradientCodec {
         int countBytes = maxEventCount <= 0xFF ? 1 : 3;
         int rowBytes = KEY_BYTES + countBytes + gradients.getEncodedBytes(weighted);
         int recordOffset = HEADER_BYTES + (toRow - fromRow) * rowBytes;
-        var bytes = new byte[recordOffset + records.getSize() * SkipRecords.RECORD_BYTES];
+        int seedOffset = recordOffset + records.getSize() * SkipRecords.RECORD_BYTES;
+        var bytes = new byte[seedOffset + embeddingSeeds.size()];
+        embeddingSeeds.copyTo(bytes, seedOffset);
         INT32_LE.set(bytes, RECORD_COUNT_OFFSET, records.getSize());
         records.encodeTo(ByteBuffer.wrap(bytes).position(recordOffset));
         bytes[0] = weighted ? WEIGHTED_ENCODING : PLAIN_ENCODING;
@@ -70,7 +79,7 @@ final class GradientCodec {
     }
 
     /** Adds encoded rows to their keys' sums. A wrong encoding or size throws before anything changes. */
-    void addRows(ByteString encoded, KeyIndex index, RowGradients sums, SkipRuns runs) {
+    void addRows(ByteString encoded, KeyIndex index, RowGradients sums, SkipRuns runs, RowOptimizer optimizer) {
         int size = encoded.size();
         if (size == 0) {
             return;
@@ -88,7 +97,8 @@ final class GradientCodec {
         }
         encoded.copyTo(buffer, 0);
         int recordCount = size < HEADER_BYTES ? 0 : (int) INT32_LE.get(buffer, RECORD_COUNT_OFFSET);
-        long totalRowBytes = size - HEADER_BYTES - Integer.toUnsignedLong(recordCount) * SkipRecords.RECORD_BYTES;
+        int seedOffset = size - featureCount;
+        long totalRowBytes = seedOffset - HEADER_BYTES - Integer.toUnsignedLong(recordCount) * SkipRecords.RECORD_BYTES;
         if (totalRowBytes < 0 || totalRowBytes % rowBytes != 0) {
             throw new IllegalArgumentException("The row gradients have %d bytes of rows; expected a multiple of %d"
                     .formatted(totalRowBytes, rowBytes));
@@ -102,7 +112,8 @@ final class GradientCodec {
             sums.addEncodedValues(rows[entry], weighted, eventCount, buffer, offset + KEY_BYTES + countBytes);
         }
         runs.growTo(index.getKeys().getSize());
-        runs.addEncoded(ByteBuffer.wrap(buffer, 0, size).position(HEADER_BYTES + rowCount * rowBytes), rows);
+        runs.addEncoded(ByteBuffer.wrap(buffer, 0, seedOffset).position(HEADER_BYTES + rowCount * rowBytes), rows);
+        optimizer.setEmbeddingSeeds(ByteString.copyFrom(buffer, seedOffset, featureCount));
     }
 
     private void findRows(int rowCount, int rowBytes, int countBytes, KeyIndex index) {

@@ -60,6 +60,7 @@ public final class TrainingBatch {
 
     private int[] latestEventOfRow = new int[0];
     private boolean isWeighted;
+    private ByteString embeddingSeeds = ByteString.EMPTY;
 
     public TrainingBatch(Schema schema, ModelSettings settings) {
         featureCount = schema.getFeatureCount();
@@ -116,6 +117,8 @@ public final class TrainingBatch {
 
     /** Predicts every event as a replica would from the same rows, and sums the gradients per row. */
     public void computeGradients(DenseNetwork network) {
+        embeddingSeeds = network.getEmbeddingSeeds();
+        optimizer.setEmbeddingSeeds(embeddingSeeds);
         denseGradient.clear();
         isWeighted = backward.normalizeWeights(network, labels) || canRepeatRows;
         rowGradients.clear();
@@ -151,6 +154,7 @@ public final class TrainingBatch {
                 rows,
                 rowGradients,
                 skipRecorder.getRecords(shard),
+                embeddingSeeds,
                 isWeighted,
                 getShardStart(shard),
                 getShardStart(shard + 1));
