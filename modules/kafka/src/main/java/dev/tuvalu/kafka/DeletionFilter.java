@@ -74,6 +74,6 @@ record DeletionFilter(Schema schema, DeletionSet deletions) {
     }
 
     private boolean isList(Column column) {
-        return schema.getFeature(schema.findFeature(column.getFeature())).getMaxIdCount() > 1;
+        return schema.getFeature(schema.findFeature(column.getFeature())).isList();
     }
 }

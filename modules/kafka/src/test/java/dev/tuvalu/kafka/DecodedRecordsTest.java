@@ -20,16 +20,12 @@ import org.junit.jupiter.api.Test;
 
 /** The clip "gone" was deleted at time 100. */
 class DecodedRecordsTest {
-    private static final Schema SCHEMA =
-            Schema.fromConfig(ConfigFactory.parseString("""
-            model.features = [history, clip]
-            features { history { side = request, table = clip, max_ids = 4 }, clip.id_type = string }
-            """).withFallback(ConfigFactory.load()));
+    private Schema schema = createSchema(4);
 
     private DeletionSet deletions = DeletionSet.fromKeys(
-            SCHEMA,
+            schema,
             RowOperations.createDeletion(
-                            SCHEMA,
+                            schema,
                             DeleteRowsRequest.newBuilder()
                                     .setFeature("clip")
                                     .addStringIds("gone")
@@ -56,6 +52,14 @@ class DecodedRecordsTest {
     }
 
     @Test
+    void keepsTheEventOfADeletedIdInAListOfOne() {
+        schema = createSchema(1);
+
+        assertThat(decodeRecords(false, List.of(createRecord(99, "['gone']", "b"))))
+                .isEqualTo(decodeRecords(false, List.of(createRecord(99, "[]", "b"))));
+    }
+
+    @Test
     void refusesARecordThatIsOlderThanTheTruncatedDeletions() {
         deletions = DeletionSet.fromRecord(
                 deletions.toRecord().toBuilder().setTruncatedTimestamp(50).build());
@@ -71,7 +75,15 @@ class DecodedRecordsTest {
         var settings = new ConsumerSettings(
                 "", "events", "feed", "invalid", ImmutableMap.of(), null, null, false, allowsUnrecordedDeletions);
         return DecodedRecords.decodeRecords(
-                SCHEMA.buildTopology().build(), deletions, settings, SourceRange.getDefaultInstance(), records);
+                schema.buildTopology().build(), deletions, settings, SourceRange.getDefaultInstance(), records);
+    }
+
+    private static Schema createSchema(int maxHistoryIdCount) {
+        return Schema.fromConfig(
+                ConfigFactory.parseString("""
+                model.features = [history, clip]
+                features { history { side = request, table = clip, max_ids = %d }, clip.id_type = string }
+                """.formatted(maxHistoryIdCount)).withFallback(ConfigFactory.load()));
     }
 
     private static ConsumerRecord<byte[], byte[]> createRecord(long timestamp, String history, String clip) {
