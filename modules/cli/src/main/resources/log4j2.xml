@@ -51,6 +51,8 @@
           <!-- A coordinator closes its election connections when it begins to vote. -->
           <RegexFilter regex="Exception while submitting quorum connection request|Failed to send last message.*"
                        onMatch="DENY" onMismatch="NEUTRAL"/>
+          <!-- PollBudget ends a large poll with an exception from its deserializer. -->
+          <StringMatchFilter text="Deserializers with error" onMatch="DENY" onMismatch="NEUTRAL"/>
           <!-- BookKeeper logs an error for every entry that it cannot send to a stopped storage node. -->
           <BurstFilter level="error" rate="10" maxBurst="200"/>
         </Filters>

@@ -5,13 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.MoreCollectors;
 import com.google.common.util.concurrent.RateLimiter;
 import dev.tuvalu.api.v1.DeleteRowsRequest;
+import dev.tuvalu.api.v1.Source;
 import dev.tuvalu.kafka.ClusterAssignor;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -257,6 +260,103 @@ class ConsumeIT {
     }
 
     @Test
+    void failsWhenInterruptedBeforeTheStopPositionBehindAnOpenTransaction() throws Exception {
+        String name = "interrupted";
+        broker.createTopic(name, 1);
+        produceEvents(name, "none", 3800);
+        try (var producer = broker.createProducer(Map.of("transactional.id", name))) {
+            producer.initTransactions();
+            producer.beginTransaction();
+            sendValues(producer, name, formatEvent(3801));
+            produceEvents(name, "none", 3802);
+            String afterRecords = Instant.now().plusMillis(1).toString();
+
+            Process process = startConsumer(name, "--stop-at=end");
+            awaitCommittedOffsets(name, 1);
+            consumers.stopConsumer(process).assertFailure("Interrupted before --stop-at end");
+            consumers
+                    .awaitExit(startConsumer(name, "--skip-to=" + afterRecords, "--stop-at=end"))
+                    .assertSuccess();
+            producer.commitTransaction();
+        }
+
+        assertThat(findSource(name).getOffset()).isEqualTo(3);
+        assertThat(readEventCounts(3800, 3)).containsExactly(1L, 0L, 0L);
+    }
+
+    @Test
+    void appliesTheSkipPositionOnce() throws Exception {
+        String name = "skipped";
+        broker.createTopic(name, 1);
+        produceEvents(name, "none", 3900, 3901);
+        Process process = startConsumer(name, "--skip-to=end");
+        awaitCommittedOffsets(name, 2);
+        String source = findSourceName(name);
+
+        cluster.runCommand("sources", "--set", source + "=1").assertSuccess();
+        awaitCondition(() -> readEventCounts(3901, 1).getFirst() == 1 && broker.sumCommittedOffsets(name) == 2);
+        assertThat(readEventCounts(3900, 1)).containsExactly(0L);
+        assertThat(consumers.scrapeMetrics(process)).contains("tuvalu_consumer_skipped_offsets_total 2.0");
+    }
+
+    @Test
+    void storesAnEpochWithAnOffsetThatWasSkippedToOrSet() throws Exception {
+        String name = "epoch";
+        broker.createTopic(name, 1);
+        produceEvents(name, "none", 4000, 4001);
+
+        consumers
+                .awaitExit(startConsumer(name, "--skip-to=0=1", "--stop-at=0=1"))
+                .assertSuccess();
+        assertThat(findSource(name).hasEpoch()).isTrue();
+
+        cluster.runCommand("sources", "--set", findSourceName(name) + "=2").assertSuccess();
+        startConsumer(name);
+        awaitCondition(() -> findSource(name).hasEpoch());
+    }
+
+    @Test
+    void reportsTheDeletedRecordsOfAnAddedPartitionButNotThoseBeforeANewGroup() throws Exception {
+        String name = "added";
+        broker.createTopic(name, 2);
+        produceUsers(name, 2, 4100, 4);
+        deleteFirstRecord(name, 1);
+        consumers.awaitExit(startConsumer(name, "--stop-at=end")).assertSuccess();
+        assertThat(readEventCounts(4100, 4)).containsExactly(1L, 0L, 1L, 1L);
+
+        broker.getAdmin()
+                .createPartitions(Map.of(name, NewPartitions.increaseTo(3)))
+                .all()
+                .get();
+        produceUsers(name, 3, 4104, 3);
+        deleteFirstRecord(name, 2);
+
+        consumers
+                .awaitExit(startConsumer(name, "--stop-at=end"))
+                .assertFailure("Kafka deleted offsets 0 to 0 of added-2");
+    }
+
+    @Test
+    void trainsCompressedRecordsThatExceedTheHeapInOnePoll() throws Exception {
+        String name = "large";
+        int recordCount = 300;
+        broker.createTopic(name, 1);
+        String padding = "{\"unknown\": \"%s\", ".formatted("x".repeat(5_000_000));
+        try (var producer = broker.createProducer(Map.of("max.request.size", 6_000_000, "compression.type", "zstd"))) {
+            for (int index = 0; index < recordCount; index++) {
+                var _ = producer.send(new ProducerRecord<>(
+                        name, "key", padding + formatEvent(5000L + index).substring(1)));
+            }
+        }
+
+        CommandResult result = consumers.awaitExit(startConsumer(name, "--stop-at=end"));
+
+        result.assertSuccess();
+        assertThat(result.errorOutput()).doesNotContain("Deserializers");
+        assertThat(readEventCounts(5000, recordCount)).containsOnly(1L);
+    }
+
+    @Test
     void trainsAllPartitionsAndAnAddedOneBesideTheConsumerOfAnotherCluster() throws Exception {
         String name = "shared";
         broker.createTopic(name, 2);
@@ -372,6 +472,21 @@ class ConsumeIT {
     private static String findSourceName(String group) throws IOException {
         return Iterables.getOnlyElement(findMatches(
                 "kafka/.+/" + group + "(?=\t)", cluster.runCommand("sources").output()));
+    }
+
+    private static Source findSource(String group) throws IOException {
+        try (var client = cluster.connectClient()) {
+            return client.listSources().join().getSourcesList().stream()
+                    .filter(source -> source.getName().endsWith("/" + group))
+                    .collect(MoreCollectors.onlyElement());
+        }
+    }
+
+    private static void deleteFirstRecord(String topic, int partition) throws Exception {
+        broker.getAdmin()
+                .deleteRecords(Map.of(new TopicPartition(topic, partition), RecordsToDelete.beforeOffset(1)))
+                .all()
+                .get();
     }
 
     private static String readFile(String path) throws IOException {

@@ -105,7 +105,7 @@ final class ConsumeCommand extends Subcommand {
                     .printf(
                             "Metrics are at http://%s/metrics.%n",
                             HostAndPort.fromParts(address.getHost(), server.getPort()));
-            TopicConsumer.consumeTopic(
+            boolean isComplete = TopicConsumer.consumeTopic(
                     settings,
                     client,
                     endpoint.createProbeSettings(),
@@ -113,11 +113,19 @@ final class ConsumeCommand extends Subcommand {
                     () -> stopRequested,
                     this::reportProgress);
             printCounts(metrics.getCounts());
-            exitStatus.complete(ExitCode.OK);
+            if (isComplete) {
+                exitStatus.complete(ExitCode.OK);
+            } else {
+                // The shutdown hook halts the process before an exception could be printed.
+                getErrorOutput()
+                        .printf(
+                                "tuvalu consume: Interrupted before --stop-at %s; run the command again to continue%n",
+                                stopPosition);
+            }
         } finally {
             exitStatus.complete(ExitCode.SOFTWARE);
         }
-        return ExitCode.OK;
+        return exitStatus.join();
     }
 
     private ConsumerSettings createSettings() throws IOException {

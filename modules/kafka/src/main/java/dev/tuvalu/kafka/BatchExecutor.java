@@ -8,6 +8,7 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.header.Headers;
 
 /** Decodes batches concurrently, and saves each after its predecessor. Thread-safe. */
 final class BatchExecutor {
@@ -36,11 +37,18 @@ final class BatchExecutor {
     static long estimateBytes(Iterable<ConsumerRecord<byte[], byte[]>> records) {
         long sizeBytes = 0;
         for (ConsumerRecord<byte[], byte[]> record : records) {
-            sizeBytes += OVERHEAD_BYTES + record.serializedKeySize() + record.serializedValueSize();
-            for (var header : record.headers()) {
-                sizeBytes +=
-                        OVERHEAD_BYTES + header.key().length() + (header.value() == null ? 0 : header.value().length);
-            }
+            sizeBytes += OVERHEAD_BYTES
+                    + record.serializedKeySize()
+                    + record.serializedValueSize()
+                    + estimateHeaderBytes(record.headers());
+        }
+        return sizeBytes;
+    }
+
+    static long estimateHeaderBytes(Headers headers) {
+        long sizeBytes = 0;
+        for (var header : headers) {
+            sizeBytes += OVERHEAD_BYTES + header.key().length() + (header.value() == null ? 0 : header.value().length);
         }
         return sizeBytes;
     }

@@ -5,70 +5,92 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Range;
+import dev.tuvalu.api.v1.Source;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.errors.RetriableException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The identity of the topic, and the offsets of its logs. Calls block. Confined to the polling thread. */
 record ConsumedTopic(ConsumerSettings settings, Uuid id, Consumer<byte[], byte[]> consumer, TopicAdmin admin) {
-    private static final Logger LOGGER = LoggerFactory.getLogger(ConsumedTopic.class);
-
     /** Clusters store offsets under this name, so its format must never change. */
     String formatSourceName(TopicPartition partition) {
         return "kafka/" + id + "/" + partition.partition() + "/" + settings.group();
     }
 
+    Source getSource(ClusterOffsets offsets, TopicPartition partition) {
+        return offsets.getSource(formatSourceName(partition));
+    }
+
     /** Kafka's consumer keeps its offsets when a topic is recreated, so fetched records are valid only after this call. */
     void checkId() {
-        while (true) {
-            try {
-                if (!admin.fetchTopicId(settings.topic()).equals(id)) {
-                    throw new KafkaException(
-                            "The topic \"%s\" was deleted with its unread records, and created again; restart the command to train on the new topic"
-                                    .formatted(settings.topic()));
-                }
-                return;
-            } catch (KafkaException error) {
-                if (!(error.getCause() instanceof RetriableException cause)) {
-                    throw error;
-                }
-                LOGGER.warn("{}: {}", error.getMessage(), cause.getMessage());
-            }
+        if (!KafkaCalls.retryCall(() -> admin.fetchTopicId(settings.topic())).equals(id)) {
+            throw new KafkaException(
+                    "The topic \"%s\" was deleted with its unread records, and created again; restart the command to train on the new topic"
+                            .formatted(settings.topic()));
         }
     }
 
-    long fetchStartOffset(TopicPartition partition) {
-        return requireNonNull(consumer.beginningOffsets(List.of(partition)).get(partition));
+    /** Returns them in ascending order. The broker that responds may not know the latest ones, hence {@code minCount}. */
+    List<TopicPartition> listPartitions(int minCount) {
+        int partitionCount = retryCall(() -> admin.describeTopic(settings.topic()))
+                .partitions()
+                .size();
+        return IntStream.range(0, Math.max(minCount, partitionCount))
+                .mapToObj(index -> new TopicPartition(settings.topic(), index))
+                .toList();
+    }
+
+    Map<TopicPartition, Long> fetchStartOffsets(Collection<TopicPartition> partitions) {
+        return Maps.transformValues(listOffsets(partitions, OffsetSpec.earliest()), ListOffsetsResultInfo::offset);
+    }
+
+    Map<TopicPartition, OffsetAndMetadata> fetchCommittedOffsets(Collection<TopicPartition> partitions) {
+        return retryCall(() -> consumer.committed(Set.copyOf(partitions)));
+    }
+
+    /** Returns an epoch with which a later truncation below {@code offset} is detected, unless the log ends before it. */
+    Optional<Integer> fetchEpoch(TopicPartition partition, long offset) {
+        ListOffsetsResultInfo end = requireNonNull(
+                listOffsets(List.of(partition), OffsetSpec.latest()).get(partition));
+        return offset <= end.offset() ? end.leaderEpoch() : Optional.empty();
     }
 
     boolean hasRecordsBefore(TopicPartition partition, Instant time) {
-        return requireNonNull(resolveTime(time, consumer.endOffsets(List.of(partition)))
-                        .get(partition))
+        return requireNonNull(resolvePosition(new TopicPosition.Time(time), List.of(partition))
+                                .get(partition))
+                        .offset()
                 > fetchStartOffset(partition);
     }
 
-    Map<TopicPartition, Long> resolvePosition(TopicPosition position) {
-        Map<TopicPartition, Long> endOffsets = consumer.endOffsets(consumer.partitionsFor(settings.topic()).stream()
-                .map(info -> new TopicPartition(info.topic(), info.partition()))
-                .toList());
-        return switch (position) {
-            case TopicPosition.Start _ -> consumer.beginningOffsets(endOffsets.keySet());
+    /** Each result has the current leader's epoch, whose log contains every offset up to the end. */
+    Map<TopicPartition, OffsetAndMetadata> resolvePosition(TopicPosition position, List<TopicPartition> partitions) {
+        Map<TopicPartition, ListOffsetsResultInfo> ends = listOffsets(partitions, OffsetSpec.latest());
+        Map<TopicPartition, Long> endOffsets = Maps.transformValues(ends, ListOffsetsResultInfo::offset);
+        Map<TopicPartition, Long> offsets = switch (position) {
+            case TopicPosition.Start _ -> fetchStartOffsets(partitions);
             case TopicPosition.End _ -> endOffsets;
             case TopicPosition.Time(Instant time) -> resolveTime(time, endOffsets);
-            case TopicPosition.Offsets(var offsets) -> resolveOffsets(offsets, endOffsets);
+            case TopicPosition.Offsets(var byPartition) -> resolveOffsets(byPartition, endOffsets);
         };
+        return Map.copyOf(Maps.transformEntries(offsets, (partition, offset) -> {
+            ListOffsetsResultInfo end = requireNonNull(ends.get(partition));
+            return new OffsetAndMetadata(Math.min(requireNonNull(offset), end.offset()), end.leaderEpoch(), "");
+        }));
     }
 
     /** Says which records Kafka has lost, and how to continue. */
@@ -94,16 +116,33 @@ record ConsumedTopic(ConsumerSettings settings, Uuid id, Consumer<byte[], byte[]
                                 divergence == null ? "the offset of the truncation" : "offset " + divergence.offset()));
     }
 
+    private long fetchStartOffset(TopicPartition partition) {
+        return requireNonNull(fetchStartOffsets(List.of(partition)).get(partition));
+    }
+
+    private Map<TopicPartition, ListOffsetsResultInfo> listOffsets(
+            Collection<TopicPartition> partitions, OffsetSpec spec) {
+        return retryCall(() -> admin.listOffsets(settings.topic(), partitions, spec));
+    }
+
+    /** A call about a deleted topic would time out forever. */
+    private <R> R retryCall(Supplier<R> call) {
+        return KafkaCalls.retryCall(() -> {
+            checkId();
+            return call.get();
+        });
+    }
+
     private Map<TopicPartition, Long> resolveTime(Instant time, Map<TopicPartition, Long> endOffsets) {
         checkArgument(
                 Range.closed(Instant.EPOCH, Instant.now()).contains(time),
                 "The time is %s; expected one from 1970 until now",
                 time);
-        Map<TopicPartition, OffsetAndTimestamp> found =
-                consumer.offsetsForTimes(Maps.toMap(endOffsets.keySet(), _ -> time.toEpochMilli()));
+        Map<TopicPartition, ListOffsetsResultInfo> found =
+                listOffsets(endOffsets.keySet(), OffsetSpec.forTimestamp(time.toEpochMilli()));
         return Maps.transformEntries(endOffsets, (partition, endOffset) -> {
-            OffsetAndTimestamp first = found.get(partition);
-            return first == null ? requireNonNull(endOffset) : first.offset();
+            long firstOffset = requireNonNull(found.get(partition)).offset();
+            return firstOffset < 0 ? requireNonNull(endOffset) : firstOffset;
         });
     }
 

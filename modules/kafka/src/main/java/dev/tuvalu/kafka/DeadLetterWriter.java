@@ -30,23 +30,30 @@ final class DeadLetterWriter {
         this.settings = settings;
     }
 
-    /** Returns when the brokers have acknowledged every record. One that is too large is written without its content. */
+    /** Returns when the brokers have acknowledged every record, after any outage. One that is too large is written without its content. */
     void writeRecords(List<InvalidRecord> records) {
         List<Future<RecordMetadata>> writes =
                 records.stream().map(this::sendCopy).toList();
         for (int index = 0; index < records.size(); index++) {
             InvalidRecord invalid = records.get(index);
-            Throwable failure = awaitFailure(writes.get(index));
-            if (failure instanceof RecordTooLargeException) {
-                failure = awaitFailure(sendRecord(new ProducerRecord<>(settings.deadLetterTopic(), null), invalid));
-            }
-            if (failure != null) {
-                throw new KafkaException(
-                        "Cannot write an invalid record (%s) to the topic \"%s\""
-                                .formatted(invalid.describeError(), settings.deadLetterTopic()),
-                        failure);
+            if (awaitFailure(writes.get(index)) != null) {
+                KafkaCalls.retryCall(() -> writeRecord(invalid));
             }
         }
+    }
+
+    private boolean writeRecord(InvalidRecord invalid) {
+        Throwable failure = awaitFailure(sendCopy(invalid));
+        if (failure instanceof RecordTooLargeException) {
+            failure = awaitFailure(sendRecord(new ProducerRecord<>(settings.deadLetterTopic(), null), invalid));
+        }
+        if (failure != null) {
+            throw new KafkaException(
+                    "Cannot write an invalid record (%s) to the topic \"%s\""
+                            .formatted(invalid.describeError(), settings.deadLetterTopic()),
+                    failure);
+        }
+        return true;
     }
 
     private Future<RecordMetadata> sendCopy(InvalidRecord invalid) {

@@ -40,6 +40,10 @@ final class PartitionPipeline {
 
     /** Buffers all records from the read position up to {@code nextPosition}, except those from the stop offset on. */
     void addRecords(List<ConsumerRecord<byte[], byte[]>> records, OffsetAndMetadata nextPosition) {
+        if (nextPosition.offset() == readPosition.offset()) {
+            // The position of an empty fetch has no epoch.
+            return;
+        }
         if (nextPosition.offset() <= stopOffset) {
             bufferedRecords.addAll(records);
             readPosition = nextPosition;

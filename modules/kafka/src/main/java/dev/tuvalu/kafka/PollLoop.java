@@ -33,6 +33,7 @@ final class PollLoop implements ConsumerRebalanceListener {
 
     private final ConsumedTopic topic;
     private final Consumer<byte[], byte[]> consumer;
+    private final PollBudget budget;
     private final ConsumedRanges ranges;
     private final TuvaluClient client;
     private final ConsumerMetrics metrics;
@@ -43,9 +44,15 @@ final class PollLoop implements ConsumerRebalanceListener {
     /** Kafka logs a stack trace for an exception that a listener throws, so this one is thrown after the poll. */
     private @Nullable RuntimeException assignmentFailure;
 
-    PollLoop(ConsumedTopic topic, ConsumedRanges ranges, TuvaluClient client, ConsumerMetrics metrics) {
+    PollLoop(
+            ConsumedTopic topic,
+            PollBudget budget,
+            ConsumedRanges ranges,
+            TuvaluClient client,
+            ConsumerMetrics metrics) {
         this.topic = topic;
         this.consumer = topic.consumer();
+        this.budget = budget;
         this.ranges = ranges;
         this.client = client;
         this.metrics = metrics;
@@ -82,8 +89,7 @@ final class PollLoop implements ConsumerRebalanceListener {
     public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
         try {
             topic.checkId();
-            ClusterOffsets offsets = ClusterOffsets.fetchOffsets(client);
-            partitions.forEach(partition -> startPipeline(partition, offsets));
+            startPipelines(partitions, ClusterOffsets.fetchOffsets(client));
         } catch (RuntimeException error) {
             assignmentFailure = error;
             partitions.forEach(partition -> consumer.seek(partition, 0));
@@ -107,10 +113,11 @@ final class PollLoop implements ConsumerRebalanceListener {
         partitions.forEach(pipelines::remove);
     }
 
-    /** Polls are small, because Kafka limits them only by their record count. Returns whether a position has advanced. */
+    /** Returns whether a position has advanced. */
     private boolean fetchRecords() {
         boolean hasAdvanced = false;
         for (long sizeBytes = 0; sizeBytes < MAX_BUFFERED_BYTES; hasAdvanced = true) {
+            budget.beginPoll();
             ConsumerRecords<byte[], byte[]> records = consumer.poll(hasAdvanced ? Duration.ZERO : POLL_TIMEOUT);
             if (assignmentFailure != null) {
                 throw assignmentFailure;
@@ -132,7 +139,7 @@ final class PollLoop implements ConsumerRebalanceListener {
         ClusterOffsets offsets = ClusterOffsets.fetchOffsets(client);
         var moved =
                 Map.copyOf(Maps.filterEntries(pipelines, entry -> hasMoved(entry.getKey(), entry.getValue(), offsets)));
-        moved.keySet().forEach(partition -> startPipeline(partition, offsets));
+        startPipelines(moved.keySet(), offsets);
         isFinished = ranges.isFinished(offsets);
         consumer.commitAsync(listSavedOffsets(), (_, _) -> {});
         metrics.recordLag(pipelines.entrySet().stream()
@@ -143,6 +150,11 @@ final class PollLoop implements ConsumerRebalanceListener {
     private boolean hasMoved(TopicPartition partition, PartitionPipeline pipeline, ClusterOffsets offsets) {
         return pipeline.isIdle()
                 && (pipeline.isRefused() || ranges.getOffset(offsets, partition) != pipeline.getSavedOffset());
+    }
+
+    private void startPipelines(Collection<TopicPartition> partitions, ClusterOffsets offsets) {
+        ClusterOffsets completeOffsets = ranges.storeAbsentOffsets(partitions, offsets);
+        partitions.forEach(partition -> startPipeline(partition, completeOffsets));
     }
 
     private void startPipeline(TopicPartition partition, ClusterOffsets offsets) {

@@ -15,7 +15,6 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /** Connects the Kafka clients to a cluster. */
@@ -26,9 +25,10 @@ public final class TopicConsumer {
      * Consumes until the stop position or {@code isStopRequested}, then saves the records that it has read and leaves the group.
      *
      * @param onProgress is called after each poll
+     * @return false if the records before the stop position are not all saved, because a stop was requested first
      * @throws IOException after a failure that no retry would cure
      */
-    public static void consumeTopic(
+    public static boolean consumeTopic(
             ConsumerSettings settings,
             TuvaluClient client,
             ClientSettings trainerSettings,
@@ -40,14 +40,13 @@ public final class TopicConsumer {
         try (var admin = new TopicAdmin(Admin.create(settings.createClientConfig()), settings.bootstrapServers())) {
             // A misspelled topic must fail before it gets a dead-letter topic.
             Uuid topicId = admin.fetchTopicId(settings.topic());
-            admin.createTopicIfAbsent(settings.deadLetterTopic());
+            admin.createTopicIfAbsent(settings.deadLetterTopic(), settings.topic());
+            var budget = new PollBudget();
             try (var deletions = new DeletionTracker(client, trainerSettings);
                     var producer = new KafkaProducer<>(
                             settings.createProducerConfig(), new ByteArraySerializer(), new ByteArraySerializer());
                     var consumer = new KafkaConsumer<>(
-                            settings.createConsumerConfig(client.getTopology().getClusterId()),
-                            new ByteArrayDeserializer(),
-                            new ByteArrayDeserializer())) {
+                            settings.createConsumerConfig(client.getTopology().getClusterId()), budget, budget)) {
                 var topic = new ConsumedTopic(settings, topicId, consumer, admin);
                 var sink = new RecordSink(
                         client::sendEvents,
@@ -71,13 +70,15 @@ public final class TopicConsumer {
                         sink,
                         Executors.newCachedThreadPool(
                                 Thread.ofPlatform().daemon().name("batch-", 0).factory()));
-                var loop = new PollLoop(topic, new ConsumedRanges(topic, client, executor, metrics), client, metrics);
+                var loop = new PollLoop(
+                        topic, budget, new ConsumedRanges(topic, client, executor, metrics), client, metrics);
                 consumer.subscribe(List.of(settings.topic()), loop);
                 while (!loop.isFinished() && !isStopRequested.getAsBoolean()) {
                     loop.pollRecords();
                     onProgress.run();
                 }
                 consumer.unsubscribe();
+                return settings.stopPosition() == null || loop.isFinished();
             }
         } catch (KafkaException | CompletionException error) {
             throw new IOException(describeCauses(error), error);
@@ -85,7 +86,7 @@ public final class TopicConsumer {
     }
 
     /** Kafka's outermost message, such as "Failed to construct kafka consumer", rarely names the cause. */
-    private static String describeCauses(Throwable error) {
+    static String describeCauses(Throwable error) {
         return Throwables.getCausalChain(error).stream()
                 .filter(cause -> !(cause instanceof CompletionException))
                 .map(cause -> Objects.requireNonNullElse(cause.getMessage(), cause.toString()))

@@ -21,16 +21,21 @@ import dev.tuvalu.core.data.Schema;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.MockProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,12 +47,20 @@ class PartitionPipelineTest {
             Schema.fromConfig(ConfigFactory.load()).buildTopology().build();
 
     private final MockProducer<byte[], byte[]> producer =
-            new MockProducer<>(true, null, new ByteArraySerializer(), new ByteArraySerializer());
+            new MockProducer<>(true, null, new ByteArraySerializer(), new ByteArraySerializer()) {
+                @Override
+                public Future<RecordMetadata> send(ProducerRecord<byte[], byte[]> record) {
+                    return expiredWriteCount-- > 0
+                            ? CompletableFuture.failedFuture(new TimeoutException("Expiring 1 record(s)"))
+                            : super.send(record);
+                }
+            };
     private final Queue<CompletableFuture<TokenResponse>> responses = new ArrayDeque<>();
     private final List<String> sentBatches = new ArrayList<>();
     private final ConsumerMetrics metrics = new ConsumerMetrics();
     private PartitionPipeline pipeline = createPipeline(Long.MAX_VALUE, false, Runnable::run);
     private long clusterOffset;
+    private int expiredWriteCount;
     private DeletionSet deletions = DeletionSet.EMPTY;
     private DeletionSet clusterDeletions = DeletionSet.EMPTY;
 
@@ -134,6 +147,25 @@ class PartitionPipelineTest {
         assertThatThrownBy(() -> submitRecords(2, createRecord(0), createRecord(1, "{}")))
                 .hasRootCauseMessage("refused");
         assertThat(sentBatches).isEmpty();
+    }
+
+    @Test
+    void retriesADeadLetterThatExpiresDuringAnOutage() {
+        expiredWriteCount = 2;
+
+        submitRecords(2, createRecord(0), createRecord(1, "{}"));
+
+        assertThat(producer.history()).hasSize(1);
+        assertThat(sentBatches).containsExactly("0-2 [0]");
+    }
+
+    @Test
+    void keepsTheEpochAfterAnEmptyFetch() {
+        pipeline.addRecords(List.of(createRecord(0)), new OffsetAndMetadata(1, Optional.of(7), ""));
+
+        submitRecords(1);
+
+        assertThat(pipeline.getReadPosition().leaderEpoch()).contains(7);
     }
 
     @Test
