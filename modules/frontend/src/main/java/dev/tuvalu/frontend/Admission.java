@@ -23,6 +23,7 @@ final class Admission {
     final AccessControl access;
     final BulkExecutor bulkExecutor;
     final UploadPool uploads;
+    final StaleConnections staleConnections = new StaleConnections();
 
     /** The refusals of complete requests that are sent without a delay. Successes refill it. */
     final RetryBudget refusals = new RetryBudget(MAX_REFUSAL_BURST, MIN_REFUSALS_PER_SECOND, System::nanoTime);

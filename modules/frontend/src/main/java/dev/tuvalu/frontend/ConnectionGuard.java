@@ -12,8 +12,8 @@ import io.netty.util.concurrent.EventExecutor;
 
 /**
  * The first handler of every connection. It records the progress of the input and, until a call has presented the API
- * token, charges the connection's buffers to {@link AnonymousMemory}. Confined to the I/O thread, except for {@link
- * #isStalled}.
+ * token, charges the connection's buffers to {@link AnonymousMemory}. It closes a {@link StaleConnections stale} connection
+ * instead of reading from it. Confined to the I/O thread, except for {@link #isStalled} and {@link #isStale}.
  */
 final class ConnectionGuard extends ChannelDuplexHandler {
     /** The buffers of a connection hold no more than its traffic, and no more than this. */
@@ -29,12 +29,15 @@ final class ConnectionGuard extends ChannelDuplexHandler {
 
     private final Channel channel;
     private final AnonymousMemory.Account account;
+    private final StaleConnections staleConnections;
+    private final long acceptedNanos = System.nanoTime();
     private boolean isAnonymous = true;
     private long bufferBytes;
     private long bytesSinceProgress;
     private volatile long progressNanos = System.nanoTime();
 
-    ConnectionGuard(Channel channel, AnonymousMemory memory, boolean usesTls) {
+    ConnectionGuard(Channel channel, AnonymousMemory memory, StaleConnections staleConnections, boolean usesTls) {
+        this.staleConnections = staleConnections;
         this.channel = channel;
         account = memory.openAccount(() -> getLoop().execute(this::closeConnection));
         var _ = channel.closeFuture().addListener(_ -> account.close());
@@ -73,6 +76,10 @@ final class ConnectionGuard extends ChannelDuplexHandler {
         return nowNanos - progressNanos >= STALL_NANOS;
     }
 
+    boolean isStale() {
+        return staleConnections.isStale(acceptedNanos);
+    }
+
     /** Closes the socket at once, bypassing the graceful shutdown of the handlers behind this one. */
     void closeConnection() {
         ChannelHandlerContext context = channel.pipeline().context(this);
@@ -83,6 +90,11 @@ final class ConnectionGuard extends ChannelDuplexHandler {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
+        if (isStale()) {
+            ((ByteBuf) message).release();
+            closeConnection();
+            return;
+        }
         int sizeBytes = ((ByteBuf) message).readableBytes();
         bytesSinceProgress += sizeBytes;
         if (bytesSinceProgress >= PROGRESS_BYTES) {

@@ -185,6 +185,10 @@ abstract class OperationCall<Q, R extends Message> implements UploadPool.Upload 
     private void executeRequest(ByteString completeBody) {
         try {
             Q request = decodeRequest(completeBody);
+            if (connection.isStale()) {
+                throw new TuvaluException(
+                        ErrorCode.UNAVAILABLE, "The node was paused after it had read the request; send it again");
+            }
             var _ = operation.executeRequest(request, reservation, isJson()).whenComplete((response, error) -> {
                 if (error == null) {
                     admission.bulkExecutor.executeBySize(

@@ -82,6 +82,9 @@ public final class PublicServer implements AutoCloseable {
                 settings.ioThreadCount(),
                 new DefaultThreadFactory("tuvalu-api", true),
                 Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        if (ingest != null) {
+            admission.staleConnections.detectPauses(ioThreads, ingest);
+        }
         server = configureTransport(
                         NettyServerBuilder.forAddress(address, InternalNettyServerCredentials.create(negotiator)))
                 .addServices(definitions)

@@ -96,7 +96,9 @@ final class SharedPortNegotiator implements InternalProtocolNegotiator.ProtocolN
             if (sslContext != null) {
                 context.pipeline().addFirst(sslContext.newHandler(context.alloc()));
             }
-            context.pipeline().addFirst(new ConnectionGuard(context.channel(), anonymousMemory, sslContext != null));
+            context.pipeline()
+                    .addFirst(new ConnectionGuard(
+                            context.channel(), anonymousMemory, admission.staleConnections, sslContext != null));
             idleTimer = context.executor()
                     .schedule(() -> HttpConnection.closeConnection(context), HttpConnection.IDLE_NANOS, NANOSECONDS);
         }

@@ -32,10 +32,12 @@ import dev.tuvalu.core.service.AdminService;
 import dev.tuvalu.core.service.IngestService;
 import dev.tuvalu.core.service.RowService;
 import dev.tuvalu.core.service.ScoringService;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Services that record their requests and return fixed responses. */
 final class FakeNode implements AdminService, IngestService, ScoringService, RowService {
@@ -48,6 +50,14 @@ final class FakeNode implements AdminService, IngestService, ScoringService, Row
     volatile CompletableFuture<Void> precondition = CompletableFuture.completedFuture(null);
 
     volatile boolean ready = true;
+    volatile Duration maxPause = MAX_PAUSE;
+    final AtomicInteger maxPauseQueryCount = new AtomicInteger();
+
+    @Override
+    public Duration getMaxPause() {
+        maxPauseQueryCount.incrementAndGet();
+        return maxPause;
+    }
 
     @Override
     public CompletableFuture<TokenResponse> sendEvents(SendEventsRequest request) {

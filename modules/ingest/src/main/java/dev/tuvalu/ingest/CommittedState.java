@@ -41,7 +41,7 @@ record CommittedState(
         var summaries = new EntryWindow<>(MAX_SUMMARY_BYTES, MAX_STANDBY_LAG_ENTRIES, EntrySummary::getSerializedSize);
         summaries.reset(backlog.getEnd().getOffset());
         return new CommittedState(
-                new FingerprintIndex(context.loop(), context.retryHorizon(), header),
+                new FingerprintIndex(context.loop(), context.deadlines()::getFingerprintRetention, header),
                 new SourceOffsets(header),
                 backlog,
                 window,

@@ -58,7 +58,6 @@ public final class IngestNode implements IngestService {
     /** The most heap that one unit of {@code ingest.max_fingerprints} takes. */
     public static final int FINGERPRINT_HEAP_BYTES = FingerprintSet.HEAP_BYTES;
 
-    private static final Duration FORWARD_TIMEOUT = Duration.ofSeconds(2);
     private static final TokenResponse FENCED_RESPONSE =
             TokenResponse.newBuilder().setFenced(true).build();
 
@@ -66,10 +65,12 @@ public final class IngestNode implements IngestService {
     private final Cluster cluster;
     private final IngestSettings settings;
     private final IngestMetrics metrics;
+    private final RequestDeadlines deadlines;
     private final PendingBytes pendingBytes;
     private final DiskAdmission diskAdmission;
     private final List<Partition> partitions = new ArrayList<>();
     private final List<LeaderRouter> batchRouters = new ArrayList<>();
+    private final List<BatchForwarder> forwarders = new ArrayList<>();
     private final LeaderRouter barrierRouter;
     private final BarrierRounds barriers;
     private final BarrierRounds proofBarriers;
@@ -82,12 +83,16 @@ public final class IngestNode implements IngestService {
         this.cluster = cluster;
         this.settings = IngestSettings.fromConfig(context.config(), context.schema());
         this.metrics = new IngestMetrics(context.metrics());
+        this.deadlines = new RequestDeadlines(
+                context.controlLoop(), context.liveConfig().followConfig(IngestSettings::readRetryHorizon));
         this.pendingBytes = new PendingBytes(settings.maxPendingBytes());
         for (int index = 0; index < context.schema().partitionCount(); index++) {
             var partition = new Partition(
-                    PartitionContext.create(index, context, cluster.getClock(), storage, settings, metrics), cluster);
+                    PartitionContext.create(index, context, cluster.getClock(), storage, settings, deadlines, metrics),
+                    cluster);
             partitions.add(partition);
             batchRouters.add(new LeaderRouter(partition.getLoop(), cluster, settings.requestTimeout()));
+            forwarders.add(new BatchForwarder(partition.getLoop(), cluster, deadlines));
         }
         this.diskAdmission = new DiskAdmission(context, storage, this::estimateClusterBacklog);
         this.barrierRouter = new LeaderRouter(context.controlLoop(), cluster, settings.requestTimeout());
@@ -98,6 +103,7 @@ public final class IngestNode implements IngestService {
                 barriers,
                 partitions.size(),
                 settings.requestTimeout(),
+                deadlines,
                 batch -> routeBatch(batch).thenApply(AppendBatchResponse::getOffset));
         this.tokenMerger = new TokenMerger(cluster, partitions.size());
     }
@@ -121,6 +127,7 @@ public final class IngestNode implements IngestService {
         metrics.registerGauges(partitions);
         cluster.addListener(this::applyPlacement);
         controlLoop.execute(this::applyPlacement);
+        controlLoop.execute(deadlines::detectPauses);
         controlLoop.execute(diskAdmission::updatePeriodically);
     }
 
@@ -193,7 +200,7 @@ public final class IngestNode implements IngestService {
             return CompletableFuture.failedFuture(error);
         }
         hasReceivedEvents.set(true);
-        StoredBatch batch = BatchEncoder.encodeBatch(context.schema(), request);
+        StoredBatch batch = deadlines.addDeadline(BatchEncoder.encodeBatch(context.schema(), request));
         int index = selectPartition(batch);
         return routeBatch(SourceRequests.addObservedOffset(
                         batch, index, request.getSource().getObservedToken()))
@@ -219,7 +226,8 @@ public final class IngestNode implements IngestService {
 
     @Override
     public CompletableFuture<TokenResponse> updateSources(UpdateSourcesRequest request) {
-        return callPartitions(index -> routeBatch(SourceRequests.encodeUpdate(request, index, partitions.size())))
+        return callPartitions(index -> routeBatch(
+                        deadlines.addDeadline(SourceRequests.encodeUpdate(request, index, partitions.size()))))
                 .thenApply(responses -> responses.stream().anyMatch(AppendBatchResponse::getFenced)
                         ? FENCED_RESPONSE
                         : createResponse(Token.ofOffsets(responses.stream()
@@ -258,7 +266,14 @@ public final class IngestNode implements IngestService {
     private CompletableFuture<AppendBatchResponse> routeBatch(StoredBatch batch) {
         int index = selectPartition(batch);
         return admitBatch(
-                batch, _ -> batchRouters.get(index).callLeader(index, leader -> sendBatch(leader, index, batch)));
+                        batch,
+                        _ -> batchRouters.get(index).callLeader(index, leader -> sendBatch(leader, index, batch)))
+                .thenApply(response -> {
+                    if (response.getExpired()) {
+                        throw deadlines.createExpiryError();
+                    }
+                    return response;
+                });
     }
 
     /** Batches spread evenly, so the partitions of other leaders are assumed to resemble this node's. */
@@ -274,6 +289,11 @@ public final class IngestNode implements IngestService {
     public Set<String> getActionNames() {
         cluster.requireView();
         return context.schema().actionLabels().keySet();
+    }
+
+    @Override
+    public Duration getMaxPause() {
+        return deadlines.getTimeout();
     }
 
     private void applyPlacement() {
@@ -294,13 +314,18 @@ public final class IngestNode implements IngestService {
     }
 
     private CompletableFuture<AppendBatchResponse> sendBatch(String leader, int index, StoredBatch batch) {
+        if (deadlines.isExpired(batch)) {
+            return CompletableFuture.completedFuture(PartitionLeader.EXPIRED_RESPONSE);
+        }
         return leader.equals(context.name())
                 ? partitions.get(index).appendBatch(batch)
-                : cluster.call(leader, LeaderMethods.APPEND_BATCH, batch, FORWARD_TIMEOUT);
+                : forwarders.get(index).forwardBatch(leader, batch);
     }
 
     private CompletableFuture<AppendBatchResponse> appendForwardedBatch(StoredBatch batch) {
-        return admitBatch(batch, partition -> partition.appendBatch(batch));
+        return admitBatch(batch, partition -> partition.appendBatch(batch))
+                .thenApply(response ->
+                        response.toBuilder().setClockNanos(context.getNanos()).build());
     }
 
     /** Reserves the batch's memory before it enters a loop's queue, and runs {@code append} on its partition's loop. */
@@ -331,7 +356,7 @@ public final class IngestNode implements IngestService {
         var request =
                 ListPartitionSourcesRequest.newBuilder().setPartition(index).build();
         Function<String, CompletableFuture<SourceList>> call =
-                leader -> cluster.call(leader, LeaderMethods.LIST_SOURCES, request, FORWARD_TIMEOUT);
+                leader -> cluster.call(leader, LeaderMethods.LIST_SOURCES, request, BatchForwarder.TIMEOUT);
         return callOnLoop(
                 partitions.get(index).getLoop(),
                 () -> batchRouters.get(index).callLeader(index, call),

@@ -2,7 +2,6 @@ package dev.tuvalu.ingest;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.collect.Comparators;
 import com.typesafe.config.Config;
 import dev.tuvalu.core.data.RequestLimits;
 import dev.tuvalu.core.data.Schema;
@@ -32,8 +31,7 @@ record IngestSettings(
                 readDuration(config, "ingest.checkpoint_interval"),
                 Math.ceilDiv(readSize(config, "ingest.max_backlog"), partitionCount),
                 readSize(config, "ingest.max_pending"),
-                // A node's own retry beyond the horizon would train the batch twice.
-                Comparators.min(readDuration(config, "ingest.request_timeout"), readRetryHorizon(config)),
+                readDuration(config, "ingest.request_timeout"),
                 Timing.getHeartbeatInterval(config),
                 Math.min(MAX_ENTRY_EVENTS, RequestLimits.fromSchema(schema).maxEvents()));
     }

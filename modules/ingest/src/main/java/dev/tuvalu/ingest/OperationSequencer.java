@@ -49,6 +49,7 @@ final class OperationSequencer {
     private final BarrierRounds barriers;
     private final int partitionCount;
     private final Duration queueTimeout;
+    private final RequestDeadlines deadlines;
     private final Function<StoredBatch, CompletableFuture<Long>> appendBatch;
     private final Deque<QueuedDeletion> queuedDeletions = new ArrayDeque<>();
     private int activeDeletionCount;
@@ -59,11 +60,13 @@ final class OperationSequencer {
             BarrierRounds barriers,
             int partitionCount,
             Duration queueTimeout,
+            RequestDeadlines deadlines,
             Function<StoredBatch, CompletableFuture<Long>> appendBatch) {
         this.loop = loop;
         this.barriers = barriers;
         this.partitionCount = partitionCount;
         this.queueTimeout = queueTimeout;
+        this.deadlines = deadlines;
         this.appendBatch = appendBatch;
     }
 
@@ -83,8 +86,11 @@ final class OperationSequencer {
         RowKeys keys = operation.getDeletedKeys();
         StoredBatch announcement = addFence(
                 encodeOperation(
-                        batchId,
-                        RowOperation.newBuilder().setAnnouncedKeys(keys).build()),
+                                batchId,
+                                RowOperation.newBuilder().setAnnouncedKeys(keys).build())
+                        .toBuilder()
+                        .setDeadlineNanos(batch.getDeadlineNanos())
+                        .build(),
                 keys.getIdsCount() > SourceFences.MAX_ID_COUNT ? List.of() : keys.getIdsList());
         var result = new CompletableFuture<Token>();
         loop.execute(() -> {
@@ -181,12 +187,12 @@ final class OperationSequencer {
     private StoredBatch encodeOperation(String batchId, RowOperation operation) {
         ByteString bytes = operation.toByteString();
         Fingerprint fingerprint = Fingerprint.computeForOperation(batchId, bytes);
-        return StoredBatch.newBuilder()
+        return deadlines.addDeadline(StoredBatch.newBuilder()
                 .setRoutingHashHigh(
                         beginsRestore(operation) ? 0 : Long.remainderUnsigned(fingerprint.high(), partitionCount))
                 .setFingerprintHigh(fingerprint.high())
                 .setFingerprintLow(fingerprint.low())
                 .setOperation(bytes)
-                .build();
+                .build());
     }
 }

@@ -8,8 +8,6 @@ import dev.tuvalu.log.CheckpointStore;
 import dev.tuvalu.log.Log;
 import dev.tuvalu.log.LogSettings;
 import dev.tuvalu.log.StoredNames;
-import java.time.Duration;
-import java.util.function.Supplier;
 
 /** The loop, storage and settings of one partition, which outlive its leaderships. */
 record PartitionContext(
@@ -19,7 +17,7 @@ record PartitionContext(
         Log eventLog,
         CheckpointStore checkpoints,
         IngestSettings settings,
-        Supplier<Duration> retryHorizon,
+        RequestDeadlines deadlines,
         IngestMetrics metrics) {
 
     static PartitionContext create(
@@ -28,6 +26,7 @@ record PartitionContext(
             ClusterClock clock,
             Storage storage,
             IngestSettings settings,
+            RequestDeadlines deadlines,
             IngestMetrics metrics) {
         EventLoop loop = node.dataLoops().get(partition % node.dataLoops().size());
         return new PartitionContext(
@@ -37,7 +36,7 @@ record PartitionContext(
                 new Log(StoredNames.getEventLogName(partition), storage, loop, LogSettings.fromConfig(node.config())),
                 new CheckpointStore(StoredNames.getFingerprintCheckpointName(partition), storage, loop),
                 settings,
-                node.liveConfig().followConfig(IngestSettings::readRetryHorizon),
+                deadlines,
                 metrics);
     }
 }

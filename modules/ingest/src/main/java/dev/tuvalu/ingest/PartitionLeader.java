@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>A batch is appended only if it is neither committed within the retry horizon nor waiting for its commit.
+ *   <li>A batch is accepted only before its {@link RequestDeadlines deadline}.
  *   <li>A batch of a source is appended only if it starts at that source's committed offset, which no pending batch changes.
  *   <li>A batch with an observed offset is appended only if that offset covers every fence that applies to it.
  *   <li>A batch and its duplicates are acknowledged only after its commit.
@@ -41,6 +42,9 @@ import org.jspecify.annotations.Nullable;
 final class PartitionLeader {
     /** Further batches share the next entry, so a busy node sends fewer packets per batch. */
     private static final int MAX_APPENDS_IN_FLIGHT = 2;
+
+    static final AppendBatchResponse EXPIRED_RESPONSE =
+            AppendBatchResponse.newBuilder().setExpired(true).build();
 
     private record UncommittedBatch(CompletableFuture<AppendBatchResponse> response, long acceptedAtNanos) {}
 
@@ -115,6 +119,9 @@ final class PartitionLeader {
                     confirmed,
                     (response, _) -> response.toBuilder().setDuplicate(true).build());
         }
+        if (context.deadlines().isExpired(batch)) {
+            return CompletableFuture.completedFuture(EXPIRED_RESPONSE);
+        }
         if (fences.isFenced(batch)) {
             return CompletableFuture.completedFuture(
                     AppendBatchResponse.newBuilder().setFenced(true).build());
@@ -128,6 +135,7 @@ final class PartitionLeader {
                 .clearRoutingHashLow()
                 .clearObservedOffset()
                 .clearSourceFence()
+                .clearDeadlineNanos()
                 .build();
         var response = new CompletableFuture<AppendBatchResponse>();
         uncommittedBatches.put(fingerprint, new UncommittedBatch(response, scope.getNanos()));

@@ -151,7 +151,8 @@ final class DeduplicationTest {
         cluster.runForMillis(8000);
         assertThat(countCopiesAfterRetry(second)).isEqualTo(1);
 
-        cluster.runForMillis(6000);
+        // The retention exceeds this horizon by a tenth, for retries that are delayed in a node.
+        cluster.runForMillis(6000 + 3000);
         assertThat(countCopiesAfterRetry(second)).isEqualTo(2);
     }
 

@@ -6,11 +6,14 @@ import dev.tuvalu.api.v1.SendOperationRequest;
 import dev.tuvalu.api.v1.SourceList;
 import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.api.v1.UpdateSourcesRequest;
+import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Saves events. Requests have been validated against the schema. */
 public interface IngestService {
+    Duration MAX_PAUSE = Duration.ofSeconds(30);
+
     CompletableFuture<TokenResponse> sendEvents(SendEventsRequest request);
 
     CompletableFuture<SourceList> listSources();
@@ -26,4 +29,9 @@ public interface IngestService {
 
     /** Returns the actions in effect, which can change. Throws {@code UNAVAILABLE} until the node knows them. */
     Set<String> getActionNames();
+
+    /** Returns the longest time for which a request may have waited unread, so that a repetition is still detected. */
+    default Duration getMaxPause() {
+        return MAX_PAUSE;
+    }
 }
