@@ -10,12 +10,14 @@ import dev.tuvalu.model.ModelSettings;
  * configured sizes apply where they are lower. Of the rest, a quarter of the heap holds recent steps.
  *
  * @param maxBatchEvents the events of one batch of a worker
+ * @param maxBatchesInFlight the batches that a worker computes at once. It falls first, because smaller batches split those of callers.
  * @param resendBufferBytes the uncommitted gradients at which a worker pauses
  * @param stallBufferBytes the gradients that a worker keeps for stalled shards
  * @param maxStepRows the changed rows at which a step takes no further gradients
  */
-public record TrainerBudget(int maxBatchEvents, long resendBufferBytes, long stallBufferBytes, long maxStepRows) {
-    public static final int MAX_BATCHES_IN_FLIGHT = 4;
+public record TrainerBudget(
+        int maxBatchEvents, int maxBatchesInFlight, long resendBufferBytes, long stallBufferBytes, long maxStepRows) {
+    private static final int MAX_BATCHES_IN_FLIGHT = 4;
 
     private static final int MAX_BATCH_EVENTS = 8192;
 
@@ -42,14 +44,16 @@ public record TrainerBudget(int maxBatchEvents, long resendBufferBytes, long sta
         long stepBytes = Math.min(
                 settings.stepBytes(),
                 heapBytes / Math.max(1, ownerCount) / HEAP_PER_STEP_BUFFERS / BUFFER_BYTES_PER_STEP_BYTE);
-        long batchStepBytes = Math.min(
-                settings.stepBytes() / 2,
-                workerHeapBytes / HEAP_PER_BATCH_BUFFERS / MAX_BATCHES_IN_FLIGHT / BUFFER_BYTES_PER_STEP_BYTE);
+        long inFlightStepBytes = workerHeapBytes / HEAP_PER_BATCH_BUFFERS / BUFFER_BYTES_PER_STEP_BYTE;
+        long eventStepBytes = RequestLimits.computeMaxStepBytes(schema, 1);
+        int batchEventCount =
+                Math.clamp(Math.min(settings.stepBytes() / 2, inFlightStepBytes) / eventStepBytes, 1, MAX_BATCH_EVENTS);
         long resendBufferBytes = Math.max(
                 settings.resendBufferBytes(),
                 MIN_RESEND_DENSE_GRADIENTS * DenseGradient.computeMinEncodedBytes(schema, modelSettings));
         return new TrainerBudget(
-                Math.clamp(batchStepBytes / RequestLimits.computeMaxStepBytes(schema, 1), 1, MAX_BATCH_EVENTS),
+                batchEventCount,
+                Math.clamp(inFlightStepBytes / eventStepBytes / batchEventCount, 1, MAX_BATCHES_IN_FLIGHT),
                 Math.min(resendBufferBytes, workerHeapBytes / HEAP_PER_RESEND_BUFFERS),
                 workerHeapBytes / HEAP_PER_STALL_BUFFERS,
                 Math.max(1, stepBytes / RequestLimits.computeMaxStepRowBytes(schema)));

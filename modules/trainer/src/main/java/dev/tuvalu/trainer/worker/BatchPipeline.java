@@ -17,7 +17,6 @@ import dev.tuvalu.shard.LogPosition;
 import dev.tuvalu.shard.read.PeerRowReader;
 import dev.tuvalu.shard.read.ReadOptions;
 import dev.tuvalu.shard.read.RowRead;
-import dev.tuvalu.trainer.TrainerBudget;
 import dev.tuvalu.trainer.TrainerContext;
 import dev.tuvalu.trainer.worker.BatchTicker.Queued;
 import dev.tuvalu.trainer.worker.EventFeed.QueuedEntry;
@@ -102,12 +101,13 @@ final class BatchPipeline {
     void advanceBatches() {
         ClusterClock clock = context.cluster().getClock();
         Duration interval = context.getTickInterval();
-        if (maxBatchEvents != pusher.getBudget().maxBatchEvents()) {
+        if (maxBatchEvents != pusher.getBudget().maxBatchEvents()
+                || idleBatches.size() > pusher.getBudget().maxBatchesInFlight()) {
             maxBatchEvents = pusher.getBudget().maxBatchEvents();
             idleBatches.clear();
         }
         releaseBatches();
-        while (batchesInFlight.size() < TrainerBudget.MAX_BATCHES_IN_FLIGHT
+        while (batchesInFlight.size() < pusher.getBudget().maxBatchesInFlight()
                 && !pusher.isFull()
                 && ticker.tryCutBatch(clock.getTick(scope.getNanos(), interval), classifyQueue())) {
             cutBatch();
