@@ -11,6 +11,8 @@ import java.util.Optional;
 
 /** Maps string IDs to the 64-bit IDs of their rows. Stored data depends on this mapping, so it must never change. */
 public final class StringIds {
+    private static final String SURROGATE_PROBLEM = "has an unpaired surrogate, which UTF-8 cannot encode";
+
     private StringIds() {}
 
     /** Returns the first 8 bytes of the SHA-256 of the ID's UTF-8 bytes, little-endian. */
@@ -32,6 +34,15 @@ public final class StringIds {
                         .build();
     }
 
+    /** Throws {@code INVALID_ARGUMENT} for a string that UTF-8 would encode like another one. */
+    public static void validateEncoding(String fieldName, String value) {
+        try {
+            var unused = Utf8.encodedLength(value);
+        } catch (IllegalArgumentException error) {
+            throw ErrorMessages.createInvalidArgument(fieldName, SURROGATE_PROBLEM);
+        }
+    }
+
     /** Returns why {@code id} is invalid, as the predicate of a sentence about it. */
     public static Optional<String> findProblem(String id) {
         try {
@@ -41,7 +52,7 @@ public final class StringIds {
                     : Optional.of("has %d bytes; expected a string of 1 to %d"
                             .formatted(byteCount, Limits.MAX_STRING_ID_BYTES));
         } catch (IllegalArgumentException error) {
-            return Optional.of("has an unpaired surrogate, which UTF-8 cannot encode");
+            return Optional.of(SURROGATE_PROBLEM);
         }
     }
 }

@@ -22,6 +22,7 @@ import java.util.List;
 record CommittedState(
         FingerprintIndex fingerprints,
         SourceOffsets sources,
+        PendingDeletions deletions,
         Backlog backlog,
         EntryWindow<ByteString> window,
         EntryWindow<EntrySummary> summaries) {
@@ -43,6 +44,7 @@ record CommittedState(
         return new CommittedState(
                 new FingerprintIndex(context.loop(), context.deadlines()::getFingerprintRetention, header),
                 new SourceOffsets(header),
+                new PendingDeletions(header),
                 backlog,
                 window,
                 summaries);
@@ -70,6 +72,7 @@ record CommittedState(
                 .filter(batch -> !SourceOffsets.hasSource(batch))
                 .toList());
         sources.addBatches(batches);
+        deletions.addBatches(batches);
         backlog.addEntry(summary.getSizeBytes());
     }
 
@@ -92,6 +95,9 @@ record CommittedState(
     }
 
     private static StoredBatch removePayload(StoredBatch batch) {
+        if (batch.hasAnnouncedDeletion()) {
+            return batch;
+        }
         return batch.toBuilder()
                 .clearIds()
                 .clearIdCounts()

@@ -3,6 +3,7 @@ package dev.tuvalu.ingest;
 import static dev.tuvalu.core.runtime.LoopFutures.callOnLoop;
 
 import com.google.common.primitives.Longs;
+import com.google.protobuf.MessageLite;
 import dev.tuvalu.api.ErrorMessages;
 import dev.tuvalu.api.RoutingHash;
 import dev.tuvalu.api.Token;
@@ -20,10 +21,12 @@ import dev.tuvalu.core.cluster.IngestMethods;
 import dev.tuvalu.core.data.RowOperations;
 import dev.tuvalu.core.proto.NodeReport;
 import dev.tuvalu.core.proto.PartitionAssignment;
+import dev.tuvalu.core.proto.Problem;
 import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.LoopFutures;
 import dev.tuvalu.core.runtime.NodeContext;
+import dev.tuvalu.core.runtime.RpcMethod;
 import dev.tuvalu.core.runtime.Transport;
 import dev.tuvalu.core.service.IngestService;
 import dev.tuvalu.core.storage.Storage;
@@ -46,6 +49,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -86,26 +90,30 @@ public final class IngestNode implements IngestService {
         this.deadlines = new RequestDeadlines(
                 context.controlLoop(), context.liveConfig().followConfig(IngestSettings::readRetryHorizon));
         this.pendingBytes = new PendingBytes(settings.maxPendingBytes());
-        for (int index = 0; index < context.schema().partitionCount(); index++) {
+        int partitionCount = context.schema().partitionCount();
+        this.diskAdmission = new DiskAdmission(context, storage, this::estimateClusterBacklog);
+        this.barrierRouter = new LeaderRouter(context.controlLoop(), cluster, settings.requestTimeout());
+        this.barriers = new BarrierRounds(context.controlLoop(), cluster, barrierRouter, partitionCount, true);
+        this.proofBarriers = new BarrierRounds(context.controlLoop(), cluster, barrierRouter, partitionCount, false);
+        this.sequencer = new OperationSequencer(
+                context.controlLoop(),
+                barriers,
+                partitionCount,
+                settings.requestTimeout(),
+                deadlines,
+                batch -> routeBatch(batch).thenApply(AppendBatchResponse::getOffset));
+        for (int index = 0; index < partitionCount; index++) {
             var partition = new Partition(
-                    PartitionContext.create(index, context, cluster.getClock(), storage, settings, deadlines, metrics),
+                    PartitionContext.create(
+                            index, context, cluster.getClock(), storage, settings, deadlines, sequencer, metrics),
                     cluster);
             partitions.add(partition);
             batchRouters.add(new LeaderRouter(partition.getLoop(), cluster, settings.requestTimeout()));
             forwarders.add(new BatchForwarder(partition.getLoop(), cluster, deadlines));
         }
-        this.diskAdmission = new DiskAdmission(context, storage, this::estimateClusterBacklog);
-        this.barrierRouter = new LeaderRouter(context.controlLoop(), cluster, settings.requestTimeout());
-        this.barriers = new BarrierRounds(context.controlLoop(), cluster, barrierRouter, partitions.size(), true);
-        this.proofBarriers = new BarrierRounds(context.controlLoop(), cluster, barrierRouter, partitions.size(), false);
-        this.sequencer = new OperationSequencer(
-                context.controlLoop(),
-                barriers,
-                partitions.size(),
-                settings.requestTimeout(),
-                deadlines,
-                batch -> routeBatch(batch).thenApply(AppendBatchResponse::getOffset));
-        this.tokenMerger = new TokenMerger(cluster, partitions.size());
+        this.tokenMerger = new TokenMerger(
+                request -> callLeader(request.getPartition(), LeaderMethods.CONFIRM_OFFSET, request),
+                partitions.size());
     }
 
     /** Registers the handlers and starts following the placement. */
@@ -149,8 +157,16 @@ public final class IngestNode implements IngestService {
                 .filter(progress -> progress.state() == State.RECOVERING)
                 .mapToLong(progress -> nowNanos - progress.advancedAtNanos())
                 .reduce(0, Math::max);
-        return NodeReport.newBuilder()
-                .setReady(isReady())
+        var report = NodeReport.newBuilder();
+        // This state lasts for up to the retry horizon, also while no batch arrives that would be counted as refused.
+        if (partitions.stream()
+                .anyMatch(partition -> partition.getProgress().fingerprintCount() >= settings.getMaxFingerprints(1))) {
+            report.addProblemsBuilder()
+                    .setCause(Problem.Cause.EVENTS_REFUSED)
+                    .setDetail(
+                            "Batches of fewer than 100 events are refused at the limit of ingest.max_fingerprints, until older ones leave ingest.retry_horizon");
+        }
+        return report.setReady(isReady())
                 .addAllWriters(partitions.stream()
                         .filter(partition -> partition.getProgress().state() != State.UNASSIGNED)
                         .map(Partition::describeWriter)
@@ -212,9 +228,7 @@ public final class IngestNode implements IngestService {
                     return tokenMerger
                             .mergeToken(index, appended.getOffset(), previousToken)
                             .thenApply(token -> appended.getDuplicate() && !request.hasSource()
-                                    ? createResponse(token).toBuilder()
-                                            .setDuplicate(true)
-                                            .build()
+                                    ? createDuplicateResponse(token, appended.getRetried())
                                     : createResponse(token, appended.getSourceOffset()));
                 });
     }
@@ -265,14 +279,19 @@ public final class IngestNode implements IngestService {
 
     private CompletableFuture<AppendBatchResponse> routeBatch(StoredBatch batch) {
         int index = selectPartition(batch);
-        return admitBatch(
-                        batch,
-                        _ -> batchRouters.get(index).callLeader(index, leader -> sendBatch(leader, index, batch)))
+        var attemptCount = new AtomicInteger();
+        Function<String, CompletableFuture<AppendBatchResponse>> attempt = leader -> {
+            attemptCount.incrementAndGet();
+            return sendBatch(leader, index, batch);
+        };
+        return admitBatch(batch, _ -> batchRouters.get(index).callLeader(index, attempt))
                 .thenApply(response -> {
                     if (response.getExpired()) {
                         throw deadlines.createExpiryError();
                     }
-                    return response;
+                    return response.getDuplicate() && attemptCount.get() > 1
+                            ? response.toBuilder().setRetried(true).build()
+                            : response;
                 });
     }
 
@@ -355,8 +374,13 @@ public final class IngestNode implements IngestService {
     private CompletableFuture<SourceList> listPartitionSources(int index) {
         var request =
                 ListPartitionSourcesRequest.newBuilder().setPartition(index).build();
-        Function<String, CompletableFuture<SourceList>> call =
-                leader -> cluster.call(leader, LeaderMethods.LIST_SOURCES, request, BatchForwarder.TIMEOUT);
+        return callLeader(index, LeaderMethods.LIST_SOURCES, request);
+    }
+
+    private <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callLeader(
+            int index, RpcMethod<Q, R> method, Q request) {
+        Function<String, CompletableFuture<R>> call =
+                leader -> cluster.call(leader, method, request, BatchForwarder.TIMEOUT);
         return callOnLoop(
                 partitions.get(index).getLoop(),
                 () -> batchRouters.get(index).callLeader(index, call),
@@ -418,6 +442,11 @@ public final class IngestNode implements IngestService {
         return sourceOffset == 0
                 ? response
                 : response.toBuilder().setSourceOffset(sourceOffset).build();
+    }
+
+    private static TokenResponse createDuplicateResponse(Token token, boolean isRetried) {
+        TokenResponse.Builder response = createResponse(token).toBuilder().setDuplicate(true);
+        return (isRetried ? response.setRetried(true) : response).build();
     }
 
     private static TokenResponse createResponse(Token token) {

@@ -43,6 +43,10 @@ record IngestSettings(
 
     /** Keeps the last tenth of a partition's fingerprints for large batches, so that small ones cannot lock them out. */
     long getMaxFingerprints(int eventCount) {
+        if (eventCount == 0) {
+            // Deletions, operations and updates of sources are rare, and no flood of events may block them.
+            return maxPartitionFingerprints + Math.ceilDiv(maxPartitionFingerprints, 100);
+        }
         return maxPartitionFingerprints - (eventCount < MIN_LARGE_BATCH_EVENTS ? maxPartitionFingerprints / 10 : 0);
     }
 

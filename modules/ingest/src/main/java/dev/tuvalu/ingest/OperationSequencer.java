@@ -7,11 +7,13 @@ import dev.tuvalu.api.Token;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.RowKeys;
 import dev.tuvalu.api.v1.RowOperation;
+import dev.tuvalu.core.proto.AnnouncedDeletion;
 import dev.tuvalu.core.proto.GetBarrierResponse;
 import dev.tuvalu.core.proto.SourceFence;
 import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.LoopFutures;
+import dev.tuvalu.core.storage.EventEntryCodec;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -31,7 +33,8 @@ import java.util.stream.IntStream;
  *       after_offsets} cover the deletion. It therefore precedes every event that is sent afterwards.
  *   <li>Before its barrier, a deletion logs an <em>announcement</em>, which only adds the keys to the record of deletions. That
  *       entry and its markers are {@link SourceFences fences}. A source's batch is therefore either covered by the barrier, or
- *       filtered by a record that has the keys.
+ *       filtered by a record that has the keys. The announcement also fixes the deletion's time, and commits the cluster to it:
+ *       if the call fails afterwards, the {@link DeletionCompleter} of their common partition logs the deletion.
  *   <li>The beginning of a restore and its carried deletions have markers too, and are general fences.
  * </ol>
  *
@@ -74,7 +77,7 @@ final class OperationSequencer {
     CompletableFuture<Token> sendOperation(String batchId, RowOperation operation) {
         StoredBatch batch = encodeOperation(batchId, operation);
         if (beginsRestore(operation) || operation.hasCarriedDeletions()) {
-            StoredBatch fence = addFence(batch, List.of());
+            StoredBatch fence = addFence(batch, RowKeys.getDefaultInstance());
             return LoopFutures.callOnLoop(loop, () -> appendWithMarkers(fence), Function.identity());
         }
         return LoopFutures.callOnLoop(loop, () -> appendAfterBarrier(batch), Function.identity());
@@ -89,15 +92,29 @@ final class OperationSequencer {
                                 batchId,
                                 RowOperation.newBuilder().setAnnouncedKeys(keys).build())
                         .toBuilder()
+                        .setRoutingHashHigh(batch.getRoutingHashHigh())
                         .setDeadlineNanos(batch.getDeadlineNanos())
+                        .setAnnouncedDeletion(AnnouncedDeletion.newBuilder()
+                                .setFingerprintHigh(batch.getFingerprintHigh())
+                                .setFingerprintLow(batch.getFingerprintLow()))
                         .build(),
-                keys.getIdsCount() > SourceFences.MAX_ID_COUNT ? List.of() : keys.getIdsList());
+                keys);
         var result = new CompletableFuture<Token>();
         loop.execute(() -> {
             queuedDeletions.add(new QueuedDeletion(announcement, batch, loop.getNanos(), result));
             startDeletions();
         });
         return result;
+    }
+
+    /** Adds the missing markers of a logged announcement, which {@code token} covers, and returns the barrier for its deletion. Thread-safe. */
+    CompletableFuture<List<Long>> resumeDeletion(StoredBatch announcement, Token token, int partition) {
+        StoredBatch fence = addFence(
+                announcement.toBuilder().setRoutingHashHigh(partition).build(),
+                EventEntryCodec.decodeOperation(announcement.getOperation()).getAnnouncedKeys());
+        return appendMarkers(fence, token)
+                .thenComposeAsync(_ -> barriers.requestBarrier(), loop)
+                .thenApply(GetBarrierResponse::getOffsetsList);
     }
 
     private void startDeletions() {
@@ -149,7 +166,8 @@ final class OperationSequencer {
 
     /** The markers have the fence of {@code batch}, if it has one. */
     private CompletableFuture<Token> appendMarkers(StoredBatch batch, Token token) {
-        StoredBatch.Builder marker = batch.toBuilder().clearOperation().clearAfterOffsets();
+        StoredBatch.Builder marker =
+                batch.toBuilder().clearOperation().clearAfterOffsets().clearAnnouncedDeletion();
         IntStream.range(0, partitionCount).forEach(partition -> marker.addAfterOffsets(token.getOffset(partition)));
         var appends = new ArrayList<CompletableFuture<Long>>();
         for (int partition = 0; partition < partitionCount; partition++) {
@@ -173,7 +191,8 @@ final class OperationSequencer {
         });
     }
 
-    private static StoredBatch addFence(StoredBatch batch, List<Long> ids) {
+    private static StoredBatch addFence(StoredBatch batch, RowKeys keys) {
+        List<Long> ids = keys.getIdsCount() > SourceFences.MAX_ID_COUNT ? List.of() : keys.getIdsList();
         return batch.toBuilder()
                 .setSourceFence(SourceFence.newBuilder().addAllIds(ids))
                 .build();
@@ -187,6 +206,13 @@ final class OperationSequencer {
     private StoredBatch encodeOperation(String batchId, RowOperation operation) {
         ByteString bytes = operation.toByteString();
         Fingerprint fingerprint = Fingerprint.computeForOperation(batchId, bytes);
+        if (operation.hasDeletedKeys() || operation.hasAnnouncedKeys()) {
+            // The time differs between attempts, so the fingerprint omits it.
+            bytes = operation.toBuilder()
+                    .setDeletionTimestamp(loop.getUnixMillis())
+                    .build()
+                    .toByteString();
+        }
         return deadlines.addDeadline(StoredBatch.newBuilder()
                 .setRoutingHashHigh(
                         beginsRestore(operation) ? 0 : Long.remainderUnsigned(fingerprint.high(), partitionCount))

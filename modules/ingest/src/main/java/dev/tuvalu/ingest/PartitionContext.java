@@ -18,6 +18,7 @@ record PartitionContext(
         CheckpointStore checkpoints,
         IngestSettings settings,
         RequestDeadlines deadlines,
+        OperationSequencer sequencer,
         IngestMetrics metrics) {
 
     static PartitionContext create(
@@ -27,6 +28,7 @@ record PartitionContext(
             Storage storage,
             IngestSettings settings,
             RequestDeadlines deadlines,
+            OperationSequencer sequencer,
             IngestMetrics metrics) {
         EventLoop loop = node.dataLoops().get(partition % node.dataLoops().size());
         return new PartitionContext(
@@ -37,6 +39,7 @@ record PartitionContext(
                 new CheckpointStore(StoredNames.getFingerprintCheckpointName(partition), storage, loop),
                 settings,
                 deadlines,
+                sequencer,
                 metrics);
     }
 }

@@ -3,6 +3,7 @@ package dev.tuvalu.ingest;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
+import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.ErrorMessages;
 import dev.tuvalu.api.Fingerprint;
 import dev.tuvalu.api.TuvaluException;
@@ -56,6 +57,7 @@ final class PartitionLeader {
     private final CommittedState state;
     private final SourceFences fences;
     private final FingerprintCheckpointer checkpointer;
+    private final DeletionCompleter deletionCompleter;
     private final EventServer eventServer;
     private final Runnable onCommit;
     private final Consumer<Throwable> onFailure;
@@ -84,6 +86,7 @@ final class PartitionLeader {
         this.state = recovered.state();
         this.fences = new SourceFences(state.getEndOffset());
         this.checkpointer = new FingerprintCheckpointer(context, scope, state, recovered.checkpointOffset());
+        this.deletionCompleter = new DeletionCompleter(context, scope, state, this::appendBatch);
         this.eventServer = eventServer;
         this.onCommit = onCommit;
         this.onFailure = onFailure;
@@ -105,9 +108,7 @@ final class PartitionLeader {
             return offsetChange.thenCompose(_ -> appendBatch(batch));
         }
         long sourceOffset = state.sources().getOffset(fingerprint);
-        if (original != null
-                || batch.getSourceStartOffset() != sourceOffset
-                || state.fingerprints().contains(batch)) {
+        if (original != null || batch.getSourceStartOffset() != sourceOffset || isLogged(batch)) {
             context.metrics().recordDuplicate();
             CompletableFuture<AppendBatchResponse> committed = original != null
                     ? original.response()
@@ -130,13 +131,14 @@ final class PartitionLeader {
         if (refusal != null) {
             return CompletableFuture.failedFuture(refusal);
         }
-        StoredBatch logged = batch.toBuilder()
+        StoredBatch.Builder builder = batch.toBuilder()
                 .clearRoutingHashHigh()
                 .clearRoutingHashLow()
                 .clearObservedOffset()
                 .clearSourceFence()
-                .clearDeadlineNanos()
-                .build();
+                .clearDeadlineNanos();
+        state.deletions().applyAnnouncement(fingerprint, builder);
+        StoredBatch logged = builder.build();
         var response = new CompletableFuture<AppendBatchResponse>();
         uncommittedBatches.put(fingerprint, new UncommittedBatch(response, scope.getNanos()));
         if (batch.hasSourceUpdate()) {
@@ -179,7 +181,24 @@ final class PartitionLeader {
                 .build();
     }
 
+    /** An announcement must not follow its deletion, which would then be completed a second time. */
+    private boolean isLogged(StoredBatch batch) {
+        if (batch.hasAnnouncedDeletion()) {
+            Fingerprint deletion = PendingDeletions.getDeletionFingerprint(batch);
+            return state.deletions().contains(deletion)
+                    || uncommittedBatches.containsKey(deletion)
+                    || state.fingerprints().getSet().contains(deletion.high(), deletion.low());
+        }
+        return state.fingerprints().contains(batch) && !state.deletions().contains(BatchEncoder.getFingerprint(batch));
+    }
+
     private @Nullable TuvaluException checkBudgets(StoredBatch batch) {
+        if (batch.hasAnnouncedDeletion() && state.deletions().isFull()) {
+            return new TuvaluException(
+                    ErrorCode.OVERLOADED,
+                    "The unfinished deletions of partition=%d have reached their limit of %d bytes"
+                            .formatted(context.partition(), PendingDeletions.MAX_SIZE_BYTES));
+        }
         IngestSettings settings = context.settings();
         long fingerprintCount = state.fingerprints().getSize() + uncommittedBatches.size();
         long maxFingerprints = settings.getMaxFingerprints(batch.getLabels().size());
@@ -196,6 +215,12 @@ final class PartitionLeader {
         if (state.backlog().getSizeBytes() + uncommittedBytes >= settings.maxPartitionBacklogBytes()) {
             return context.metrics()
                     .recordRefusal(Refusal.BACKLOG, context.partition(), settings.maxPartitionBacklogBytes());
+        }
+        if (batch.hasSourceUpdate() && !state.sources().tryRegisterUpdate(batch.getSourceUpdate())) {
+            return ErrorMessages.createTooLarge(
+                    "sources",
+                    "has new names for which partition %d would exceed its limit of %d sources"
+                            .formatted(context.partition(), SourceOffsets.MAX_SOURCE_COUNT));
         }
         return null;
     }
@@ -286,6 +311,7 @@ final class PartitionLeader {
             context.metrics().recordCommit(batch.getLabels().size(), nowNanos - committed.acceptedAtNanos());
         }
         checkpointer.startCheckpointIfDue();
+        deletionCompleter.startIfPending();
         writer.truncate(Math.min(state.backlog().getTrainedOffset(), checkpointer.getCheckpointOffset()));
         onCommit.run();
     }

@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The committed offset of each source of one partition. An offset never expires. */
@@ -57,6 +58,26 @@ final class SourceOffsets {
         return uncommittedSources.contains(source);
     }
 
+    /** The same for all new sources of an update, whose removals make room for them. */
+    boolean tryRegisterUpdate(UpdateSourcesRequest update) {
+        Set<Fingerprint> removed = update.getRemovedNamesList().stream()
+                .map(SourceNames::getFingerprint)
+                .collect(Collectors.toSet());
+        Set<Fingerprint> added = update.getSourcesList().stream()
+                .map(source -> SourceNames.getFingerprint(source.getName()))
+                .filter(source -> !sources.containsKey(source)
+                        && !uncommittedSources.contains(source)
+                        && !removed.contains(source))
+                .collect(Collectors.toSet());
+        long growth =
+                added.size() - removed.stream().filter(sources::containsKey).count();
+        if (growth > 0 && sources.size() + uncommittedSources.size() + growth > MAX_SOURCE_COUNT) {
+            return false;
+        }
+        uncommittedSources.addAll(added);
+        return true;
+    }
+
     void addBatches(List<StoredBatch> batches) {
         for (StoredBatch batch : batches) {
             if (hasSource(batch)) {
@@ -69,6 +90,7 @@ final class SourceOffsets {
                 UpdateSourcesRequest update = batch.getSourceUpdate();
                 update.getSourcesList()
                         .forEach(source -> sources.put(SourceNames.getFingerprint(source.getName()), source));
+                uncommittedSources.removeIf(sources::containsKey);
                 update.getRemovedNamesList().forEach(name -> sources.remove(SourceNames.getFingerprint(name)));
             }
         }

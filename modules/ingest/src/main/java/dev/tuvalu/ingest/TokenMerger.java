@@ -1,27 +1,25 @@
 package dev.tuvalu.ingest;
 
 import dev.tuvalu.api.Token;
-import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.ingest.proto.ConfirmOffsetRequest;
-import java.time.Duration;
+import dev.tuvalu.ingest.proto.ConfirmOffsetResponse;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.Function;
 
 /**
  * Merges a batch's offset with its {@code previous_token}, and lowers any offset of that token that lies beyond the end
  * of its log, as in a token of another cluster. Every later token of that user would inherit it, and no replica would
  * reflect them. A leader is called only for an offset above the highest committed one that this node has seen.
- * Thread-safe.
+ * Without that leader, either offset could be wrong, so the call fails. Thread-safe.
  */
 final class TokenMerger {
-    /** An unconfirmed offset is kept, which is safe, so the acknowledgement does not wait for another failover. */
-    private static final Duration CONFIRM_TIMEOUT = Duration.ofMillis(200);
-
-    private final Cluster cluster;
+    private final Function<ConfirmOffsetRequest, CompletableFuture<ConfirmOffsetResponse>> callLeader;
     private final AtomicLongArray committedOffsets;
 
-    TokenMerger(Cluster cluster, int partitionCount) {
-        this.cluster = cluster;
+    TokenMerger(
+            Function<ConfirmOffsetRequest, CompletableFuture<ConfirmOffsetResponse>> callLeader, int partitionCount) {
+        this.callLeader = callLeader;
         committedOffsets = new AtomicLongArray(partitionCount);
     }
 
@@ -48,15 +46,9 @@ final class TokenMerger {
                 .setPartition(partition)
                 .setOffset(offset)
                 .build();
-        return cluster.call(
-                        cluster.getView().getPartition(partition).getLeader(),
-                        LeaderMethods.CONFIRM_OFFSET,
-                        request,
-                        CONFIRM_TIMEOUT)
-                .thenApply(response -> {
-                    committedOffsets.accumulateAndGet(partition, response.getEndOffset(), Math::max);
-                    return Token.of(partition, Math.min(offset, response.getEndOffset()));
-                })
-                .exceptionally(_ -> Token.of(partition, offset));
+        return callLeader.apply(request).thenApply(response -> {
+            committedOffsets.accumulateAndGet(partition, response.getEndOffset(), Math::max);
+            return Token.of(partition, Math.min(offset, response.getEndOffset()));
+        });
     }
 }

@@ -8,7 +8,9 @@ import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.RoutingHash;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.api.v1.DeleteRowsRequest;
 import dev.tuvalu.api.v1.SendEventsRequest;
+import dev.tuvalu.core.proto.Problem;
 import dev.tuvalu.core.runtime.LoopFutures;
 import dev.tuvalu.ingest.IngestCluster.Node;
 import dev.tuvalu.log.proto.LogMetadata;
@@ -69,6 +71,21 @@ final class DeduplicationTest {
         assertThat(countCopiesAfterRetry(first)).isEqualTo(1);
         assertThat(first.getCount("tuvalu.ingest.events")).isEqualTo(1);
         assertThat(first.getCount("tuvalu.ingest.duplicates")).isEqualTo(2);
+    }
+
+    @Test
+    void reportsThatADuplicateMayStemFromTheNodesOwnAttempt() {
+        startCluster("");
+        cluster.sendBatch(second, createBatch(1));
+        cluster.simulator.getNetwork().setBlocked(first.process, second.process, true);
+        var response = second.ingest.sendEvents(BATCH);
+        cluster.runForMillis(100);
+
+        cluster.failOver(second);
+
+        assertThat(cluster.awaitValue(response).getRetried()).isTrue();
+        assertThat(cluster.awaitValue(second.ingest.sendEvents(BATCH)).hasRetried())
+                .isFalse();
     }
 
     @Test
@@ -138,6 +155,25 @@ final class DeduplicationTest {
         cluster.sendBatch(first, createBatch(20, 100));
         assertThat(cluster.awaitFailure(first.ingest.sendEvents(createBatch(21, 100))))
                 .hasMessageContaining("ingest.max_fingerprints");
+    }
+
+    @Test
+    void reportsAFullFingerprintSetAndStillAcceptsADeletion() {
+        startCluster("ingest { max_fingerprints = 200, retry_horizon = 20s }");
+        IntStream.range(0, 180).forEach(number -> cluster.sendBatch(first, createBatch(number)));
+        assertThat(first.ingest.createReport().getProblemsList())
+                .extracting(Problem::getCause)
+                .containsExactly(Problem.Cause.EVENTS_REFUSED);
+        IntStream.range(180, 200).forEach(number -> cluster.sendBatch(first, createBatch(number, 100)));
+
+        cluster.awaitToken(first.ingest.deleteRows(DeleteRowsRequest.newBuilder()
+                .setBatchId("erasure")
+                .setFeature("user")
+                .addIds(1)
+                .build()));
+
+        cluster.runForMillis(25_000);
+        assertThat(first.ingest.createReport().getProblemsList()).isEmpty();
     }
 
     @Test

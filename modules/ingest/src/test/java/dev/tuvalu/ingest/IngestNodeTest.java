@@ -244,9 +244,9 @@ final class IngestNodeTest {
 
     @Test
     void refusesEntryOfNewerFormat() {
-        ByteString entry = EventEntry.newBuilder().setFormatVersion(6).build().toByteString();
+        ByteString entry = EventEntry.newBuilder().setFormatVersion(7).build().toByteString();
 
-        assertThatThrownBy(() -> EventEntryCodec.decodeEntry(entry)).hasMessageContaining("format_version=6");
+        assertThatThrownBy(() -> EventEntryCodec.decodeEntry(entry)).hasMessageContaining("format_version=7");
     }
 
     @Test

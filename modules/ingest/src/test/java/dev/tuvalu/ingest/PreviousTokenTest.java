@@ -2,9 +2,11 @@ package dev.tuvalu.ingest;
 
 import static dev.tuvalu.ingest.TestBatches.findBatch;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tuvalu.api.Token;
 import dev.tuvalu.ingest.IngestCluster.Node;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 final class PreviousTokenTest {
@@ -24,6 +26,25 @@ final class PreviousTokenTest {
     }
 
     @Test
+    void lowersAnOffsetWhoseLeaderIsPaused() {
+        second.process.pause();
+        cluster.simulator.schedule(Duration.ofMillis(600), second.process::resume);
+
+        Token token = sendAfter(Token.of(1, 1_000_000));
+
+        Token barrier = cluster.awaitToken(first.ingest.createBarrier());
+        assertThat(barrier.merge(token)).isEqualTo(barrier);
+    }
+
+    @Test
+    void failsIfNoLeaderConfirmsAnOffset() {
+        second.process.crash();
+
+        assertThatThrownBy(() -> sendAfter(Token.of(1, 1_000_000)))
+                .hasMessageContaining("No response from the leader of partition=1");
+    }
+
+    @Test
     void keepsAnOffsetThatAnotherNodeHasJustAcknowledged() {
         Token acknowledged = cluster.sendBatch(second, findBatch(0, 1, 2));
 
@@ -39,6 +60,7 @@ final class PreviousTokenTest {
         cluster.deliverPlacement(successor);
         cluster.awaitLeadership(successor);
         Token acknowledged = cluster.sendBatch(successor, findBatch(0, 1, 2));
+        cluster.simulator.schedule(Duration.ofSeconds(3), () -> cluster.deliverPlacement(first));
 
         assertThat(sendAfter(acknowledged).getOffset(1)).isEqualTo(acknowledged.getOffset(1));
     }

@@ -70,7 +70,10 @@ record NodeAdmin(
     public Topology getTopology() {
         ClusterView view = cluster.getView();
         Schema schema = context.schema();
-        Topology.Builder topology = schema.buildTopology().setClusterId(membership.getClusterId());
+        Topology.Builder topology = schema.buildTopology()
+                .setClusterId(membership.getClusterId())
+                .setRetryHorizonMs(
+                        context.config().getDuration("ingest.retry_horizon").toMillis());
         for (Member member : view.getPlacement().getMembersList()) {
             topology.addNodes(Topology.Node.newBuilder()
                     .setName(member.getName())

@@ -9,6 +9,7 @@ import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.core.data.DeletionSet;
 import dev.tuvalu.core.data.RowOperations;
 import dev.tuvalu.core.proto.Role;
+import dev.tuvalu.core.runtime.EventLoop;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -86,6 +87,29 @@ class DeletionFenceTest {
         var recorded = DeletionSet.fromRecord(
                 model.readLifecycle(0, model.createBarrier()).getDeletions());
         assertThat(recorded.findTimestamp("user", 7)).isPositive();
+    }
+
+    @Test
+    void recordsTheTimeOfTheCallWhileTrainersAreDown() {
+        scenario.crashNodes(Role.TRAINER);
+        SimulatedNode ingest = scenario.cluster.getNode("ingest-0");
+        EventLoop loop = ingest.getProcess().getContext().controlLoop();
+        var request = DeleteRowsRequest.newBuilder()
+                .setBatchId("erasure")
+                .setFeature("user")
+                .addIds(7)
+                .build();
+        long callUnixMillis = loop.getUnixMillis();
+
+        scenario.cluster.awaitResult(scenario.cluster.getClient().deleteRows(ingest, request), Scenario.TIMEOUT);
+        long responseUnixMillis = loop.getUnixMillis();
+        scenario.simulator.runFor(Duration.ofSeconds(5));
+        scenario.restartNodes(Role.TRAINER);
+        scenario.awaitStableCluster();
+
+        var recorded = DeletionSet.fromRecord(
+                model.readLifecycle(0, model.createBarrier()).getDeletions());
+        assertThat(recorded.findTimestamp("user", 7)).isBetween(callUnixMillis, responseUnixMillis - 1);
     }
 
     @Test

@@ -68,6 +68,7 @@ public final class RowOperations {
         RowOperation header = RowOperation.newBuilder()
                 .setRestoreId(operation.getRestoreId())
                 .setAllowEviction(operation.getAllowEviction())
+                .setDeletionTimestamp(operation.getDeletionTimestamp())
                 .build();
         List<DeletionRecord> carriedDeletions =
                 DeletionSet.fromRecord(operation.getCarriedDeletions()).splitIntoRecords(shardCount);

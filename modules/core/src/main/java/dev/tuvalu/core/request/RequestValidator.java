@@ -6,6 +6,7 @@ import static dev.tuvalu.api.ErrorMessages.createTooLarge;
 import dev.tuvalu.api.EventOutcomes;
 import dev.tuvalu.api.Limits;
 import dev.tuvalu.api.SourceNames;
+import dev.tuvalu.api.StringIds;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.api.v1.Column;
 import dev.tuvalu.api.v1.DeleteRowsRequest;
@@ -154,9 +155,10 @@ public final class RequestValidator {
     }
 
     private static void validateLength(String fieldName, String value, int maxLength) {
-        if (value.isEmpty() || value.length() > maxLength) {
-            throw createInvalidArgument(
-                    fieldName, "has %d characters; expected 1 to %d".formatted(value.length(), maxLength));
+        StringIds.validateEncoding(fieldName, value);
+        int length = value.codePointCount(0, value.length());
+        if (length == 0 || length > maxLength) {
+            throw createInvalidArgument(fieldName, "has %d characters; expected 1 to %d".formatted(length, maxLength));
         }
     }
 

@@ -1,0 +1,75 @@
+package dev.tuvalu.ingest;
+
+import dev.tuvalu.api.Fingerprint;
+import dev.tuvalu.api.v1.RowOperation;
+import dev.tuvalu.core.proto.StoredBatch;
+import dev.tuvalu.core.storage.EventEntryCodec;
+import dev.tuvalu.ingest.proto.PartitionHeader;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** The committed announcements of one partition whose deletions are not committed yet. */
+final class PendingDeletions {
+    /** Bounds the checkpoint's header while no deletion can finish. */
+    static final long MAX_SIZE_BYTES = 8 << 20;
+
+    private final Map<Fingerprint, StoredBatch> announcementsByDeletion = new LinkedHashMap<>();
+
+    PendingDeletions(PartitionHeader header) {
+        if (!header.getPendingAnnouncements().isEmpty()) {
+            addBatches(EventEntryCodec.decodeEntry(header.getPendingAnnouncements()));
+        }
+    }
+
+    static Fingerprint getDeletionFingerprint(StoredBatch announcement) {
+        return new Fingerprint(
+                announcement.getAnnouncedDeletion().getFingerprintHigh(),
+                announcement.getAnnouncedDeletion().getFingerprintLow());
+    }
+
+    boolean contains(Fingerprint deletion) {
+        return announcementsByDeletion.containsKey(deletion);
+    }
+
+    Optional<StoredBatch> findOldestAnnouncement() {
+        return announcementsByDeletion.values().stream().findFirst();
+    }
+
+    boolean isFull() {
+        return announcementsByDeletion.values().stream()
+                        .mapToLong(StoredBatch::getSerializedSize)
+                        .sum()
+                >= MAX_SIZE_BYTES;
+    }
+
+    /** Gives a pending deletion the keys and the time of its announcement, whichever attempt sends it. Other batches are unchanged. */
+    void applyAnnouncement(Fingerprint fingerprint, StoredBatch.Builder batch) {
+        StoredBatch announcement = announcementsByDeletion.get(fingerprint);
+        if (announcement != null) {
+            RowOperation announced = EventEntryCodec.decodeOperation(announcement.getOperation());
+            batch.setOperation(RowOperation.newBuilder()
+                    .setDeletedKeys(announced.getAnnouncedKeys())
+                    .setDeletionTimestamp(announced.getDeletionTimestamp())
+                    .build()
+                    .toByteString());
+        }
+    }
+
+    void addBatches(List<StoredBatch> batches) {
+        for (StoredBatch batch : batches) {
+            if (batch.hasAnnouncedDeletion()) {
+                announcementsByDeletion.put(getDeletionFingerprint(batch), batch);
+            } else if (!announcementsByDeletion.isEmpty()) {
+                announcementsByDeletion.remove(BatchEncoder.getFingerprint(batch));
+            }
+        }
+    }
+
+    void writeHeader(PartitionHeader.Builder header) {
+        if (!announcementsByDeletion.isEmpty()) {
+            header.setPendingAnnouncements(EventEntryCodec.encodeEntry(List.copyOf(announcementsByDeletion.values())));
+        }
+    }
+}
