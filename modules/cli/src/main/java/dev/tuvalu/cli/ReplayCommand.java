@@ -1,20 +1,23 @@
 package dev.tuvalu.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.tuvalu.api.EventOutcomes;
+import com.google.common.base.Strings;
+import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.dataset.EventSchema;
 import dev.tuvalu.dataset.FileReplayer;
 import dev.tuvalu.dataset.InputFiles;
+import dev.tuvalu.dataset.ReplayProgress;
 import dev.tuvalu.dataset.SortedEvents;
 import dev.tuvalu.loadgen.audit.Visibility;
-import dev.tuvalu.loadgen.connection.BatchSender;
 import dev.tuvalu.loadgen.connection.GrpcConnection;
 import java.io.IOException;
+import java.net.URLEncoder;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -54,31 +57,44 @@ final class ReplayCommand extends Subcommand {
         }
         try (GrpcConnection connection = cluster.resolveEndpoint().openConnection();
                 SortedEvents history = input.loadEvents(files, EventSchema.fromTopology(connection.getTopology()))) {
-            var duplicateCount = new AtomicLong();
-            new FileReplayer(
-                            history,
-                            batch -> BatchSender.sendUntilAcknowledged(
-                                            () -> connection.sendBatch(batch), BatchSender.TIMEOUT)
-                                    .thenAccept(response -> duplicateCount.addAndGet(
-                                            response.getDuplicate() ? EventOutcomes.countEvents(batch) : 0)))
-                    .replayEvents(replayId, eventRate);
+            FileReplayer.Result result = new FileReplayer(
+                            history, batch -> ReplaySender.sendBatch(listener -> connection.sendBatch(batch, listener)))
+                    .replayEvents(replayId, eventRate, createProgressSettings(connection.getTopology()));
             new Visibility(connection).waitForAcknowledgedEvents(VISIBILITY_TIMEOUT);
             SortedEvents.Summary summary = history.getSummary();
             getOutput()
                     .printf(
                             "%d events are saved, and visible on every ready replica.%n",
-                            summary.eventCount() - duplicateCount.get());
-            if (duplicateCount.get() > 0) {
+                            summary.eventCount() - result.duplicateCount());
+            if (result.resentCount() > 0) {
                 getOutput()
                         .printf(
-                                "%d events are duplicates: an earlier replay or attempt had saved them, so they were not trained again."
+                                "%d of them were resent, and were already saved by an earlier attempt or replay; they count once.%n",
+                                result.resentCount());
+            }
+            if (result.duplicateCount() > 0) {
+                getOutput()
+                        .printf(
+                                "%d events are duplicates: an earlier replay had saved them, so they were not trained again."
                                         + " If a restore has undone them, pass a new --replay-id.%n",
-                                duplicateCount.get());
+                                result.duplicateCount());
             }
             if (input.skipsInvalidRows()) {
                 getOutput().printf("%d invalid rows were skipped.%n", summary.skippedCount());
             }
         }
         return ExitCode.OK;
+    }
+
+    private ReplayProgress.Settings createProgressSettings(Topology topology) {
+        String stateHome = Strings.nullToEmpty(System.getenv("XDG_STATE_HOME"));
+        Path stateDirectory =
+                stateHome.isEmpty() ? Path.of(System.getProperty("user.home"), ".local", "state") : Path.of(stateHome);
+        return new ReplayProgress.Settings(
+                stateDirectory.resolve(
+                        "tuvalu", "replays", URLEncoder.encode("cluster-" + topology.getClusterId(), UTF_8)),
+                Duration.ofMillis(topology.getRetryHorizonMs()),
+                InstantSource.system(),
+                note -> getErrorOutput().println("note: " + note));
     }
 }

@@ -1,5 +1,6 @@
 package dev.tuvalu.client;
 
+import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
 /**
@@ -13,6 +14,11 @@ public interface ClientRuntime extends AutoCloseable {
     }
 
     long getNanos();
+
+    /** Returns a clock that may jump, but that also advances while the machine is suspended. */
+    default long getWallClockMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(getNanos());
+    }
 
     /** Returns a random source that every thread of the client may use. */
     RandomGenerator getRandom();

@@ -28,7 +28,6 @@ public final class EventSender implements AutoCloseable {
 
     private final TuvaluClient client;
     private final List<String> features;
-    private final Set<String> actions;
     private final Topology topology;
     private final int maxStringIdsPerEvent;
     private final int maxBatchEvents;
@@ -57,7 +56,6 @@ public final class EventSender implements AutoCloseable {
         int maxMessageEvents =
                 Limits.MAX_REQUEST_BYTES / 2 / Math.max(1, maxStringIdsPerEvent * Limits.MAX_STRING_ID_BYTES);
         this.maxBatchEvents = Ints.min(maxBatchEvents, topology.getMaxEvents(), maxMessageEvents);
-        actions = new TreeSet<>(topology.getActionLabelsMap().keySet());
         lingerNanos = linger.toNanos();
     }
 
@@ -145,7 +143,12 @@ public final class EventSender implements AutoCloseable {
     }
 
     private void checkAction(String action) {
-        checkArgument(actions.contains(action), "action is \"%s\"; expected one of %s", action, actions);
+        // Unlike the features, the actions can change while the cluster exists.
+        Set<String> actions = client.getTopology().getActionLabelsMap().keySet();
+        if (!actions.contains(action)) {
+            throw new IllegalArgumentException(
+                    "action is \"%s\"; expected one of %s".formatted(action, new TreeSet<>(actions)));
+        }
     }
 
     private static void checkValue(Topology.Feature feature, Column value) {

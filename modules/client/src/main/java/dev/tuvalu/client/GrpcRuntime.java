@@ -33,6 +33,11 @@ final class GrpcRuntime implements ClientRuntime {
     }
 
     @Override
+    public long getWallClockMillis() {
+        return System.currentTimeMillis();
+    }
+
+    @Override
     public RandomGenerator getRandom() {
         return RANDOM;
     }

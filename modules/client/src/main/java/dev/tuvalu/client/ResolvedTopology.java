@@ -1,6 +1,7 @@
 package dev.tuvalu.client;
 
 import dev.tuvalu.api.v1.Topology;
+import java.lang.System.Logger.Level;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,10 +17,12 @@ record ResolvedTopology(
         EndpointGroup ingestNodes,
         EndpointGroup replicas,
         EndpointGroup topologySources) {
+    private static final System.Logger LOGGER = System.getLogger(ResolvedTopology.class.getName());
+
     static ResolvedTopology resolveTopology(
             ClientRuntime runtime, Topology topology, List<String> seedUrls, Function<String, Endpoint> resolveUrl) {
         List<Topology.Node> nodes = topology.getNodesList().stream()
-                .filter(node -> !node.getUrl().isEmpty())
+                .filter(node -> isUsable(node.getUrl(), resolveUrl))
                 .toList();
         var endpointsByName = new HashMap<String, Endpoint>();
         nodes.forEach(node -> endpointsByName.put(node.getName(), resolveUrl.apply(node.getUrl())));
@@ -47,6 +50,20 @@ record ResolvedTopology(
                 new EndpointGroup(
                         runtime, selectNodes.apply(receivesReads.and(isHealthy)), selectNodes.apply(isReplica)),
                 new EndpointGroup(runtime, selectNodes.apply(isHealthy), membersAndSeeds));
+    }
+
+    /** gRPC refuses some host names that resolve, such as those with an underscore. The other nodes must stay usable. */
+    private static boolean isUsable(String url, Function<String, Endpoint> resolveUrl) {
+        if (url.isEmpty()) {
+            return false;
+        }
+        try {
+            var unused = resolveUrl.apply(url);
+            return true;
+        } catch (IllegalArgumentException error) {
+            LOGGER.log(Level.WARNING, "Ignoring a node: {0}", error.getMessage());
+            return false;
+        }
     }
 
     @Nullable

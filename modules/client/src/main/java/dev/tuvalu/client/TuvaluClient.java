@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.base.Throwables;
+import com.google.protobuf.Message;
 import com.google.protobuf.MessageLite;
 import dev.tuvalu.api.ByteBudget;
 import dev.tuvalu.api.ErrorMessages;
@@ -54,6 +55,7 @@ public final class TuvaluClient implements AutoCloseable {
     private final ByteBudget ingestBytes;
     private final ByteBudget readBytes;
     private final RetryBudget ingestBudget;
+    private final RetryHorizon retryHorizon;
     private final ScoreBatcher batcher;
     private final ReadRouter<ScoreResponse> scoreRouter;
     private final ReadRouter<RowsResponse> rowsRouter;
@@ -66,6 +68,7 @@ public final class TuvaluClient implements AutoCloseable {
         tracker = new TopologyTracker(seedUrls, settings, runtime);
         ingestBytes = new ByteBudget("maxInFlightBytes", settings.maxInFlightBytes());
         readBytes = new ByteBudget("maxInFlightBytes", settings.maxInFlightBytes());
+        retryHorizon = new RetryHorizon(runtime, () -> getTopology().getRetryHorizonMs());
         batcher = new ScoreBatcher(runtime);
         scoreRouter = new ReadRouter<>(
                 runtime, settings, () -> tracker.getResolvedTopology().replicas(), ScoreResponse::getAgeMs);
@@ -103,7 +106,10 @@ public final class TuvaluClient implements AutoCloseable {
         return tracker.getResolvedTopology().topology();
     }
 
-    /** Saves a batch. After any failure, sending the same request again is safe within the retry horizon. */
+    /**
+     * Saves a batch. After any failure, sending the same request again is safe within the retry horizon. Later, a request object
+     * that may have been saved fails with {@code INVALID_ARGUMENT}.
+     */
     public CompletableFuture<TokenResponse> sendEvents(SendEventsRequest request) {
         return sendEvents(request, CallListener.NONE);
     }
@@ -117,12 +123,7 @@ public final class TuvaluClient implements AutoCloseable {
         }
         CallPolicy<TokenResponse> policy =
                 createIngestPolicy(request, (previous, pending) -> selectLeader(routingHash, previous, pending));
-        return startCall(
-                ingestBytes,
-                policy,
-                listener,
-                request,
-                endpoint -> endpoint.getNode().sendEvents(request));
+        return startWrite(policy, listener, request, node -> node.sendEvents(request));
     }
 
     /** Returns the offset of every source, such as a Kafka partition. */
@@ -132,7 +133,7 @@ public final class TuvaluClient implements AutoCloseable {
 
     /** Sets and removes offsets of sources. Retries are as for {@link #deleteRows}. */
     public CompletableFuture<TokenResponse> updateSources(UpdateSourcesRequest request) {
-        return callIngestNode(request, node -> node.updateSources(request));
+        return startWrite(request, node -> node.updateSources(request));
     }
 
     /** Returns a token that covers every event acknowledged before this call. */
@@ -145,12 +146,12 @@ public final class TuvaluClient implements AutoCloseable {
      * failure, sending the same request again is safe within the retry horizon.
      */
     public CompletableFuture<TokenResponse> deleteRows(DeleteRowsRequest request) {
-        return callIngestNode(request, node -> node.deleteRows(request));
+        return startWrite(request, node -> node.deleteRows(request));
     }
 
     /** Saves one row operation of a restore or an import. Retries are as for {@link #deleteRows}. */
     public CompletableFuture<TokenResponse> sendOperation(SendOperationRequest request) {
-        return callIngestNode(request, node -> node.sendOperation(request));
+        return startWrite(request, node -> node.sendOperation(request));
     }
 
     public CompletableFuture<ScoreResponse> scoreCandidates(ScoreRequest request) {
@@ -232,6 +233,32 @@ public final class TuvaluClient implements AutoCloseable {
             MessageLite request, Function<NodeCalls, CompletableFuture<R>> call) {
         CallPolicy<R> policy = createIngestPolicy(request, this::selectIngestNode);
         return startCall(ingestBytes, policy, CallListener.NONE, request, endpoint -> call.apply(endpoint.getNode()));
+    }
+
+    private CompletableFuture<TokenResponse> startWrite(
+            Message request, Function<NodeCalls, CompletableFuture<TokenResponse>> call) {
+        return startWrite(createIngestPolicy(request, this::selectIngestNode), CallListener.NONE, request, call);
+    }
+
+    private CompletableFuture<TokenResponse> startWrite(
+            CallPolicy<TokenResponse> policy,
+            CallListener listener,
+            Message request,
+            Function<NodeCalls, CompletableFuture<TokenResponse>> call) {
+        try {
+            RequestStrings.validateStrings(request);
+        } catch (TuvaluException error) {
+            return CompletableFuture.failedFuture(error);
+        }
+        Function<Runnable, CompletableFuture<TokenResponse>> startAttempts =
+                checkAge -> startCall(ingestBytes, policy, listener, request, endpoint -> {
+                    checkAge.run();
+                    return call.apply(endpoint.getNode());
+                });
+        // A source's offset never expires.
+        return request instanceof SendEventsRequest batch && batch.hasSource()
+                ? startAttempts.apply(() -> {})
+                : retryHorizon.startWrite(request, startAttempts);
     }
 
     private <R> CallPolicy<R> createIngestPolicy(MessageLite request, EndpointSelector selector) {

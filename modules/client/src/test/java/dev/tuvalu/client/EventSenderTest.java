@@ -5,6 +5,7 @@ import static dev.tuvalu.client.FakeCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+import static org.awaitility.Awaitility.await;
 
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.v1.SendEventsRequest;
@@ -96,6 +97,17 @@ class EventSenderTest {
         assertThat(valid).isCompleted();
         assertThat(ingest.batches.getFirst().getActions()).hasSize(1);
         assertThatIllegalStateException().isThrownBy(() -> sender.sendEvent("view", 1, 10));
+    }
+
+    @Test
+    void followsAChangeOfTheActions() {
+        try (var sender = new EventSender(client, FEATURES, 1, LONG_LINGER)) {
+            cluster.actions = List.of("buy");
+            await().atMost(TIMEOUT).until(() -> client.getTopology().containsActionLabels("buy"));
+
+            assertThatIllegalArgumentException().isThrownBy(() -> sender.sendEvent("view", 1, 10));
+            assertThat(sender.sendEvent("buy", 1, 10)).succeedsWithin(TIMEOUT);
+        }
     }
 
     @Test

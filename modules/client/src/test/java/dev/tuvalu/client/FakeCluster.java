@@ -32,14 +32,19 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 
 /** gRPC servers on loopback that share a topology, and that a test can pause, kill or make fail. */
 final class FakeCluster implements AutoCloseable {
     static final List<String> FEATURES = List.of("user", "clip");
     static final Duration TIMEOUT = Duration.ofSeconds(60);
+    static final Duration RETRY_HORIZON = Duration.ofHours(1);
 
     final List<Node> nodes = new CopyOnWriteArrayList<>();
     volatile List<String> partitionLeaders = List.of();
+
+    volatile List<String> actions = List.of("view");
 
     Node addNode(String name, String role) {
         var node = new Node(name, role);
@@ -58,14 +63,23 @@ final class FakeCluster implements AutoCloseable {
 
     /** Connects a client whose clock does not advance, so that time refills no retry budget. Its timers still run. */
     TuvaluClient connectClientWithFrozenClock() {
+        long nowNanos = System.nanoTime();
+        return connectClientWithClock("getNanos", () -> nowNanos);
+    }
+
+    /** Connects a client whose wall clock is {@code wallClockMillis}, and whose monotonic clock runs normally. */
+    TuvaluClient connectClientWithWallClock(AtomicLong wallClockMillis) {
+        return connectClientWithClock("getWallClockMillis", wallClockMillis::get);
+    }
+
+    private TuvaluClient connectClientWithClock(String methodName, LongSupplier clock) {
         ClientSettings settings = createSettings().build();
         var runtime = new GrpcRuntime(settings);
-        long nowNanos = runtime.getNanos();
-        ClientRuntime frozenRuntime = Reflection.newProxy(
+        ClientRuntime proxy = Reflection.newProxy(
                 ClientRuntime.class,
                 (_, method, arguments) ->
-                        method.getName().equals("getNanos") ? nowNanos : method.invoke(runtime, arguments));
-        return TuvaluClient.connectAsync(nodes.stream().map(Node::getUrl).toList(), settings, frozenRuntime)
+                        method.getName().equals(methodName) ? clock.getAsLong() : method.invoke(runtime, arguments));
+        return TuvaluClient.connectAsync(nodes.stream().map(Node::getUrl).toList(), settings, proxy)
                 .join();
     }
 
@@ -77,8 +91,9 @@ final class FakeCluster implements AutoCloseable {
     private Topology createTopology() {
         var topology = Topology.newBuilder()
                 .addAllPartitionLeaders(partitionLeaders)
-                .putActionLabels("view", true)
+                .setRetryHorizonMs(RETRY_HORIZON.toMillis())
                 .setMaxEvents(Limits.MAX_EVENTS);
+        actions.forEach(action -> topology.putActionLabels(action, true));
         FEATURES.forEach(feature -> topology.addFeaturesBuilder().setName(feature));
         topology.addFeaturesBuilder().setName("device").setOptional(true).setStringIds(true);
         nodes.forEach(node -> topology.addNodesBuilder()
@@ -103,6 +118,7 @@ final class FakeCluster implements AutoCloseable {
 
         volatile boolean draining;
         volatile boolean slow;
+        volatile String host = "127.0.0.1";
 
         private final String name;
         private final String role;
@@ -116,7 +132,7 @@ final class FakeCluster implements AutoCloseable {
         }
 
         String getUrl() {
-            return "http://127.0.0.1:" + port;
+            return "http://" + host + ":" + port;
         }
 
         void pauseServer() {

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -51,6 +52,48 @@ class TuvaluClientTest {
     @AfterEach
     void stopCluster() {
         cluster.close();
+    }
+
+    @Test
+    void refusesAWriteWithAnUnpairedSurrogate() {
+        try (var client = cluster.connectClient(createSettings())) {
+            assertThat(client.sendEvents(createBatch("phone/" + Character.MIN_HIGH_SURROGATE)))
+                    .failsWithin(TIMEOUT)
+                    .withThrowableThat()
+                    .withMessageContaining("unpaired surrogate");
+        }
+    }
+
+    @Test
+    void doesNotRepeatAWriteAfterASuspensionBeyondTheRetryHorizon() {
+        var wallClockMillis = new AtomicLong();
+        firstIngest.errorCode = ErrorCode.UNAVAILABLE;
+        secondIngest.errorCode = ErrorCode.UNAVAILABLE;
+        try (var client = cluster.connectClientWithWallClock(wallClockMillis)) {
+            var call = client.sendEvents(BATCH);
+
+            wallClockMillis.set(FakeCluster.RETRY_HORIZON.toMillis() + 1);
+
+            assertThat(call).failsWithin(TIMEOUT).withThrowableThat().withMessageContaining("ingest.retry_horizon");
+            firstIngest.errorCode = null;
+            secondIngest.errorCode = null;
+            assertThat(client.sendEvents(BATCH))
+                    .failsWithin(TIMEOUT)
+                    .withThrowableThat()
+                    .havingCause()
+                    .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_ARGUMENT);
+            assertThat(client.sendEvents(createBatch("new"))).succeedsWithin(TIMEOUT);
+        }
+    }
+
+    @Test
+    void ignoresANodeWhoseUrlIsUnusable() {
+        firstReplica.host = "replica_0";
+        try (var client = TuvaluClient.connect(
+                List.of(firstIngest.getUrl()), createSettings().build())) {
+            assertThat(client.scoreCandidates(SCORE_REQUEST).join().getReplica())
+                    .isEqualTo("replica-1");
+        }
     }
 
     @Test

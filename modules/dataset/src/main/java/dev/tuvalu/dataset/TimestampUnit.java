@@ -43,6 +43,10 @@ public enum TimestampUnit {
 
     /** Rounds to microseconds first, because a decimal fraction of a second is inexact in binary. */
     long convertToMillis(double timestamp) {
-        return Math.floorDiv(Math.round(timestamp * (1e6 / countPerSecond)), 1000);
+        return Math.floorDiv(convertToMicros(timestamp), 1000);
+    }
+
+    long convertToMicros(double timestamp) {
+        return Math.round(timestamp * (1e6 / countPerSecond));
     }
 }

@@ -1,6 +1,5 @@
 package dev.tuvalu.dataset;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -11,7 +10,6 @@ import dev.tuvalu.dataset.InputOptions.Values;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -164,13 +162,10 @@ class ExportedFilesTest {
     }
 
     private SendEventsRequest loadPath(String name, InputOptions options) throws IOException {
-        var batches = new ArrayList<SendEventsRequest>();
         try (var events =
                 SortedEvents.loadFiles(InputFiles.listFiles(List.of(directory.resolve(name))), SCHEMA, options)) {
             summary = events.getSummary();
-            new FileReplayer(events, batch -> completedFuture(batches.add(batch)))
-                    .replayEvents("", Double.POSITIVE_INFINITY);
+            return ReplayedBatches.listBatches(events, directory).getFirst();
         }
-        return batches.getFirst();
     }
 }

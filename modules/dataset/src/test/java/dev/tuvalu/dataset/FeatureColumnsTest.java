@@ -1,6 +1,5 @@
 package dev.tuvalu.dataset;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -139,12 +138,9 @@ class FeatureColumnsTest {
 
     private SendEventsRequest replayFile(String content, Map<String, String> columnNames) throws IOException {
         Path file = Files.writeString(directory.resolve("events"), content);
-        var batches = new ArrayList<SendEventsRequest>();
         try (var history = loadFile(file, SCHEMA, columnNames)) {
             notices = history.getSummary().notices();
-            new FileReplayer(history, batch -> completedFuture(batches.add(batch)))
-                    .replayEvents("", Double.POSITIVE_INFINITY);
+            return ReplayedBatches.listBatches(history, directory).getFirst();
         }
-        return batches.getFirst();
     }
 }

@@ -7,9 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.ImmutableSortedMap;
 import dev.tuvalu.api.Fingerprint;
 import dev.tuvalu.api.v1.SendEventsRequest;
+import dev.tuvalu.dataset.FileReplayer.Delivery;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -18,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -25,6 +29,11 @@ class FileReplayerTest {
     /** Every full batch of this file has the same events. */
     private static final String REPEATED_EVENTS = "user,action\n" + "1,skip\n".repeat(2_200);
 
+    private static final Duration RETRY_HORIZON = Duration.ofHours(1);
+
+    private Instant now = Instant.EPOCH;
+    private boolean losesResponses;
+    private FileReplayer.Result result = new FileReplayer.Result(0, 0);
     private final Set<Fingerprint> savedBatches = new HashSet<>();
     private final List<Long> savedUsers = new ArrayList<>();
     private final List<String> savedBatchIds = new ArrayList<>();
@@ -42,6 +51,40 @@ class FileReplayerTest {
 
         assertThat(replayText(REPEATED_EVENTS.replace("\n", "\r\n"), "")).isEqualTo(2_200);
         assertThat(savedEventCount).isEqualTo(2_200);
+    }
+
+    @Test
+    void sendsNothingAgainAfterTheRetryHorizon() throws IOException {
+        replayText(REPEATED_EVENTS, "");
+        passRetryHorizon();
+
+        replayText(REPEATED_EVENTS, "");
+
+        assertThat(savedEventCount).isEqualTo(2_200);
+        assertThat(result).isEqualTo(new FileReplayer.Result(2_200, 0));
+    }
+
+    @Test
+    void refusesToRepeatAnUnacknowledgedBatchAfterTheRetryHorizon() {
+        batchLimit = 2;
+        assertThatThrownBy(() -> replayText(REPEATED_EVENTS, "")).isInstanceOf(CompletionException.class);
+        batchLimit = Integer.MAX_VALUE;
+        passRetryHorizon();
+
+        assertThatIOException()
+                .isThrownBy(() -> replayText(REPEATED_EVENTS, ""))
+                .withMessageContainingAll("first 1000 events", "ingest.retry_horizon");
+        assertThat(savedEventCount).isEqualTo(1_000);
+    }
+
+    @Test
+    void countsAResentBatchAsADuplicateOnlyIfAnEarlierReplayHasSavedIt() throws IOException {
+        losesResponses = true;
+
+        replayText(REPEATED_EVENTS, "");
+        assertThat(result).isEqualTo(new FileReplayer.Result(0, 2_200));
+        replayText(REPEATED_EVENTS, "");
+        assertThat(result).isEqualTo(new FileReplayer.Result(2_200, 0));
     }
 
     @Test
@@ -77,12 +120,29 @@ class FileReplayerTest {
     }
 
     @Test
-    void keepsBatchIdsOfFirstRelease() throws IOException {
-        replayText(formatTimedEvents(LongStream.range(0, 501).boxed().toList()), "april");
+    void countsAFileThatDiffersOnlyInItsTimestamps() throws IOException {
+        replayText("timestamp_ms,user,action\n1650000000000,1,skip\n", "");
+        replayText("timestamp_ms,user,action\n1650000060000,1,skip\n", "");
+
+        assertThat(savedEventCount).isEqualTo(2);
+    }
+
+    @Test
+    void keepsBatchIdsOfFirstReleaseForEventsWithoutTimestamps() throws IOException {
+        replayText(
+                LongStream.range(0, 501)
+                        .mapToObj(user -> user + ",skip\n")
+                        .collect(Collectors.joining("", "user,action\n", "")),
+                "april");
 
         assertThat(savedBatchIds)
                 .containsExactly(
                         "replay-fe4c1e5b06ec76f96a89c5c604617dd3-0", "replay-fe4c1e5b06ec76f96a89c5c604617dd3-1");
+    }
+
+    private void passRetryHorizon() {
+        now = now.plus(RETRY_HORIZON).plusSeconds(1);
+        savedBatches.clear();
     }
 
     private static String formatTimedEvents(List<Long> users) {
@@ -95,12 +155,17 @@ class FileReplayerTest {
         Path path = Files.writeString(directory.resolve("events.csv"), text);
         var schema = TestSchemas.createSchema(List.of("user"), ImmutableSortedMap.of("skip", false));
         try (SortedEvents history = SortedEvents.loadFiles(List.of(path), schema, InputOptions.DEFAULTS)) {
-            new FileReplayer(history, this::saveBatch).replayEvents(replayId, Double.POSITIVE_INFINITY);
+            result = new FileReplayer(history, this::saveBatch)
+                    .replayEvents(
+                            replayId,
+                            Double.POSITIVE_INFINITY,
+                            new ReplayProgress.Settings(
+                                    directory.resolve("progress"), RETRY_HORIZON, () -> now, Assertions::fail));
             return history.getSummary().eventCount();
         }
     }
 
-    private CompletableFuture<?> saveBatch(SendEventsRequest batch) {
+    private CompletableFuture<Delivery> saveBatch(SendEventsRequest batch) {
         if (savedBatches.size() >= batchLimit) {
             return CompletableFuture.failedFuture(new IOException("unreachable"));
         }
@@ -108,7 +173,8 @@ class FileReplayerTest {
             savedEventCount += batch.getActions().size();
             savedUsers.addAll(batch.getColumns(0).getIdsList());
             savedBatchIds.add(batch.getBatchId());
+            return CompletableFuture.completedFuture(losesResponses ? Delivery.RESENT : Delivery.SAVED);
         }
-        return CompletableFuture.completedFuture(null);
+        return CompletableFuture.completedFuture(losesResponses ? Delivery.RESENT : Delivery.DUPLICATE);
     }
 }

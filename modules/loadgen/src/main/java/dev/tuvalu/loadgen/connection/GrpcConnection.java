@@ -92,8 +92,8 @@ public final class GrpcConnection implements ClusterConnection, AutoCloseable {
         return getNodeClient(node).getDigest(request);
     }
 
-    public CompletableFuture<TokenResponse> sendBatch(SendEventsRequest request) {
-        return client.sendEvents(request);
+    public CompletableFuture<TokenResponse> sendBatch(SendEventsRequest request, CallListener listener) {
+        return client.sendEvents(request, listener);
     }
 
     /** Returns the operation's token. */

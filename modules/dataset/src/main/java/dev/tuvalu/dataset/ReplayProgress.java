@@ -1,0 +1,111 @@
+package dev.tuvalu.dataset;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records in a local file which batches of one replay were sent and acknowledged, because the cluster forgets them after its retry
+ * horizon. The file holds a format version and the fields of {@link State}, as big-endian int64 values. Not thread-safe.
+ */
+public final class ReplayProgress implements Closeable {
+    private static final long FORMAT_VERSION = 1;
+    private static final int FILE_BYTES = 5 * Long.BYTES;
+
+    /** Leaves the last tenth of the horizon for a batch's retries. */
+    private static final double USABLE_HORIZON_FRACTION = 0.9;
+
+    /**
+     * @param directory holds the files of one cluster
+     * @param retryHorizon zero if it is unknown
+     * @param printNote receives the reason for which no file can be kept
+     */
+    public record Settings(Path directory, Duration retryHorizon, InstantSource clock, Consumer<String> printNote) {}
+
+    /** No batch was sent before {@code startMillis}, and none from {@code acknowledgedCount} on before {@code pendingSinceMillis}. */
+    private record State(long startMillis, long acknowledgedCount, long sentCount, long pendingSinceMillis) {}
+
+    private final Settings settings;
+    private final @Nullable FileChannel file;
+    private final State earlier;
+
+    private ReplayProgress(Settings settings, @Nullable FileChannel file) throws IOException {
+        this.settings = settings;
+        this.file = file;
+        var bytes = ByteBuffer.allocate(FILE_BYTES);
+        earlier = file != null
+                        && file.read(bytes, 0) == FILE_BYTES
+                        && bytes.flip().getLong() == FORMAT_VERSION
+                ? new State(bytes.getLong(), bytes.getLong(), bytes.getLong(), bytes.getLong())
+                : new State(settings.clock().millis(), 0, 0, 0);
+    }
+
+    static ReplayProgress openFile(Settings settings, String replayHash) throws IOException {
+        FileChannel file = null;
+        try {
+            file = FileChannel.open(
+                    Files.createDirectories(settings.directory()).resolve(replayHash), CREATE, READ, WRITE);
+        } catch (IOException error) {
+            settings.printNote()
+                    .accept(
+                            "The progress cannot be recorded in %s, so repeating this command after ingest.retry_horizon would train its events twice: %s"
+                                    .formatted(settings.directory(), error));
+        }
+        return new ReplayProgress(settings, file);
+    }
+
+    boolean wasAcknowledgedEarlier(long batchIndex) {
+        return batchIndex < earlier.acknowledgedCount();
+    }
+
+    /** Returns whether the cluster would detect it if an earlier run has saved the batch. */
+    boolean isSafeToSend(long batchIndex) {
+        return settings.retryHorizon().isZero()
+                || settings.clock().millis() - getFirstSendMillis(batchIndex)
+                        <= settings.retryHorizon().toMillis() * USABLE_HORIZON_FRACTION;
+    }
+
+    /** Returns a time that is not after the first attempt of a batch that this run is about to send. */
+    long getFirstSendMillis(long batchIndex) {
+        if (wasAcknowledgedEarlier(batchIndex)) {
+            return earlier.startMillis();
+        }
+        return batchIndex < earlier.sentCount()
+                ? earlier.pendingSinceMillis()
+                : settings.clock().millis();
+    }
+
+    /** Must precede the sending of batch {@code sentCount - 1}. */
+    void recordProgress(long acknowledgedCount, long sentCount, long pendingSinceMillis) throws IOException {
+        if (file != null) {
+            var bytes = ByteBuffer.allocate(FILE_BYTES)
+                    .putLong(FORMAT_VERSION)
+                    .putLong(earlier.startMillis())
+                    .putLong(Math.max(acknowledgedCount, earlier.acknowledgedCount()))
+                    .putLong(Math.max(sentCount, earlier.sentCount()))
+                    .putLong(
+                            acknowledgedCount < earlier.sentCount() && earlier.acknowledgedCount() < earlier.sentCount()
+                                    ? earlier.pendingSinceMillis()
+                                    : pendingSinceMillis);
+            file.write(bytes.flip(), 0);
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        if (file != null) {
+            file.close();
+        }
+    }
+}
