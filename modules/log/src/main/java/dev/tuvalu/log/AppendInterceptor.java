@@ -3,6 +3,7 @@ package dev.tuvalu.log;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.api.v1.StorageStatus;
 import dev.tuvalu.core.storage.LedgerStore;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -31,6 +32,11 @@ public abstract class AppendInterceptor implements LedgerStore {
     @Override
     public CompletableFuture<Boolean> isEndUnproven(long ledgerId) {
         return ledgers.isEndUnproven(ledgerId);
+    }
+
+    @Override
+    public Duration getFenceMemory() {
+        return ledgers.getFenceMemory();
     }
 
     @Override

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.runtime.EventLoop;
-import dev.tuvalu.core.runtime.Timing;
 import dev.tuvalu.core.storage.LedgerStore;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -18,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>No entry is sent to a ledger until every entry sent to the previous ledger is acknowledged.
- *   <li>An entry is acknowledged only if it was stored within {@link Timing#FENCE_MEMORY} of a time at which the ledger was
+ *   <li>An entry is acknowledged only if it was stored within {@link LedgerStore#getFenceMemory} of a time at which the ledger was
  *       provably not fenced. Otherwise the metadata must first confirm that the ledger is open.
  *   <li>After a failure nothing is acknowledged.
  * </ul>
@@ -43,6 +42,7 @@ final class AppendPipeline {
 
     private final LedgerStore ledgers;
     private final EventLoop loop;
+    private final long fenceMemoryNanos;
     private final Queue<Append> sent = new ArrayDeque<>();
     private final Queue<Append> awaitingSwitch = new ArrayDeque<>();
     private OpenLedger ledger;
@@ -55,6 +55,7 @@ final class AppendPipeline {
     AppendPipeline(LedgerStore ledgers, EventLoop loop, OpenLedger ledger, long nextOffset) {
         this.ledgers = ledgers;
         this.loop = loop;
+        this.fenceMemoryNanos = ledgers.getFenceMemory().toNanos();
         this.ledger = ledger;
         this.nextOffset = nextOffset;
         this.unfencedAtNanos = ledger.getCreatedAtNanos();
@@ -131,7 +132,7 @@ final class AppendPipeline {
 
     private void acknowledgeStored() {
         while (!checkingFence && !sent.isEmpty() && sent.element().stored) {
-            if (sent.element().storedAtNanos - unfencedAtNanos > Timing.FENCE_MEMORY.toNanos()) {
+            if (sent.element().storedAtNanos - unfencedAtNanos > fenceMemoryNanos) {
                 checkFence();
                 return;
             }

@@ -3,7 +3,10 @@ package dev.tuvalu.log;
 import static dev.tuvalu.log.LogFixture.createEntry;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
 import dev.tuvalu.core.runtime.Timing;
+import dev.tuvalu.core.storage.LedgerStore;
+import dev.tuvalu.core.storage.Storage;
 import dev.tuvalu.log.LogFixture.Node;
 import dev.tuvalu.log.proto.LogLedger;
 import java.time.Duration;
@@ -162,6 +165,24 @@ final class LogSafetyTest {
         fixture.appendEntries(writer, 5);
 
         assertThat(first.storage().listCalls("isOpen")).hasSize(1);
+    }
+
+    @Test
+    void needsNoMetadataAfterPauseWithinTheFenceMemoryOfTheStore() {
+        Storage storage = second.storage().getStorage();
+        LedgerStore durableFences = Reflection.newProxy(
+                LedgerStore.class,
+                (_, method, arguments) -> method.getName().equals("getFenceMemory")
+                        ? Duration.ofDays(1)
+                        : method.invoke(storage.ledgers(), arguments));
+        var monitored = new StorageHealth(new Storage(storage.metadata(), durableFences), second.loop());
+        var log = new Log(LogFixture.NAME, monitored.getMonitoredStorage(), second.loop(), LogFixture.SETTINGS);
+        LogWriter paused = fixture.awaitValue(log.takeOver(2));
+        second.storage().failRequest("isOpen");
+
+        fixture.simulator.runFor(Timing.FENCE_MEMORY.multipliedBy(5));
+
+        assertThat(fixture.awaitValue(paused.append(createEntry(0)))).isZero();
     }
 
     @Test

@@ -46,6 +46,10 @@ public final class ProblemDetector {
     /** A disk is low below this multiple of {@code storage.min_free_space}. */
     private static final int LOW_DISK_FACTOR = 4;
 
+    /** These are not measured. A missing copy must be in the same report as the return of its storage node. */
+    private static final Set<Problem.Cause> IMMEDIATE_CAUSES =
+            Set.of(Problem.Cause.RESTORE_INCOMPLETE, Problem.Cause.LEDGERS_UNDER_REPLICATED);
+
     private final NodeContext context;
     private final Supplier<StatusResponse> status;
     private final Map<String, RecentGrowth> refusalsByReason = new TreeMap<>();
@@ -78,7 +82,7 @@ public final class ProblemDetector {
         checkStorage(node.getStorage(), details);
         var report = NodeReport.newBuilder();
         details.forEach((cause, detail) -> {
-            if (previousCauses.contains(cause) || cause == Problem.Cause.RESTORE_INCOMPLETE) {
+            if (previousCauses.contains(cause) || IMMEDIATE_CAUSES.contains(cause)) {
                 report.addProblemsBuilder().setCause(cause).setDetail(detail);
             }
         });
@@ -174,7 +178,9 @@ public final class ProblemDetector {
         if (!storage.getDiskSpaceError().isEmpty()) {
             details.put(Problem.Cause.DISK_FULL, storage.getDiskSpaceError());
         }
-        if (storage.getUnderReplicatedLedgerCount() > 0) {
+        if (!storage.getReplicationError().isEmpty()) {
+            details.put(Problem.Cause.LEDGERS_UNDER_REPLICATED, storage.getReplicationError());
+        } else if (storage.getUnderReplicatedLedgerCount() > 0) {
             details.put(
                     Problem.Cause.LEDGERS_UNDER_REPLICATED,
                     "Ledgers that wait for a third copy: " + storage.getUnderReplicatedLedgerCount());

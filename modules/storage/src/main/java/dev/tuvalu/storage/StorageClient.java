@@ -55,10 +55,17 @@ public final class StorageClient implements AutoCloseable {
         this.zooKeeper = zooKeeper;
         this.configuration = configuration;
         metadata = new ZooKeeperMetadataStore(zooKeeper, settings.metadataRoot());
-        monitor = new StorageMonitor(connection, zooKeeper, settings.ledgerRoot(), new StorageMembership(metadata));
+        var membership = new StorageMembership(metadata);
+        monitor = new StorageMonitor(connection, zooKeeper, settings, membership);
         storage = new Storage(
                 metadata,
-                new BookKeeperLedgerStore(connection, zooKeeper, settings.metadataRoot(), monitor::getStatus));
+                new BookKeeperLedgerStore(
+                        connection,
+                        zooKeeper,
+                        settings.metadataRoot(),
+                        membership,
+                        settings.usesBundledZooKeeper(),
+                        monitor::getStatus));
     }
 
     /** Validates the configuration and returns without waiting for the services. */
@@ -110,7 +117,13 @@ public final class StorageClient implements AutoCloseable {
     public void drainStorageNode(HostAndPort address, Duration timeout) throws Exception {
         BookKeeperConnection bookKeeper = awaitConnection();
         var membership = new StorageMembership(storage.metadata());
-        new StorageDrain(bookKeeper, configuration, new DrainRequests(storage.metadata()), membership, address)
+        new StorageDrain(
+                        bookKeeper,
+                        storage.ledgers(),
+                        configuration,
+                        new DrainRequests(storage.metadata()),
+                        membership,
+                        address)
                 .drainNode(timeout);
         membership.removeMember(address);
     }

@@ -7,6 +7,7 @@ import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.runtime.FatalErrors;
 import dev.tuvalu.core.runtime.Timing;
 import dev.tuvalu.storage.bookkeeper.BookKeeperConfigurations;
+import dev.tuvalu.storage.bookkeeper.BookKeeperConnection;
 import dev.tuvalu.storage.bookkeeper.BookieDisk;
 import dev.tuvalu.storage.bookkeeper.BookieMaintenance;
 import dev.tuvalu.storage.bookkeeper.BookieRegistry;
@@ -36,6 +37,7 @@ import org.apache.bookkeeper.bookie.Bookie;
 import org.apache.bookkeeper.bookie.BookieException;
 import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.common.component.LifecycleComponentStack;
+import org.apache.bookkeeper.conf.ClientConfiguration;
 import org.apache.bookkeeper.conf.ServerConfiguration;
 import org.apache.bookkeeper.server.EmbeddedServer;
 import org.apache.bookkeeper.server.conf.BookieConfiguration;
@@ -133,17 +135,23 @@ public final class StorageServer implements AutoCloseable {
 
     private void launchBookie(Duration rolloverInterval) throws Exception {
         loadRocksDbLibrary();
+        // By this age, most entry logs have been deleted whole.
+        configuration.setProperty(
+                GuardedLedgerStorage.MAX_GARBAGE_AGE_PROPERTY,
+                rolloverInterval.multipliedBy(2).toMillis());
         BookieRegistry registry = BookieRegistry.connect(configuration, settings.machine());
         // On an existing ensemble, the registry's session lacks the identity that the metadata's ACL requires.
         ZooKeeper zooKeeper = storageSettings.usesBundledZooKeeper()
                 ? registry.getZooKeeper()
                 : FailoverZooKeeper.open(storageSettings);
         var metadata = new ZooKeeperMetadataStore(zooKeeper, storageSettings.metadataRoot());
+        var membership = new StorageMembership(metadata);
         BookieDisk disk = new BookieDisk(settings, registry, metadata);
         DiskCounter counter = callWithRetries(() -> {
             DiskCounter prepared = disk.prepareDisk(configuration);
             registry.waitUntilAddressIsFree(configuration.getBookieId(), settings.address());
-            new StorageMembership(metadata).addMember(configuration.getBookieId(), settings);
+            new DrainRequests(metadata).discardRequest(configuration.getBookieId());
+            membership.addMember(configuration.getBookieId(), settings, disk.isDiskNew());
             return prepared;
         });
         Thread.sleep(Timing.MIN_RESTART_DURATION.minusNanos(System.nanoTime() - lockedAtNanos));
@@ -156,8 +164,13 @@ public final class StorageServer implements AutoCloseable {
         components.setExceptionHandler((_, error) -> handleFailure(error));
         Bookie bookie = server.getBookieService().getServer().getBookie();
         var ledgerStorage = (GuardedLedgerStorage) bookie.getLedgerStorage();
+        BookKeeperConnection bookKeeper = callWithRetries(
+                () -> BookKeeperConnection.open(new ClientConfiguration(configuration), registry.getZooKeeper()));
+        // Generating an ID is a write, so the later reads of this session include every earlier write.
         ledgerStorage.prepareStart(
-                counter.getHistory(), highestId -> callWithRetries(() -> registry.skipLedgerIds(highestId)));
+                counter.getHistory(),
+                highestId -> callWithRetries(() -> registry.skipLedgerIds(highestId)),
+                () -> callWithRetries(bookKeeper::readOpenLedgerIds));
         components.start();
         if (!bookie.isRunning()) {
             throw new IOException("The bookie stopped during its start with exitCode=" + bookie.getExitCode());
@@ -176,14 +189,19 @@ public final class StorageServer implements AutoCloseable {
             }
         });
 
-        PeriodicTask.start(
-                "file-rollover",
-                BookieMaintenance.INTERVAL,
-                new FileRollover(bookie, rolloverInterval)::requestDueRollover);
-        // The delay leaves the processors to the other nodes of a cluster that is starting.
-        Thread.sleep(BookieMaintenance.INTERVAL);
-        BookieMaintenance maintenance = new BookieMaintenance(configuration, registry.getZooKeeper(), bookie);
-        PeriodicTask.start("bookie-maintenance", BookieMaintenance.INTERVAL, () -> {
+        var rollover = new FileRollover(bookie, rolloverInterval);
+        PeriodicTask.start("file-rollover", BookieMaintenance.INTERVAL, () -> {
+            if (!closed) {
+                rollover.requestDueRollover();
+            }
+        });
+        var maintenance = new BookieMaintenance(
+                configuration, bookKeeper, registry.getZooKeeper(), bookie, membership, storageSettings.metadataRoot());
+        registry.setRegistrationListener(() -> callWithRetries(() -> {
+            maintenance.invalidateAudit();
+            return true;
+        }));
+        PeriodicTask.start("bookie-maintenance", BookieMaintenance.POLL_INTERVAL, () -> {
             if (!closed) {
                 maintenance.runMaintenance();
             }

@@ -71,7 +71,7 @@ class ForgottenFenceIT {
         storage.ledgers().recover(unguardedWriter.getLedgerId()).join();
         restartStorageNodes(false);
 
-        assertFenceIsForgotten(unguardedWriter);
+        assertFenceIsRestored(unguardedWriter);
         assertDeposedWriterFails();
     }
 
@@ -88,7 +88,7 @@ class ForgottenFenceIT {
         createLedger(storage.ledgers(), 1);
         restartStorageNodes(false);
 
-        assertFenceIsForgotten(unguardedWriter);
+        assertFenceIsRestored(unguardedWriter);
         assertDeposedWriterFails();
     }
 
@@ -99,9 +99,9 @@ class ForgottenFenceIT {
         assertDeposedWriterFails();
     }
 
-    /** Shows that the scenario does defeat BookKeeper's fencing, so that only the log's own check can stop a writer. */
-    private static void assertFenceIsForgotten(LedgerWriter fencedWriter) {
-        assertThat(fencedWriter.append(createEntry(0))).succeedsWithin(TestCluster.TIMEOUT);
+    /** The storage nodes alone must stop a writer, because a log does not check the metadata after every pause. */
+    private static void assertFenceIsRestored(LedgerWriter fencedWriter) {
+        assertThatThrownBy(() -> fencedWriter.append(createEntry(0)).join()).hasMessageContaining("fenced");
     }
 
     private void assertDeposedWriterFails() {

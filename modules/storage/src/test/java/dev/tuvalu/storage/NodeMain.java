@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 /** Runs the server that the configuration file in the first argument describes, until standard input closes. */
 final class NodeMain {
     static final String READY_LINE = "node is ready";
+    static final String ROLLOVER_KEY = "test.rollover_interval";
 
     private NodeMain() {}
 
@@ -21,7 +22,8 @@ final class NodeMain {
             Runtime.getRuntime().addShutdownHook(new Thread(server::close));
             readiness = server.getReadiness();
         } else {
-            StorageServer server = StorageServer.start(config, Duration.ofMinutes(5));
+            StorageServer server = StorageServer.start(
+                    config, config.hasPath(ROLLOVER_KEY) ? config.getDuration(ROLLOVER_KEY) : Duration.ofMinutes(5));
             Runtime.getRuntime().addShutdownHook(new Thread(server::close));
             readiness = server.getReadiness();
         }

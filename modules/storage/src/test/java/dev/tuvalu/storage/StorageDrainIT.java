@@ -4,12 +4,14 @@ import static dev.tuvalu.storage.TestCluster.TIMEOUT;
 import static dev.tuvalu.storage.TestCluster.waitUntil;
 import static dev.tuvalu.storage.TestLedgers.assertHasEntries;
 import static dev.tuvalu.storage.TestLedgers.createLedger;
+import static dev.tuvalu.storage.TestLedgers.waitUntilReplicated;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.net.HostAndPort;
 import dev.tuvalu.core.storage.LedgerStore;
 import dev.tuvalu.core.storage.LedgerStore.LedgerWriter;
+import dev.tuvalu.storage.bookkeeper.DrainRequests;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -50,6 +52,34 @@ class StorageDrainIT {
             assertHasEntries(ledgers, abandoned.getLedgerId(), 20);
 
             cluster.startAll();
+            waitUntil(() -> assertThat(client.countWritableStorageNodes().get()).isEqualTo(4));
+        }
+    }
+
+    @Test
+    void fencesALedgerWhoseNodesHaveRestartedAndLeavesNoRequestForTheNextProcess(
+            @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
+        try (var cluster = new TestCluster(directory, 1, 4, "storage.repair_delay = 1h")) {
+            long ledgerId =
+                    createLedger(cluster.startAll().connect().ledgers(), 20).getLedgerId();
+            NodeProcess drained = cluster.readEnsemble(ledgerId).getFirst();
+            for (NodeProcess node : cluster.getStorageNodes()) {
+                node.stop();
+                node.start();
+            }
+            LedgerStore ledgers = cluster.startAll().connect().ledgers();
+            waitUntilReplicated(ledgers);
+            StorageClient client = cluster.connectClient();
+            waitUntil(() -> assertThat(client.countWritableStorageNodes().get()).isEqualTo(4));
+            // Its registration outlives it, so the drain stores a request that the node cannot serve.
+            drained.kill();
+
+            client.drainStorageNode(getAddress(drained), TIMEOUT);
+
+            assertThat(cluster.readEnsemble(ledgerId)).hasSize(3).doesNotContain(drained);
+            assertHasEntries(ledgers, ledgerId, 20);
+            drained.start().waitUntilReady();
+            Thread.sleep(DrainRequests.POLL_INTERVAL.multipliedBy(2));
             waitUntil(() -> assertThat(client.countWritableStorageNodes().get()).isEqualTo(4));
         }
     }

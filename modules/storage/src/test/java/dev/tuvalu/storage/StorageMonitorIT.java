@@ -1,19 +1,46 @@
 package dev.tuvalu.storage;
 
 import static dev.tuvalu.storage.TestCluster.waitUntil;
+import static dev.tuvalu.storage.TestLedgers.appendEntries;
 import static dev.tuvalu.storage.TestLedgers.createLedger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.net.HostAndPort;
 import dev.tuvalu.api.v1.StorageStatus;
 import dev.tuvalu.core.storage.LedgerStore.LedgerWriter;
+import dev.tuvalu.storage.bookkeeper.BookieMaintenance;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class StorageMonitorIT extends StorageNodeFixture {
     StorageMonitorIT() {
         super(/* repairDelay= */ "1s");
+    }
+
+    @Test
+    void openLedgerContinuesOnTwoNodesBeyondTheRepairDelay() throws Exception {
+        LedgerWriter writer = createLedger(ledgers, 10);
+        List<NodeProcess> remaining = cluster.readEnsemble(writer.getLedgerId()).subList(0, 2);
+        // Auto-recovery starts with a node's first full round of maintenance.
+        Thread.sleep(BookieMaintenance.INTERVAL);
+        for (NodeProcess node : cluster.getStorageNodes()) {
+            if (!remaining.contains(node)) {
+                node.kill();
+            }
+        }
+        try {
+            waitUntil(() -> assertThat(ledgers.getStatus().getUnderReplicatedLedgerCount())
+                    .isPositive());
+            Thread.sleep(Duration.ofSeconds(5));
+
+            appendEntries(writer, 10, 20);
+        } finally {
+            for (var ledger : ledgers.listLedgers().join()) {
+                ledgers.delete(ledger.ledgerId()).join();
+            }
+        }
     }
 
     @Test

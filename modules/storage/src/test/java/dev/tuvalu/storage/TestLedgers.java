@@ -3,6 +3,7 @@ package dev.tuvalu.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.tuvalu.api.v1.StorageStatus;
 import dev.tuvalu.core.storage.LedgerStore;
 import dev.tuvalu.core.storage.LedgerStore.LedgerLabel;
 import dev.tuvalu.core.storage.LedgerStore.LedgerWriter;
@@ -33,6 +34,18 @@ public final class TestLedgers {
         for (int index = 0; index < appends.size(); index++) {
             assertThat(appends.get(index).join()).isEqualTo(firstEntry + index);
         }
+    }
+
+    /** Returns at the first status that gives a healthy verdict. */
+    static void waitUntilReplicated(LedgerStore ledgers) {
+        TestCluster.waitUntil(() -> {
+            StorageStatus status = ledgers.getStatus();
+            assertThat(status.getNodesList())
+                    .extracting(StorageStatus.Node::getState)
+                    .containsOnly("writable");
+            assertThat(status.getReplicationError()).isEmpty();
+            assertThat(status.getUnderReplicatedLedgerCount()).isZero();
+        });
     }
 
     static void assertRecoversEntries(LedgerStore ledgers, long ledgerId, int expectedCount) {

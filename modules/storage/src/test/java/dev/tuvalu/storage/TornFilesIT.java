@@ -3,6 +3,7 @@ package dev.tuvalu.storage;
 import static dev.tuvalu.storage.TestLedgers.assertHasEntries;
 import static dev.tuvalu.storage.TestLedgers.assertRecoversEntries;
 import static dev.tuvalu.storage.TestLedgers.createLedger;
+import static dev.tuvalu.storage.TestLedgers.waitUntilReplicated;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -30,6 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class TornFilesIT extends StorageNodeFixture {
     private static final int BLOCK_BYTES = 4096;
     private static final int RECORD_HEADER_BYTES = 40;
+    private static final Duration LONG_ABSENCE = Duration.ofSeconds(16);
 
     private final Random random = new Random(1);
     private long ledgerId;
@@ -71,28 +73,52 @@ class TornFilesIT extends StorageNodeFixture {
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void tornLastRecordIsDiscardedWithoutTheThirdNode(boolean isThirdNodePaused) throws Exception {
+    /** The first node has lost an entry that it acknowledged, and the second never received it. */
+    @Test
+    void recoveryWaitsWithoutATimeoutForTheNodeThatHasTheOnlyIntactCopy() throws Exception {
         for (NodeProcess node : ensemble.subList(0, 2)) {
             zeroJournal(node, secondEntry, BLOCK_BYTES, Integer.MAX_VALUE);
             tearOtherFiles(node);
             node.start();
         }
         ensemble.subList(0, 2).forEach(NodeProcess::waitUntilReady);
+        Thread.sleep(LONG_ABSENCE);
+
+        assertThatThrownBy(() -> ledgers.recover(ledgerId).join())
+                .hasMessageContainingAll(
+                        "waits for a storage node",
+                        ensemble.getLast().readDiskRecord().node() + " is unreachable",
+                        "tuvalu recover");
+
+        cluster.startAll();
+        assertRecoversBothEntries();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void tornLastRecordIsDiscardedWithoutTheThirdNodeOnceItHasResponded(boolean isThirdNodePaused) throws Exception {
+        for (NodeProcess node : ensemble) {
+            zeroJournal(node, secondEntry, BLOCK_BYTES, Integer.MAX_VALUE);
+            tearOtherFiles(node);
+        }
+        ledgers = cluster.startAll().connect().ledgers();
+        // The ledgers of other tests may lack entries on every node.
+        for (var ledger : ledgers.listLedgers().join()) {
+            if (ledger.ledgerId() != ledgerId) {
+                ledgers.delete(ledger.ledgerId()).join();
+            }
+        }
+        waitUntilReplicated(ledgers);
         if (isThirdNodePaused) {
-            ledgers = cluster.startAll().connect().ledgers();
-            assertHasEntries(ledgers, ledgerId, 10);
             ensemble.getLast().pause();
+        } else {
+            ensemble.getLast().kill();
         }
 
         assertThat(TestCluster.retryUntilSuccess(() -> ledgers.recover(ledgerId)))
                 .isEqualTo(11);
         assertHasEntries(ledgers, ledgerId, 10);
         assertThat(ledgers.read(ledgerId, 10, 1, 1).join()).containsExactly(firstEntry);
-
-        cluster.startAll();
-        ensemble.getLast().waitForLog("Ledger %d was closed without this node's entries".formatted(ledgerId));
     }
 
     @Test

@@ -2,6 +2,8 @@ package dev.tuvalu.core.storage;
 
 import com.google.protobuf.ByteString;
 import dev.tuvalu.api.v1.StorageStatus;
+import dev.tuvalu.core.runtime.Timing;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -52,6 +54,11 @@ public interface LedgerStore {
      */
     default CompletableFuture<Boolean> isEndUnproven(long ledgerId) {
         return CompletableFuture.completedFuture(false);
+    }
+
+    /** Returns the time for which every storage node is certain to enforce a fence that it has confirmed. */
+    default Duration getFenceMemory() {
+        return Timing.FENCE_MEMORY;
     }
 
     /** Returns, linearizably, whether the ledger exists and no recovery or close of it has begun. */

@@ -129,6 +129,10 @@ public final class BookKeeperConfigurations {
         bookie.setMinorCompactionInterval(5);
         bookie.setMajorCompactionThreshold(0.5);
         bookie.setMajorCompactionInterval(120);
+        // Ledgers and files are deleted by the same thread, which a backlog of compactions must not occupy for long.
+        bookie.setMinorCompactionMaxTimeMillis(TimeUnit.SECONDS.toMillis(5));
+        // Surviving entries get their own file. Among new entries, they would be rewritten whenever those are deleted.
+        bookie.setUseTransactionalCompaction(true);
         bookie.setIsThrottleByBytes(true);
         bookie.setCompactionRateByBytes(COPY_BYTES_PER_SECOND);
         bookie.setIsForceGCAllowWhenNoSpace(true);

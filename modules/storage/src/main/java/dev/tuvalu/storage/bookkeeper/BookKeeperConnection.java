@@ -7,12 +7,15 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import com.google.common.net.HostAndPort;
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.TuvaluException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.BookKeeper;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
@@ -53,8 +56,18 @@ public record BookKeeperConnection(
             for (var iterator = result.iterator(); iterator.hasNext(); ) {
                 ledgerIds.add(iterator.next());
             }
+        } catch (IOException e) {
+            throw new TuvaluException(ErrorCode.UNAVAILABLE, "Cannot list the ledgers: " + e.getMessage(), e);
         }
         return ledgerIds;
+    }
+
+    /** Returns the ledgers of which no recovery or close has begun. */
+    public Set<Long> readOpenLedgerIds() throws Exception {
+        return readExistingMetadata(listLedgerIds()).stream()
+                .filter(metadata -> metadata.getState() == LedgerMetadata.State.OPEN)
+                .map(LedgerMetadata::getLedgerId)
+                .collect(Collectors.toSet());
     }
 
     /** Returns empty when the ledger does not exist. */

@@ -36,9 +36,14 @@ public final class BookKeeperLedgerStore implements LedgerStore {
 
     private static final int MAX_ATTEMPTS = 4;
 
+    /** {@code GuardedLedgerStorage} restores fences at a start, and BookKeeper keeps that of a deleted ledger for 7 days. */
+    private static final Duration BUNDLED_FENCE_MEMORY = Duration.ofDays(1);
+
     private final CompletableFuture<BookKeeperConnection> connection;
     private final ZooKeeper zooKeeper;
     private final String cluster;
+    private final StorageMembership membership;
+    private final boolean usesBundledBookies;
     private final Supplier<StorageStatus> status;
     /** Each handle follows its ledger's metadata, so it finds the copies that move. */
     private final Cache<Long, ReadHandle> readHandles = CacheBuilder.newBuilder()
@@ -54,7 +59,11 @@ public final class BookKeeperLedgerStore implements LedgerStore {
             CompletableFuture<BookKeeperConnection> connection,
             ZooKeeper zooKeeper,
             String cluster,
+            StorageMembership membership,
+            boolean usesBundledBookies,
             Supplier<StorageStatus> status) {
+        this.membership = membership;
+        this.usesBundledBookies = usesBundledBookies;
         this.status = status;
         this.connection = connection;
         this.zooKeeper = zooKeeper;
@@ -94,7 +103,7 @@ public final class BookKeeperLedgerStore implements LedgerStore {
                     | BKException.BKUnauthorizedAccessException
                     | BKException.BKTimeoutException _) {
                 bookKeeper.reloadBookieAddresses();
-                ExhaustiveRecovery.closeLedger(bookKeeper, ledgerId);
+                ExhaustiveRecovery.closeLedger(bookKeeper, membership, ledgerId);
                 handle = openLedger(bookKeeper, ledgerId, /* fence= */ true);
             } catch (BKException.BKNoSuchLedgerExistsOnMetadataServerException e) {
                 throw new TuvaluException(
@@ -116,6 +125,11 @@ public final class BookKeeperLedgerStore implements LedgerStore {
                         .readMetadata(ledgerId)
                         .filter(metadata -> LedgerLabels.isEndUnproven(metadata.getCustomMetadata()))
                         .isPresent());
+    }
+
+    @Override
+    public Duration getFenceMemory() {
+        return usesBundledBookies ? BUNDLED_FENCE_MEMORY : LedgerStore.super.getFenceMemory();
     }
 
     @Override

@@ -55,8 +55,10 @@ public final class BookieAuthentication {
     public static final String INSTANCE_ID_PROPERTY = "tuvaluInstanceId";
     static final String ALLOWS_OPEN_BOOKIES_PROPERTY = "tuvaluAllowsOpenBookies";
 
+    /** A bookie closes the connection of a client with another name, so this is also the version of its guarantees. */
+    static final String PLUGIN_NAME = "tuvalu-hmac-v2";
+
     private static final Logger LOGGER = LoggerFactory.getLogger(BookieAuthentication.class);
-    private static final String PLUGIN_NAME = "tuvalu-hmac-v1";
     private static final String CLIENT_PURPOSE = "bookie-client";
     private static final String SERVER_PURPOSE = "bookie-server";
     private static final int NONCE_BYTES = 16;

@@ -59,6 +59,7 @@ public final class BookieDisk {
     private final BookieRegistry registry;
     private final MetadataStore metadata;
     private final Path directory;
+    private boolean isDiskNew;
 
     public BookieDisk(ServerSettings settings, BookieRegistry registry, MetadataStore metadata) {
         this.settings = settings;
@@ -98,6 +99,11 @@ public final class BookieDisk {
         counter.increment();
         counter.increment();
         return counter;
+    }
+
+    /** Returns whether {@link #prepareDisk} has started the node empty, under a new bookie ID. */
+    public boolean isDiskNew() {
+        return isDiskNew;
     }
 
     /** Without its record, a disk is identified by a cookie and counts as outdated. */
@@ -187,6 +193,7 @@ public final class BookieDisk {
                 MachineAwarePlacement.generateBookieId(settings.machine()), registry.createClusterIfAbsent());
         DurableFiles.createDirectories(directory);
         record.write(directory);
+        isDiskNew = true;
         return record;
     }
 

@@ -1,10 +1,13 @@
 package dev.tuvalu.storage.bookkeeper;
 
+import com.google.common.base.Stopwatch;
+import dev.tuvalu.api.v1.StorageStatus;
 import dev.tuvalu.storage.disk.GuardedLedgerStorage;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.apache.bookkeeper.bookie.Bookie;
-import org.apache.bookkeeper.conf.ClientConfiguration;
 import org.apache.bookkeeper.conf.ServerConfiguration;
+import org.apache.bookkeeper.net.BookieId;
 import org.apache.bookkeeper.replication.AutoRecoveryMain;
 import org.apache.zookeeper.ZooKeeper;
 import org.jspecify.annotations.Nullable;
@@ -13,32 +16,78 @@ import org.jspecify.annotations.Nullable;
 public final class BookieMaintenance {
     public static final Duration INTERVAL = Duration.ofSeconds(5);
 
-    private final ServerConfiguration configuration;
-    private final ZooKeeper zooKeeper;
-    private final Bookie bookie;
-    private @Nullable AutoRecoveryMain autoRecovery;
-    private @Nullable CopyRepair repair;
+    public static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
-    public BookieMaintenance(ServerConfiguration configuration, ZooKeeper zooKeeper, Bookie bookie) {
+    /** For this long after a registration, the audit is repeated at every poll until it finds nothing. */
+    private static final Duration QUICK_AUDIT_PERIOD = Duration.ofSeconds(20);
+
+    private final ServerConfiguration configuration;
+    private final Bookie bookie;
+    private final MachineAwarePlacement placement;
+    private final ReplicationAudit audit;
+    private volatile Stopwatch sinceRegistration = Stopwatch.createStarted();
+
+    /** The first delay leaves the processors to the other nodes of a cluster that is starting. */
+    private final Stopwatch sinceFullRound = Stopwatch.createStarted();
+
+    private @Nullable AutoRecoveryMain autoRecovery;
+
+    public BookieMaintenance(
+            ServerConfiguration configuration,
+            BookKeeperConnection bookKeeper,
+            ZooKeeper zooKeeper,
+            Bookie bookie,
+            StorageMembership membership,
+            String cluster) {
         this.configuration = configuration;
-        this.zooKeeper = zooKeeper;
         this.bookie = bookie;
+        this.placement = bookKeeper.placement();
+        BookieId bookieId = BookieId.parse(configuration.getBookieId());
+        var copies = new CopyRepair(bookKeeper, (GuardedLedgerStorage) bookie.getLedgerStorage(), configuration);
+        var ledgers = new BookKeeperLedgerStore(
+                CompletableFuture.completedFuture(bookKeeper),
+                zooKeeper,
+                cluster,
+                membership,
+                /* usesBundledBookies= */ true,
+                StorageStatus::getDefaultInstance);
+        var placementRepair = new PlacementRepair(
+                bookKeeper.client().getLedgerManager(),
+                ledgers,
+                copies,
+                bookieId,
+                Duration.ofMillis(configuration.getOpenLedgerRereplicationGracePeriod()));
+        audit = new ReplicationAudit(bookKeeper, membership, copies, placementRepair, bookieId);
     }
 
+    /** Must precede a registration, because the bookie may have been absent or read-only. Thread-safe. */
+    public void invalidateAudit() throws Exception {
+        audit.invalidateReport();
+        sinceRegistration = Stopwatch.createStarted();
+    }
+
+    /** Must be called every {@link #POLL_INTERVAL}. */
     public void runMaintenance() throws Exception {
-        // Auto-recovery stops when its session expires. As a component of the bookie, it would stop the bookie too.
-        if (autoRecovery == null || !autoRecovery.isAutoRecoveryRunning()) {
-            autoRecovery = new AutoRecoveryMain(configuration);
-            autoRecovery.start();
+        // Auto-recovery fences the open ledgers of a missing node, although their writers could not create others.
+        boolean canPlaceLedger = placement.canPlaceLedger();
+        if (!canPlaceLedger && autoRecovery != null) {
+            autoRecovery.shutdown();
+            autoRecovery = null;
         }
-        if (repair == null) {
-            repair = new CopyRepair(
-                    BookKeeperConnection.open(new ClientConfiguration(configuration), zooKeeper),
-                    (GuardedLedgerStorage) bookie.getLedgerStorage(),
-                    configuration);
-        }
-        if (!bookie.isReadOnly()) {
-            repair.repairClosedLedgers();
+        if (sinceFullRound.elapsed().compareTo(INTERVAL) >= 0) {
+            try {
+                // Auto-recovery stops when its session expires. As a component of the bookie, it would stop the bookie
+                // too.
+                if (canPlaceLedger && (autoRecovery == null || !autoRecovery.isAutoRecoveryRunning())) {
+                    autoRecovery = new AutoRecoveryMain(configuration);
+                    autoRecovery.start();
+                }
+                audit.auditLedgers(!bookie.isReadOnly(), /* verifiesEntries= */ true);
+            } finally {
+                sinceFullRound.reset().start();
+            }
+        } else if (!audit.isFullyReplicated() && sinceRegistration.elapsed().compareTo(QUICK_AUDIT_PERIOD) < 0) {
+            audit.auditLedgers(!bookie.isReadOnly(), /* verifiesEntries= */ false);
         }
     }
 }

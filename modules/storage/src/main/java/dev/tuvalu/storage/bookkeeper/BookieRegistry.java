@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import org.apache.bookkeeper.bookie.BookieException;
 import org.apache.bookkeeper.bookie.Cookie;
 import org.apache.bookkeeper.client.BKException;
@@ -38,6 +39,7 @@ public final class BookieRegistry extends ZKMetadataBookieDriver {
 
     private final ServerConfiguration configuration;
     private final String machine;
+    private volatile Callable<?> beforeRegistration = () -> true;
 
     private BookieRegistry(ServerConfiguration configuration, String machine) {
         this.configuration = configuration;
@@ -60,6 +62,11 @@ public final class BookieRegistry extends ZKMetadataBookieDriver {
 
     public ZooKeeper getZooKeeper() {
         return zk;
+    }
+
+    /** {@code listener} precedes each later registration: in a new session, or as read-only or writable. */
+    public void setRegistrationListener(Callable<?> listener) {
+        beforeRegistration = listener;
     }
 
     /** Returns empty until a storage node has created the cluster's metadata. */
@@ -138,6 +145,11 @@ public final class BookieRegistry extends ZKMetadataBookieDriver {
             @Override
             public void registerBookie(BookieId bookie, boolean readOnly, BookieServiceInfo info)
                     throws BookieException {
+                try {
+                    beforeRegistration.call();
+                } catch (Exception e) {
+                    throw new BookieException.MetadataStoreException(e);
+                }
                 super.registerBookie(bookie, readOnly, MachineAwarePlacement.addMachine(info, machine));
             }
 

@@ -3,12 +3,17 @@ package dev.tuvalu.storage.bookkeeper;
 import static dev.tuvalu.storage.common.BlockingCalls.await;
 
 import com.google.common.base.Ticker;
+import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.RateLimiter;
+import dev.tuvalu.storage.bookkeeper.LedgerProbe.EntryState;
+import dev.tuvalu.storage.bookkeeper.LedgerProbe.ProbeResult;
 import dev.tuvalu.storage.disk.GuardedLedgerStorage;
+import dev.tuvalu.storage.disk.StoredEntries;
 import java.io.IOException;
 import java.util.HashSet;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import org.apache.bookkeeper.bookie.BookieException;
 import org.apache.bookkeeper.bookie.datainteg.EntryCopier;
 import org.apache.bookkeeper.bookie.datainteg.EntryCopierImpl;
@@ -25,12 +30,19 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Each closed ledger is checked once per process against the local index, which costs no reads of entries. Its
  * entries are read as well if a read of one has failed, and at a limited rate after a start or the discovery of
- * a damaged file. Not thread-safe.
+ * a damaged file.
+ *
+ * <p>An open ledger that is older than this process is compared with the last entries of its other bookies. Once this
+ * bookie has everything that any of them has, it has again every entry that it acknowledged, and can prove the ledger's
+ * end without one of them. Not thread-safe.
  */
 final class CopyRepair {
     private static final Logger LOGGER = LoggerFactory.getLogger(CopyRepair.class);
     /** A few entries that no bookie has must not keep the others from being fetched; each failure can take a timeout. */
     private static final int MAX_FAILURES_PER_LEDGER = 3;
+
+    /** With {@code isCertain} false, a bookie that has not responded may have later entries. */
+    private record LastEntry(long entryId, boolean isCertain) {}
 
     private final BookKeeperConnection bookKeeper;
     private final GuardedLedgerStorage storage;
@@ -39,6 +51,7 @@ final class CopyRepair {
     private final RateLimiter byteRateLimiter;
     private final long scrubBytesPerRound;
     private final Set<Long> completeLedgerIds = new HashSet<>();
+    private final Set<Long> uncomparedLedgerIds = new HashSet<>();
 
     CopyRepair(BookKeeperConnection bookKeeper, GuardedLedgerStorage storage, ServerConfiguration configuration) {
         this.bookKeeper = bookKeeper;
@@ -50,31 +63,115 @@ final class CopyRepair {
         scrubBytesPerRound = configuration.getReplicationRateByBytes() * BookieMaintenance.INTERVAL.toSeconds();
     }
 
-    void repairClosedLedgers() throws Exception {
-        Set<Long> ledgerIds = new HashSet<>(bookKeeper.listLedgerIds());
+    /** Discards the state of the ledgers that have been deleted. */
+    void retainLedgers(Set<Long> ledgerIds) {
+        completeLedgerIds.retainAll(ledgerIds);
+        uncomparedLedgerIds.retainAll(ledgerIds);
+        storage.getUnverifiedLedgerIds().retainAll(ledgerIds);
+        storage.getCorruptLedgerIds().retainAll(ledgerIds);
+    }
+
+    /** Has the open ones of these ledgers compared with their other bookies, because this one may have missed entries. */
+    void requestComparison(Set<Long> ledgerIds) {
+        uncomparedLedgerIds.addAll(ledgerIds);
+    }
+
+    Set<Long> getCorruptLedgerIds() {
+        return storage.getCorruptLedgerIds();
+    }
+
+    /** Returns whether this bookie has its entries of the ledger, except for those that a writer sends to this process. */
+    boolean isComplete(LedgerMetadata metadata, StorageTopology topology) throws Exception {
+        long ledgerId = metadata.getLedgerId();
+        if (metadata.getAllEnsembles().values().stream().noneMatch(ensemble -> ensemble.contains(bookieId))) {
+            return true;
+        }
+        if (metadata.isClosed() && getCorruptLedgerIds().contains(ledgerId)) {
+            return false;
+        }
+        boolean needsComparison = storage.mayHaveLostEntries(ledgerId) || uncomparedLedgerIds.contains(ledgerId);
+        if (metadata.isClosed() ? completeLedgerIds.contains(ledgerId) : !needsComparison) {
+            return true;
+        }
+        LastEntry last = findLastEntry(metadata, topology);
+        for (long entryId = 0; entryId <= last.entryId(); entryId++) {
+            if (isAssigned(metadata, entryId) && !hasEntry(ledgerId, entryId, /* readsEntry= */ false)) {
+                return false;
+            }
+        }
+        recordCompletion(metadata, last);
+        return last.isCertain();
+    }
+
+    void fetchMissingEntries(LedgerMetadata metadata, StorageTopology topology) throws Exception {
+        LastEntry last = findLastEntry(metadata, topology);
+        if (copyEntries(
+                metadata, last.entryId(), entryId -> isAssigned(metadata, entryId), /* readsEntries= */ false)) {
+            recordCompletion(metadata, last);
+        }
+    }
+
+    /** Fetches the entries of a closed ledger's ensemble that lacks this bookie, and returns whether it has them all. */
+    boolean fetchFragment(LedgerMetadata metadata, long firstEntryId) throws Exception {
+        return copyEntries(
+                metadata,
+                metadata.getLastEntryId(),
+                entryId -> Objects.equals(metadata.getAllEnsembles().floorKey(entryId), firstEntryId),
+                /* readsEntries= */ true);
+    }
+
+    /** Reads the closed ledgers that are corrupt, and a limited amount of the unverified ones, and repairs them. */
+    void verifyEntries() throws Exception {
         Set<Long> corruptLedgerIds = storage.getCorruptLedgerIds();
         Set<Long> unverifiedLedgerIds = storage.getUnverifiedLedgerIds();
-        completeLedgerIds.retainAll(ledgerIds);
-        unverifiedLedgerIds.retainAll(ledgerIds);
-        corruptLedgerIds.retainAll(ledgerIds);
         long scrubbedBytes = 0;
-        for (long ledgerId : ledgerIds) {
-            boolean readsEntries = corruptLedgerIds.contains(ledgerId)
-                    || (unverifiedLedgerIds.contains(ledgerId) && scrubbedBytes < scrubBytesPerRound);
-            Optional<LedgerMetadata> metadata = readsEntries || !completeLedgerIds.contains(ledgerId)
-                    ? bookKeeper.readMetadata(ledgerId).filter(LedgerMetadata::isClosed)
-                    : Optional.empty();
-            if (metadata.isPresent() && copyMissingEntries(metadata.get(), readsEntries)) {
-                if (completeLedgerIds.add(ledgerId)) {
-                    reportEntriesAfterEnd(metadata.get());
-                }
-                if (readsEntries) {
-                    corruptLedgerIds.remove(ledgerId);
-                    unverifiedLedgerIds.remove(ledgerId);
-                    scrubbedBytes +=
-                            storage.ledgerExists(ledgerId) ? metadata.get().getLength() : 0;
-                }
+        for (long ledgerId : Sets.union(corruptLedgerIds, unverifiedLedgerIds).immutableCopy()) {
+            if (scrubbedBytes >= scrubBytesPerRound && !corruptLedgerIds.contains(ledgerId)) {
+                continue;
             }
+            LedgerMetadata metadata = bookKeeper
+                    .readMetadata(ledgerId)
+                    .filter(LedgerMetadata::isClosed)
+                    .orElse(null);
+            if (metadata != null
+                    && copyEntries(
+                            metadata,
+                            metadata.getLastEntryId(),
+                            entryId -> isAssigned(metadata, entryId),
+                            /* readsEntries= */ true)) {
+                corruptLedgerIds.remove(ledgerId);
+                unverifiedLedgerIds.remove(ledgerId);
+                scrubbedBytes += storage.ledgerExists(ledgerId) ? metadata.getLength() : 0;
+            }
+        }
+    }
+
+    private boolean isAssigned(LedgerMetadata metadata, long entryId) {
+        return metadata.getEnsembleAt(entryId).contains(bookieId);
+    }
+
+    private LastEntry findLastEntry(LedgerMetadata metadata, StorageTopology topology) throws Exception {
+        if (metadata.isClosed()) {
+            return new LastEntry(metadata.getLastEntryId(), true);
+        }
+        ProbeResult last = new LedgerProbe(
+                        bookKeeper, metadata, topology.machines().keySet(), /* fences= */ false)
+                .readLastEntries();
+        return new LastEntry(
+                last.copies().stream()
+                        .map(entry -> entry.getLong(StoredEntries.ENTRY_ID_OFFSET))
+                        .reduce(metadata.getAllEnsembles().lastKey() - 1, Math::max),
+                last.listBookies(EntryState.LOST, EntryState.UNREACHABLE).isEmpty());
+    }
+
+    private void recordCompletion(LedgerMetadata metadata, LastEntry last) throws BookieException {
+        if (metadata.isClosed()) {
+            if (completeLedgerIds.add(metadata.getLedgerId())) {
+                reportEntriesAfterEnd(metadata);
+            }
+        } else if (last.isCertain()) {
+            uncomparedLedgerIds.remove(metadata.getLedgerId());
+            storage.markSynchronized(metadata.getLedgerId());
         }
     }
 
@@ -89,15 +186,15 @@ final class CopyRepair {
         }
     }
 
-    /** Returns whether this bookie now has all of its entries of the ledger. */
-    private boolean copyMissingEntries(LedgerMetadata metadata, boolean readsEntries) throws Exception {
+    /** Returns whether this bookie now has every selected entry up to {@code lastEntryId}. */
+    private boolean copyEntries(
+            LedgerMetadata metadata, long lastEntryId, LongPredicate isSelected, boolean readsEntries)
+            throws Exception {
         long ledgerId = metadata.getLedgerId();
         long copiedCount = 0;
         int failedCount = 0;
-        for (long entryId = 0;
-                entryId <= metadata.getLastEntryId() && failedCount < MAX_FAILURES_PER_LEDGER;
-                entryId++) {
-            if (metadata.getEnsembleAt(entryId).contains(bookieId) && !hasEntry(ledgerId, entryId, readsEntries)) {
+        for (long entryId = 0; entryId <= lastEntryId && failedCount < MAX_FAILURES_PER_LEDGER; entryId++) {
+            if (isSelected.test(entryId) && !hasEntry(ledgerId, entryId, readsEntries)) {
                 try {
                     long entryBytes = await(copier.newBatch(ledgerId, metadata).copyFromAvailable(entryId));
                     byteRateLimiter.acquire(Math.toIntExact(entryBytes));

@@ -30,6 +30,14 @@ public record DrainRequests(MetadataStore metadata) {
         await(metadata.compareAndSet(PATH, previous.version(), ByteString.copyFromUtf8(bookieId)));
     }
 
+    /** Removes a request to an earlier process of the bookie. A drain that is still running repeats its request. */
+    public void discardRequest(String bookieId) throws Exception {
+        VersionedValue request = readRequest();
+        if (request.value().toStringUtf8().equals(bookieId)) {
+            replaceRequest(request, "");
+        }
+    }
+
     /** Makes this process's bookie read-only until its next start, if the request names it. */
     public void serveRequest(String bookieId, StateManager state) throws Exception {
         VersionedValue request = await(metadata.read(PATH));

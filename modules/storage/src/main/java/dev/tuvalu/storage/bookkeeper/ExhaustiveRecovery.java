@@ -2,7 +2,6 @@ package dev.tuvalu.storage.bookkeeper;
 
 import static dev.tuvalu.storage.bookkeeper.LedgerProbe.EntryState.ABSENT;
 import static dev.tuvalu.storage.bookkeeper.LedgerProbe.EntryState.RESTARTED;
-import static dev.tuvalu.storage.bookkeeper.LedgerProbe.EntryState.STARTING;
 import static dev.tuvalu.storage.bookkeeper.LedgerProbe.EntryState.UNPROVEN;
 import static dev.tuvalu.storage.bookkeeper.LedgerProbe.EntryState.UNREACHABLE;
 import static dev.tuvalu.storage.common.BlockingCalls.await;
@@ -13,7 +12,6 @@ import dev.tuvalu.core.storage.LedgerStore;
 import dev.tuvalu.storage.bookkeeper.LedgerProbe.ProbeResult;
 import dev.tuvalu.storage.disk.StoredEntries;
 import java.nio.ByteBuffer;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -32,8 +30,11 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * the third bookie   two bookies must lack the entry on disks that are
  * responds           current or unproven
- * is unregistered    current, and have run for ServerSettings.PEER_START_TIMEOUT
+ * has been replaced  current
+ * is unreachable     current, and cannot have lost the entry in a restart
  * </pre>
+ *
+ * <p>An unreachable bookie may have the only intact copy, however long it has been away, so no timeout applies.
  *
  * <p>The end is marked as unproven in the ledger's metadata if a single faulty disk could have shortened the ledger.
  */
@@ -43,7 +44,8 @@ final class ExhaustiveRecovery {
     private ExhaustiveRecovery() {}
 
     /** Blocks, and fails with each bookie's response when the ledger's end cannot be determined. */
-    static void closeLedger(BookKeeperConnection bookKeeper, long ledgerId) throws Exception {
+    static void closeLedger(BookKeeperConnection bookKeeper, StorageMembership membership, long ledgerId)
+            throws Exception {
         LedgerManager ledgers = bookKeeper.client().getLedgerManager();
         Versioned<LedgerMetadata> stored = await(ledgers.readLedgerMetadata(ledgerId));
         LedgerMetadata metadata = stored.getValue();
@@ -52,7 +54,7 @@ final class ExhaustiveRecovery {
             return;
         }
         var probe = new LedgerProbe(bookKeeper, metadata);
-        Optional<ByteBuffer> latest = probe.readLastEntries().stream()
+        Optional<ByteBuffer> latest = probe.readLastEntries().copies().stream()
                 .max(Comparator.comparingLong(entry -> entry.getLong(StoredEntries.LAST_CONFIRMED_OFFSET)));
         long lastConfirmed = latest.map(entry -> entry.getLong(StoredEntries.LAST_CONFIRMED_OFFSET))
                 .orElse(-1L);
@@ -75,9 +77,8 @@ final class ExhaustiveRecovery {
                 .withLength(ledgerBytes);
         if (next.listBookies(ABSENT).size() < requiredCount) {
             ProbeResult end = probe.identifyRestarts(next);
-            checkEnd(bookKeeper, ledgerId, end, requiredCount);
-            if (end.listBookies(ABSENT, STARTING, RESTARTED).size()
-                    < end.states().size()) {
+            checkEnd(StorageTopology.readTopology(bookKeeper, membership), ledgerId, end, requiredCount);
+            if (end.listBookies(ABSENT, RESTARTED).size() < end.states().size()) {
                 LOGGER.warn("Closing ledger {} before entry {}: {}", ledgerId, end.entryId(), end.describeStates());
                 closed.withCustomMetadata(LedgerLabels.markEndUnproven(metadata.getCustomMetadata()));
             }
@@ -85,20 +86,17 @@ final class ExhaustiveRecovery {
         await(ledgers.writeLedgerMetadata(ledgerId, closed.build(), stored.getVersion()));
     }
 
-    private static void checkEnd(BookKeeperConnection bookKeeper, long ledgerId, ProbeResult end, int requiredCount)
-            throws Exception {
+    private static void checkEnd(StorageTopology topology, long ledgerId, ProbeResult end, int requiredCount) {
         List<BookieId> unreachable = end.listBookies(UNREACHABLE);
         int unprovenCount = unreachable.isEmpty() ? end.listBookies(UNPROVEN).size() : 0;
-        if (end.listBookies(ABSENT, STARTING, RESTARTED).size() + unprovenCount < requiredCount) {
+        if (end.listBookies(ABSENT, RESTARTED).size() + unprovenCount < requiredCount) {
             throw createFailure(ledgerId, end);
         }
-        if (!unreachable.isEmpty()
-                && (end.listBookies(ABSENT, RESTARTED).size() < requiredCount
-                        || !Collections.disjoint(unreachable, bookKeeper.readRegisteredBookies()))) {
+        if (!unreachable.stream().allMatch(topology::isReplaced)) {
             throw new TuvaluException(
                     ErrorCode.UNAVAILABLE,
-                    "The recovery of ledger %d waits for a storage node that may be starting or running, and may have entry %d: %s"
-                            .formatted(ledgerId, end.entryId(), end.describeStates()));
+                    "The recovery of ledger %d waits for a storage node that may have the only intact copy of entry %d: %s. %s"
+                            .formatted(ledgerId, end.entryId(), end.describeStates(), LedgerStore.RECOVERY_ADVICE));
         }
     }
 

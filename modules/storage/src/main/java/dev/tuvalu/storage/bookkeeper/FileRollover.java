@@ -1,58 +1,68 @@
 package dev.tuvalu.storage.bookkeeper;
 
+import static dev.tuvalu.storage.common.BlockingCalls.await;
+
 import com.google.common.base.Stopwatch;
 import dev.tuvalu.storage.common.PrivateFields;
+import dev.tuvalu.storage.disk.GuardedLedgerStorage;
 import java.time.Duration;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.CompletableFuture;
 import org.apache.bookkeeper.bookie.Bookie;
 import org.apache.bookkeeper.bookie.BookieImpl;
 import org.apache.bookkeeper.bookie.Journal;
 import org.apache.bookkeeper.bookie.LogMark;
-import org.apache.bookkeeper.bookie.storage.ldb.DbLedgerStorage;
 
 /**
  * Makes a bookie replace its open journal file and entry log at intervals. BookKeeper does so only by size, and deletes only
  * closed files, so an idle bookie would keep the entries of deleted ledgers, and the IDs in them, for hours.
  *
- * <p>The bookie's own threads replace each file at their next write, which the logs' heartbeats supply. Confined to the thread
- * of one {@code PeriodicTask}.
+ * <p>Neither step needs a client's write, which a read-only bookie never gets. Confined to the thread of one {@code
+ * PeriodicTask}.
  */
 public final class FileRollover {
     private static final String JOURNAL_LIMIT_FIELD = "maxJournalSize";
 
     private final Duration interval;
+    private final Bookie bookie;
     private final Journal journal;
     private final long maxJournalBytes;
-    private final AtomicBoolean entryLogRequest;
     private final Stopwatch stopwatch = Stopwatch.createStarted();
     private long previousJournalId = -1;
-    private long expiredJournalId = -1;
 
     public FileRollover(Bookie bookie, Duration interval) {
         this.interval = interval;
+        this.bookie = bookie;
         this.journal = ((BookieImpl) bookie).getJournals().getFirst();
         this.maxJournalBytes = PrivateFields.readField(journal, JOURNAL_LIMIT_FIELD, Long.class);
-        Object storage = ((DbLedgerStorage) bookie.getLedgerStorage())
-                .getLedgerStorageList()
-                .getFirst();
-        Object entryLogger = PrivateFields.readField(storage, "entryLogger", Object.class);
-        Object manager = PrivateFields.readField(entryLogger, "entryLogManager", Object.class);
-        this.entryLogRequest = PrivateFields.readField(manager, "shouldCreateNewEntryLog", AtomicBoolean.class);
     }
 
-    public void requestDueRollover() {
-        LogMark mark = journal.getLastLogMark().getCurMark();
-        if (stopwatch.elapsed().compareTo(interval) >= 0) {
-            stopwatch.reset().start();
-            // A journal that has reached its size limit within the interval needs no request.
-            expiredJournalId = previousJournalId;
-            previousJournalId = mark.getLogFileId();
-            entryLogRequest.set(true);
+    public void requestDueRollover() throws Exception {
+        if (stopwatch.elapsed().compareTo(interval) < 0) {
+            return;
         }
-        // The next file has this limit too until the next call, so a limit of 0 would create a file per write.
-        PrivateFields.writeField(
-                journal,
-                JOURNAL_LIMIT_FIELD,
-                mark.getLogFileId() == expiredJournalId ? mark.getLogFileOffset() : maxJournalBytes);
+        LogMark mark = syncJournal();
+        // A journal that has reached its size limit within the interval needs no request.
+        if (mark.getLogFileId() == previousJournalId) {
+            // The next file has this limit too until it is restored, so a limit of 0 would create a file per write.
+            PrivateFields.writeField(journal, JOURNAL_LIMIT_FIELD, mark.getLogFileOffset() - 1);
+            try {
+                syncJournal();
+            } finally {
+                PrivateFields.writeField(journal, JOURNAL_LIMIT_FIELD, maxJournalBytes);
+            }
+            // The next checkpoint deletes the files before the mark.
+            mark = syncJournal();
+        }
+        previousJournalId = mark.getLogFileId();
+        ((GuardedLedgerStorage) bookie.getLedgerStorage()).rollEntryLog();
+        stopwatch.reset().start();
+    }
+
+    /** Makes the journal's thread check the size limit, and move the mark to the file that it had open. */
+    private LogMark syncJournal() throws Exception {
+        var result = new CompletableFuture<Integer>();
+        bookie.forceLedger(/* ledgerId= */ 0, (code, _, _, _, _) -> result.complete(code), null);
+        await(result);
+        return new LogMark(journal.getLastLogMark().getCurMark());
     }
 }

@@ -32,14 +32,13 @@ import org.apache.bookkeeper.proto.checksum.DigestManager;
 
 /**
  * Reads an entry from every bookie of one ledger and waits for all responses, where BookKeeper's client stops at the first
- * that suffice. Every request fences the ledger. Methods block; not thread-safe.
+ * that suffice. Methods block; not thread-safe.
  */
 final class LedgerProbe {
     /** The state of one entry on one bookie; {@code GuardedLedgerStorage} explains the ways to lack it. */
     enum EntryState {
         PRESENT("has it"),
         ABSENT("never had it"),
-        STARTING("lacks it, and has just restarted"),
         RESTARTED("lacks it, and has restarted"),
         UNPROVEN("lacks it, on a copied or torn disk"),
         LOST("lacks it, on an old or corrupt disk"),
@@ -78,14 +77,23 @@ final class LedgerProbe {
 
     private final BookieClient client;
     private final Set<BookieId> registeredBookies;
+    private final int readFlags;
     private final boolean usesProtocolV2;
     private final LedgerMetadata metadata;
     private final byte[] ledgerKey = StoredEntries.createLedgerKey();
     /** They receive no further requests, because each request to a paused bookie would take the whole timeout. */
     private final Set<BookieId> unreachableBookies = new HashSet<>();
 
+    /** Every request of this probe fences the ledger. */
     LedgerProbe(BookKeeperConnection bookKeeper, LedgerMetadata metadata) throws Exception {
-        this.registeredBookies = bookKeeper.readRegisteredBookies();
+        this(bookKeeper, metadata, bookKeeper.readRegisteredBookies(), /* fences= */ true);
+    }
+
+    LedgerProbe(
+            BookKeeperConnection bookKeeper, LedgerMetadata metadata, Set<BookieId> registeredBookies, boolean fences) {
+        this.registeredBookies = registeredBookies;
+        this.readFlags =
+                fences ? BookieProtocol.FLAG_DO_FENCING | BookieProtocol.FLAG_HIGH_PRIORITY : BookieProtocol.FLAG_NONE;
         this.client = bookKeeper.client().getClientCtx().getBookieClient();
         this.usesProtocolV2 = bookKeeper.supportsBatchReads();
         this.metadata = metadata;
@@ -96,27 +104,22 @@ final class LedgerProbe {
     }
 
     /** Returns the last entry that each bookie of the last ensemble has. */
-    List<ByteBuffer> readLastEntries() throws Exception {
+    ProbeResult readLastEntries() throws Exception {
         return readFromBookies(
-                        BookieProtocol.LAST_ADD_CONFIRMED,
-                        metadata.getAllEnsembles().lastEntry().getValue())
-                .copies();
+                BookieProtocol.LAST_ADD_CONFIRMED,
+                metadata.getAllEnsembles().lastEntry().getValue());
     }
 
     ProbeResult readEntry(long entryId) throws Exception {
         return readFromBookies(entryId, metadata.getEnsembleAt(entryId));
     }
 
-    /** Returns {@code entry} with {@code STARTING} or {@code RESTARTED} for each {@code UNPROVEN} on a current disk. */
+    /** Returns {@code entry} with {@code RESTARTED} for each {@code UNPROVEN} on a current disk. */
     ProbeResult identifyRestarts(ProbeResult entry) throws Exception {
         var states = new LinkedHashMap<>(entry.states());
-        List<BookieId> current = readFromBookies(
-                        GuardedLedgerStorage.CURRENT_DISK_ENTRY_ID, entry.listBookies(EntryState.UNPROVEN))
-                .listBookies(EntryState.ABSENT);
-        readFromBookies(GuardedLedgerStorage.PEER_TIMEOUT_ENTRY_ID, current)
-                .states()
-                .forEach((bookie, state) ->
-                        states.put(bookie, state == EntryState.ABSENT ? EntryState.RESTARTED : EntryState.STARTING));
+        readFromBookies(GuardedLedgerStorage.CURRENT_DISK_ENTRY_ID, entry.listBookies(EntryState.UNPROVEN))
+                .listBookies(EntryState.ABSENT)
+                .forEach(bookie -> states.put(bookie, EntryState.RESTARTED));
         return new ProbeResult(entry.entryId(), states, entry.copies());
     }
 
@@ -158,7 +161,7 @@ final class LedgerProbe {
                 (code, _, _, buffer, _) ->
                         response.complete(code == Code.OK ? verifyCopy(buffer) : translateFailure(code)),
                 null,
-                BookieProtocol.FLAG_DO_FENCING | BookieProtocol.FLAG_HIGH_PRIORITY,
+                readFlags,
                 ledgerKey);
         return registeredBookies.contains(bookie)
                 ? response

@@ -70,7 +70,7 @@ public final class LedgerSalvage {
         }
         var probe = new LedgerProbe(bookKeeper, metadata.get());
         long entryCount = metadata.get().getAllEnsembles().lastKey();
-        for (ByteBuffer entry : probe.readLastEntries()) {
+        for (ByteBuffer entry : probe.readLastEntries().copies()) {
             entryCount = Math.max(entryCount, entry.getLong(StoredEntries.ENTRY_ID_OFFSET) + 1);
         }
         // A node whose last entry is corrupt has reported none.

@@ -2,6 +2,7 @@ package dev.tuvalu.storage.bookkeeper;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import dev.tuvalu.core.storage.LedgerStore;
 import io.netty.util.HashedWheelTimer;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -19,6 +20,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.bookkeeper.client.BKException.BKNotEnoughBookiesException;
 import org.apache.bookkeeper.client.BookiesHealthInfo;
 import org.apache.bookkeeper.client.DefaultBookieAddressResolver;
@@ -40,6 +42,7 @@ import org.apache.bookkeeper.versioning.Versioned;
  */
 public final class MachineAwarePlacement implements EnsemblePlacementPolicy {
     private static final String MACHINE_PROPERTY = "tuvalu.machine";
+    private static final String PROTOCOL_PROPERTY = "tuvalu.protocol";
 
     /** Keeps the last known machine of a bookie whose registration cannot be read. */
     private final Map<BookieId, String> machines = new ConcurrentHashMap<>();
@@ -60,6 +63,7 @@ public final class MachineAwarePlacement implements EnsemblePlacementPolicy {
     static BookieServiceInfo addMachine(BookieServiceInfo registration, String machine) {
         var properties = new HashMap<>(registration.getProperties());
         properties.put(MACHINE_PROPERTY, normalizeMachine(machine));
+        properties.put(PROTOCOL_PROPERTY, BookieAuthentication.PLUGIN_NAME);
         return new BookieServiceInfo(properties, registration.getEndpoints());
     }
 
@@ -73,6 +77,14 @@ public final class MachineAwarePlacement implements EnsemblePlacementPolicy {
             }
         }
         return machines.computeIfAbsent(bookie, _ -> bookie.getId().replaceFirst(":[^:]*$", ""));
+    }
+
+    /** Returns whether the bookie's registration is known, and names another protocol or none. Does not block. */
+    boolean isIncompatible(BookieId bookie) {
+        CompletableFuture<Versioned<BookieServiceInfo>> registration = readRegistration.apply(bookie);
+        return registration.state() == Future.State.SUCCESS
+                && !BookieAuthentication.PLUGIN_NAME.equals(
+                        registration.resultNow().getValue().getProperties().get(PROTOCOL_PROPERTY));
     }
 
     /** Returns whether the last known machines of {@code bookies} all differ. Cheap enough for every append. */
@@ -91,6 +103,15 @@ public final class MachineAwarePlacement implements EnsemblePlacementPolicy {
 
     public Set<BookieId> getWritableBookies() {
         return writableBookies;
+    }
+
+    /** Returns whether enough machines have a writable bookie for a new ledger. */
+    boolean canPlaceLedger() {
+        return writableBookies.stream().map(this::getMachine).distinct().count() >= LedgerStore.COPY_COUNT;
+    }
+
+    Set<BookieId> getRegisteredBookies() {
+        return Sets.union(writableBookies, readOnlyBookies);
     }
 
     Set<BookieId> getReadOnlyBookies() {
@@ -135,8 +156,11 @@ public final class MachineAwarePlacement implements EnsemblePlacementPolicy {
             BookieId replaced,
             Set<BookieId> excluded)
             throws BKNotEnoughBookiesException {
-        List<BookieId> retained =
-                ensemble.stream().filter(member -> !member.equals(replaced)).toList();
+        // When BookKeeper replaces several members, the targets that it has already chosen are only in excluded.
+        List<BookieId> retained = Stream.concat(
+                        ensemble.stream(), excluded.stream().filter(writableBookies::contains))
+                .filter(member -> !member.equals(replaced))
+                .toList();
         List<BookieId> chosen = chooseBookies(1, retained, Sets.union(excluded, Set.of(replaced)));
         return PlacementResult.of(chosen.getFirst(), PlacementPolicyAdherence.MEETS_STRICT);
     }

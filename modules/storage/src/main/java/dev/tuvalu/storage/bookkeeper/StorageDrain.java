@@ -8,8 +8,11 @@ import com.google.common.collect.Sets;
 import com.google.common.net.HostAndPort;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.core.storage.LedgerStore;
 import dev.tuvalu.core.storage.MetadataStore.VersionedValue;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -18,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.BookKeeperAdmin;
+import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.conf.ClientConfiguration;
 import org.apache.bookkeeper.discover.RegistrationClient;
 import org.apache.bookkeeper.net.BookieId;
@@ -35,30 +39,36 @@ public final class StorageDrain {
     private static final Duration OPEN_LEDGER_GRACE = Duration.ofSeconds(30);
 
     private final BookKeeperConnection bookKeeper;
+    private final LedgerStore ledgers;
+    private final StorageMembership membership;
     private final BookKeeperAdmin administrator;
     private final RegistrationClient registry;
     private final DrainRequests requests;
     private final HostAndPort address;
     private final BookieId bookie;
+    private final Set<Long> movedLedgerIds = new HashSet<>();
     private final long startNanos = System.nanoTime();
 
     public StorageDrain(
             BookKeeperConnection bookKeeper,
+            LedgerStore ledgers,
             ClientConfiguration configuration,
             DrainRequests requests,
             StorageMembership membership,
             HostAndPort address)
             throws Exception {
         this.bookKeeper = bookKeeper;
+        this.ledgers = ledgers;
+        this.membership = membership;
         // It needs no closing, because it does not own the client.
         this.administrator = new BookKeeperAdmin(bookKeeper.client(), configuration);
         this.registry = bookKeeper.client().getMetadataClientDriver().getRegistrationClient();
         this.requests = requests;
         this.address = address;
-        this.bookie = findBookie(membership);
+        this.bookie = findBookie();
     }
 
-    /** Returns when no ledger refers to the node. */
+    /** Returns when no ledger refers to the node, and those that did have three copies on other machines. */
     public void drainNode(Duration timeout) throws Exception {
         String obstacle = "";
         while (getRemainingNanos(timeout) > 0) {
@@ -94,8 +104,21 @@ public final class StorageDrain {
             return "it has not yet become read-only";
         }
         Set<Long> ledgerIds = bookKeeper.readHeldLedgers().get(bookie);
-        String obstacle = ledgerIds.isEmpty() ? "" : "%d ledgers had a copy on it".formatted(ledgerIds.size());
+        if (ledgerIds.isEmpty()) {
+            return checkRemainingCopies(writable);
+        }
+        movedLedgerIds.addAll(ledgerIds);
+        String obstacle = "%d ledgers had a copy on it".formatted(ledgerIds.size());
         for (long ledgerId : ledgerIds) {
+            if (getRemainingNanos(OPEN_LEDGER_GRACE) <= 0) {
+                try {
+                    // BookKeeper's own recovery fails on a ledger whose nodes have restarted.
+                    await(ledgers.recover(ledgerId));
+                } catch (TuvaluException e) {
+                    obstacle = "ledger %d cannot be closed: %s".formatted(ledgerId, e.getMessage());
+                    continue;
+                }
+            }
             int code = copyLedger(ledgerId).get(getRemainingNanos(timeout), TimeUnit.NANOSECONDS);
             if (code != BKException.Code.OK) {
                 obstacle = "ledger %d cannot be copied: %s".formatted(ledgerId, BKException.getMessage(code));
@@ -104,13 +127,34 @@ public final class StorageDrain {
         return obstacle;
     }
 
+    /** Another node may be missing or lack entries, and a concurrent repair may have chosen the same machine. */
+    private String checkRemainingCopies(Set<BookieId> writable) throws Exception {
+        StorageTopology topology = StorageTopology.readTopology(bookKeeper, membership);
+        for (LedgerMetadata metadata : bookKeeper.readExistingMetadata(List.copyOf(movedLedgerIds))) {
+            for (List<BookieId> ensemble : metadata.getAllEnsembles().values()) {
+                if (topology.isMisplaced(ensemble)
+                        || !topology.machines().keySet().containsAll(ensemble)) {
+                    return "the nodes %s of ledger %d are not all running on different machines"
+                            .formatted(ensemble, metadata.getLedgerId());
+                }
+            }
+        }
+        return membership.listMembers().stream()
+                .filter(member -> writable.contains(BookieId.parse(member.getBookieId())))
+                .filter(member -> !member.hasUnderReplicatedLedgerCount()
+                        || !Collections.disjoint(movedLedgerIds, member.getIncompleteLedgerIdsList()))
+                .map(member -> "%s has yet to check or repair its copies".formatted(member.getName()))
+                .findFirst()
+                .orElse("");
+    }
+
     private CompletableFuture<Integer> copyLedger(long ledgerId) {
         var result = new CompletableFuture<Integer>();
         administrator.asyncRecoverBookieData(
                 ledgerId,
                 Set.of(bookie),
                 /* dryrun= */ false,
-                /* skipOpenLedgers= */ getRemainingNanos(OPEN_LEDGER_GRACE) > 0,
+                /* skipOpenLedgers= */ true,
                 (code, _) -> result.complete(code),
                 null);
         return result;
@@ -132,7 +176,7 @@ public final class StorageDrain {
                 machines);
     }
 
-    private BookieId findBookie(StorageMembership membership) throws Exception {
+    private BookieId findBookie() throws Exception {
         Set<BookieId> registered = Sets.union(
                 await(registry.getWritableBookies()).getValue(),
                 await(registry.getReadOnlyBookies()).getValue());

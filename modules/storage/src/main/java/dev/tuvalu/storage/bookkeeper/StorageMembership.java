@@ -2,28 +2,38 @@ package dev.tuvalu.storage.bookkeeper;
 
 import static dev.tuvalu.storage.common.BlockingCalls.await;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Ordering;
 import com.google.common.net.HostAndPort;
+import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.storage.MetadataStore;
 import dev.tuvalu.core.storage.MetadataStore.VersionedValue;
 import dev.tuvalu.core.storage.StoredMessages;
 import dev.tuvalu.storage.common.ServerSettings;
 import dev.tuvalu.storage.proto.StorageMember;
 import dev.tuvalu.storage.proto.StorageMembers;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Predicate;
+import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * The storage nodes that the cluster expects: each adds itself when it starts, and a drain removes it. BookKeeper's
- * registrations cannot serve, because they expire with their node. Methods block, and a write fails if it races with
- * another.
+ * registrations cannot serve, because they expire with their node. Methods block.
  */
 public record StorageMembership(MetadataStore metadata) {
     private static final String PATH = "/storage-members";
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
+    private static final int MAX_REPLACED_IDS = 1000;
+    private static final int MAX_REPORTED_IDS = 1000;
+
+    StorageMembers readMembers() throws Exception {
+        return decodeMembers(await(metadata.read(PATH)));
+    }
 
     List<StorageMember> listMembers() throws Exception {
-        return decodeMembers(await(metadata.read(PATH)));
+        return readMembers().getMembersList();
     }
 
     Optional<StorageMember> findMember(HostAndPort address) throws Exception {
@@ -32,43 +42,96 @@ public record StorageMembership(MetadataStore metadata) {
                 .findAny();
     }
 
-    /** Replaces the members that have the same name, address or bookie ID. */
-    public void addMember(String bookieId, ServerSettings settings) throws Exception {
+    /**
+     * Replaces the members that have the same name, address or bookie ID. Must precede the bookie's registration, so that
+     * the audit of an earlier process is never attributed to this one.
+     *
+     * @param isDiskNew whether the node started empty; otherwise a replaced member may only have changed its address
+     */
+    public void addMember(String bookieId, ServerSettings settings, boolean isDiskNew) throws Exception {
         var added = StorageMember.newBuilder()
                 .setName(settings.name())
                 .setAddress(settings.address().toString())
                 .setBookieId(bookieId)
                 .setMinFreeBytes(settings.minFreeBytes())
                 .build();
-        replaceMembers(
-                member -> member.getName().equals(added.getName())
-                        || member.getAddress().equals(added.getAddress())
-                        || member.getBookieId().equals(bookieId),
-                List.of(added));
+        updateMembers(stored -> {
+            var updated = StorageMembers.newBuilder();
+            var replacedIds = new ArrayList<>(stored.getReplacedBookieIdsList());
+            for (StorageMember member : stored.getMembersList()) {
+                if (!member.getName().equals(added.getName())
+                        && !member.getAddress().equals(added.getAddress())
+                        && !member.getBookieId().equals(bookieId)) {
+                    updated.addMembers(member);
+                } else if (isDiskNew) {
+                    replacedIds.add(member.getBookieId());
+                }
+            }
+            replacedIds.removeIf(bookieId::equals);
+            return updated.addMembers(added)
+                    .addAllReplacedBookieIds(
+                            Iterables.skip(replacedIds, Math.max(0, replacedIds.size() - MAX_REPLACED_IDS)));
+        });
     }
 
     public void removeMember(HostAndPort address) throws Exception {
-        replaceMembers(member -> member.getAddress().equals(address.toString()), List.of());
+        updateMembers(stored -> stored.toBuilder()
+                .clearMembers()
+                .addAllMembers(Iterables.filter(
+                        stored.getMembersList(), member -> !member.getAddress().equals(address.toString()))));
     }
 
-    private void replaceMembers(Predicate<StorageMember> isReplaced, List<StorageMember> replacements)
+    /** Stores the result of a member's audit. */
+    void reportUnderReplicatedLedgers(String bookieId, long ledgerCount, List<Long> incompleteLedgerIds)
             throws Exception {
-        VersionedValue stored = await(metadata.readLinearizable(PATH));
-        List<StorageMember> members = decodeMembers(stored);
-        if (!members.stream().filter(isReplaced).toList().equals(replacements)) {
-            var value = StorageMembers.newBuilder()
-                    .setFormatVersion(FORMAT_VERSION)
-                    .addAllMembers(members.stream().filter(isReplaced.negate()).toList())
-                    .addAllMembers(replacements);
-            await(metadata.compareAndSet(PATH, stored.version(), value.build().toByteString()));
+        updateMember(
+                bookieId,
+                member -> member.setUnderReplicatedLedgerCount(ledgerCount)
+                        .clearIncompleteLedgerIds()
+                        .addAllIncompleteLedgerIds(Ordering.natural().leastOf(incompleteLedgerIds, MAX_REPORTED_IDS)));
+    }
+
+    void clearReport(String bookieId) throws Exception {
+        updateMember(bookieId, StorageMember.Builder::clearUnderReplicatedLedgerCount);
+    }
+
+    /** Does nothing for a bookie that has been drained. */
+    private void updateMember(String bookieId, Consumer<StorageMember.Builder> update) throws Exception {
+        Function<StorageMembers, StorageMembers.Builder> setReport = stored -> {
+            StorageMembers.Builder updated = stored.toBuilder();
+            updated.getMembersBuilderList().stream()
+                    .filter(member -> member.getBookieId().equals(bookieId))
+                    .forEach(update);
+            return updated;
+        };
+        // A linearizable read would cost a synced transaction in every round.
+        StorageMembers stored = readMembers();
+        if (!setReport.apply(stored).build().equals(stored)) {
+            updateMembers(setReport);
         }
     }
 
-    private static List<StorageMember> decodeMembers(VersionedValue stored) {
+    private void updateMembers(Function<StorageMembers, StorageMembers.Builder> update) throws Exception {
+        while (true) {
+            VersionedValue stored = await(metadata.readLinearizable(PATH));
+            StorageMembers.Builder updated = update.apply(decodeMembers(stored)).setFormatVersion(FORMAT_VERSION);
+            try {
+                await(metadata.compareAndSet(
+                        PATH, stored.version(), updated.build().toByteString()));
+                return;
+            } catch (TuvaluException e) {
+                if (await(metadata.read(PATH)).version() == stored.version()) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    private static StorageMembers decodeMembers(VersionedValue stored) {
         StorageMembers members = StoredMessages.parseMessage(PATH, StorageMembers.parser(), stored.value());
         if (stored.version() != MetadataStore.ABSENT_VERSION) {
-            StoredMessages.checkVersion(PATH, members.getFormatVersion(), FORMAT_VERSION);
+            StoredMessages.checkVersion(PATH, members.getFormatVersion(), 1, FORMAT_VERSION);
         }
-        return members.getMembersList();
+        return members;
     }
 }

@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.tuvalu.api.v1.StorageStatus;
 import dev.tuvalu.storage.common.PeriodicTask;
+import dev.tuvalu.storage.common.StorageSettings;
 import dev.tuvalu.storage.proto.StorageMember;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -48,30 +49,33 @@ public final class StorageMonitor implements AutoCloseable {
 
     private static final int MAX_OPENED_MARK_DIRECTORIES = 16;
 
-    private record Metadata(List<StorageMember> members, long markCount, long readAtNanos) {}
+    /** {@code registered} was taken before {@code members} were read, so no audit in them is that of an earlier process. */
+    private record Metadata(Set<BookieId> registered, List<StorageMember> members, long markCount, long readAtNanos) {}
 
     private final CompletableFuture<BookKeeperConnection> connection;
     private final ZooKeeper zooKeeper;
     private final String markRoot;
     private final StorageMembership membership;
+    private final boolean usesBundledBookies;
     private final Map<BookieId, BookieInfo> disks = new ConcurrentHashMap<>();
     private final Set<BookieId> pendingDiskRequests = ConcurrentHashMap.newKeySet();
     private final List<PeriodicTask> tasks;
     private long updateCount;
     private volatile @Nullable Metadata metadata;
-    private volatile @Nullable List<StorageStatus.Node> nodes;
+    private volatile @Nullable StorageStatus status;
     private volatile @Nullable MultiGauge freeSpaceGauges;
 
     public StorageMonitor(
             CompletableFuture<BookKeeperConnection> connection,
             ZooKeeper zooKeeper,
-            String ledgerRoot,
+            StorageSettings settings,
             StorageMembership membership) {
         this.connection = connection;
         this.zooKeeper = zooKeeper;
-        this.markRoot = ZkLedgerUnderreplicationManager.getBasePath(ledgerRoot)
+        this.markRoot = ZkLedgerUnderreplicationManager.getBasePath(settings.ledgerRoot())
                 + BookKeeperConstants.DEFAULT_ZK_LEDGERS_ROOT_PATH;
         this.membership = membership;
+        this.usesBundledBookies = settings.usesBundledZooKeeper();
         // Open ledgers keep filling the disks while ZooKeeper is down, so the two polls are independent.
         this.tasks = List.of(
                 PeriodicTask.start("storage-metadata-monitor", POLL_INTERVAL, this::readMetadata),
@@ -80,12 +84,10 @@ public final class StorageMonitor implements AutoCloseable {
 
     public StorageStatus getStatus() {
         Metadata latest = metadata;
-        List<StorageStatus.Node> latestNodes = nodes;
-        return latest == null || latestNodes == null
+        StorageStatus latestStatus = status;
+        return latest == null || latestStatus == null
                 ? StorageStatus.getDefaultInstance()
-                : StorageStatus.newBuilder()
-                        .addAllNodes(latestNodes)
-                        .setUnderReplicatedLedgerCount(latest.markCount())
+                : latestStatus.toBuilder()
                         .setAgeMs(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - latest.readAtNanos()))
                         .build();
     }
@@ -117,7 +119,7 @@ public final class StorageMonitor implements AutoCloseable {
     }
 
     private Gauge.Builder<?> createGauge(String name, ToLongFunction<StorageStatus> getValue) {
-        return Gauge.builder(name, () -> nodes == null ? Double.NaN : (double) getValue.applyAsLong(getStatus()));
+        return Gauge.builder(name, () -> status == null ? Double.NaN : (double) getValue.applyAsLong(getStatus()));
     }
 
     private static long countNodes(StorageStatus status, Predicate<StorageStatus.Node> isCounted) {
@@ -125,9 +127,10 @@ public final class StorageMonitor implements AutoCloseable {
     }
 
     private void readMetadata() throws Exception {
-        connection.get();
+        Set<BookieId> registered = connection.get().placement().getRegisteredBookies();
         long readAtNanos = System.nanoTime();
-        metadata = new Metadata(membership.listMembers(), countMarks(markRoot, MARK_DIRECTORY_DEPTH), readAtNanos);
+        metadata = new Metadata(
+                registered, membership.listMembers(), countMarks(markRoot, MARK_DIRECTORY_DEPTH), readAtNanos);
     }
 
     private void updateNodes() {
@@ -136,8 +139,11 @@ public final class StorageMonitor implements AutoCloseable {
             return;
         }
         updateCount++;
-        List<StorageStatus.Node> latestNodes = describeNodes(connection.resultNow(), latest.members());
-        nodes = latestNodes;
+        BookKeeperConnection bookKeeper = connection.resultNow();
+        Set<BookieId> registered = bookKeeper.placement().getRegisteredBookies();
+        List<StorageStatus.Node> latestNodes = describeNodes(bookKeeper, registered, latest.members());
+        status =
+                describeReplication(latest, registered).addAllNodes(latestNodes).build();
         if (freeSpaceGauges != null) {
             freeSpaceGauges.register(
                     latestNodes.stream()
@@ -150,11 +156,38 @@ public final class StorageMonitor implements AutoCloseable {
         }
     }
 
-    private List<StorageStatus.Node> describeNodes(BookKeeperConnection bookKeeper, List<StorageMember> members) {
+    /** The nodes' audits and BookKeeper's marks overlap, so the largest count is a lower bound. */
+    private StorageStatus.Builder describeReplication(Metadata latest, Set<BookieId> registered) {
+        long ledgerCount = latest.markCount();
+        List<String> unauditedNames = new ArrayList<>();
+        for (StorageMember member : latest.members()) {
+            BookieId bookie = BookieId.parse(member.getBookieId());
+            if (!registered.contains(bookie)) {
+                continue;
+            }
+            ledgerCount = Math.max(ledgerCount, member.getUnderReplicatedLedgerCount());
+            if (!member.hasUnderReplicatedLedgerCount() || !latest.registered().contains(bookie)) {
+                unauditedNames.add(member.getName());
+            }
+        }
+        var replication = StorageStatus.newBuilder().setUnderReplicatedLedgerCount(ledgerCount);
+        Set<BookieId> incompatible =
+                Sets.filter(registered, connection.resultNow().placement()::isIncompatible);
+        if (usesBundledBookies && !incompatible.isEmpty()) {
+            replication.setReplicationError(
+                    "Storage nodes of another release are refused; restart them with this release: " + incompatible);
+        } else if (!unauditedNames.isEmpty()) {
+            replication.setReplicationError(
+                    "Storage nodes that have yet to check their copies: " + String.join(", ", unauditedNames));
+        }
+        return replication;
+    }
+
+    private List<StorageStatus.Node> describeNodes(
+            BookKeeperConnection bookKeeper, Set<BookieId> registered, List<StorageMember> members) {
         Map<BookieId, StorageMember> expected =
                 Maps.uniqueIndex(members, member -> BookieId.parse(member.getBookieId()));
         Set<BookieId> writable = bookKeeper.placement().getWritableBookies();
-        Set<BookieId> registered = Sets.union(writable, bookKeeper.placement().getReadOnlyBookies());
         disks.keySet().retainAll(registered);
         List<StorageStatus.Node> described = new ArrayList<>();
         for (BookieId bookie : Sets.union(registered, expected.keySet())) {

@@ -1,9 +1,11 @@
 package dev.tuvalu.storage.disk;
 
-import dev.tuvalu.storage.common.ServerSettings;
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.bookkeeper.bookie.Bookie;
 import org.apache.bookkeeper.bookie.BookieException;
@@ -14,6 +16,7 @@ import org.apache.bookkeeper.bookie.storage.ldb.SingleDirectoryDbLedgerStorage;
 import org.apache.bookkeeper.conf.ServerConfiguration;
 import org.apache.bookkeeper.meta.LedgerManager;
 import org.apache.bookkeeper.stats.StatsLogger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A bookie's ledgers, which distinguish an entry that was never stored from one that may be lost.
@@ -23,16 +26,21 @@ import org.apache.bookkeeper.stats.StatsLogger;
  * <pre>
  * the entry is               its ledger was on a disk that was   the response is
  * absent                     used by this process only           "no such entry"
+ * absent                     current, and synchronized since     "no such entry"
  * absent                     current at every start              "unauthorized"
  * absent                     unproven at some start              "unauthorized"
  * absent                     outdated at some start              an I/O error
  * corrupt or unreadable      any                                 an I/O error
  * </pre>
  *
- * <p>A disk that has lost its last writes looks like one that never received them, so no start leaves a proof.
+ * <p>A disk that has lost its last writes looks like one that never received them, so no start leaves a proof. A
+ * ledger is synchronized once this process has every entry that its other bookies have.
  *
  * <p>BookKeeper has the code "unknown ledger state" for such doubt, but its client closes the connection on receiving
  * it in version 2 of the protocol. Every ledger has the same key, so "unauthorized" has no other meaning.
+ *
+ * <p>BookKeeper can forget a fence in a restart. A ledger leaves the state OPEN before it is fenced, so every ledger that
+ * is older than this process and was not open at its start counts as fenced.
  *
  * <p>Public only because BookKeeper instantiates it by reflection.
  */
@@ -40,8 +48,8 @@ public final class GuardedLedgerStorage extends DbLedgerStorage implements Verif
     /** No ledger has this entry. The response is "no such entry" if the disk was current at every start. */
     public static final long CURRENT_DISK_ENTRY_ID = Long.MAX_VALUE - 1;
 
-    /** Like {@link #CURRENT_DISK_ENTRY_ID}, but only from {@link ServerSettings#PEER_START_TIMEOUT} after the start. */
-    public static final long PEER_TIMEOUT_ENTRY_ID = Long.MAX_VALUE - 2;
+    /** The age in milliseconds from which an entry log is compacted as soon as it has an entry of a deleted ledger. */
+    public static final String MAX_GARBAGE_AGE_PROPERTY = "tuvaluMaxGarbageAgeMillis";
 
     public interface ReplayListener {
         /** Returns an ID above those of all existing ledgers, and not above that of any future one. */
@@ -50,14 +58,18 @@ public final class GuardedLedgerStorage extends DbLedgerStorage implements Verif
 
     private final Set<Long> corruptLedgerIds = ConcurrentHashMap.newKeySet();
     private final Set<Long> unverifiedLedgerIds = ConcurrentHashMap.newKeySet();
+    private final Set<Long> synchronizedLedgerIds = ConcurrentHashMap.newKeySet();
     private volatile DiskHistory history = DiskHistory.CURRENT;
     private volatile ReplayListener onReplayed = highestLedgerId -> highestLedgerId + 1;
     private volatile Runnable beforeShutdown = () -> {};
+    private volatile @Nullable VerifyingEntryLogger entryLogger;
     private volatile long firstNewLedgerId;
-    private volatile long startNanos;
+    private volatile Callable<Set<Long>> readOpenLedgerIds = Set::of;
+    private volatile Set<Long> openLedgerIdsAtStart = Set.of();
 
-    /** Must precede the bookie's start. {@code onReplayed} runs after the journal's replay, before the registration. */
-    public void prepareStart(DiskHistory history, ReplayListener onReplayed) {
+    /** Must precede the bookie's start. The callbacks run in this order after the journal's replay, before the registration. */
+    public void prepareStart(DiskHistory history, ReplayListener onReplayed, Callable<Set<Long>> readOpenLedgerIds) {
+        this.readOpenLedgerIds = readOpenLedgerIds;
         this.history = history;
         this.onReplayed = onReplayed;
     }
@@ -83,11 +95,16 @@ public final class GuardedLedgerStorage extends DbLedgerStorage implements Verif
             getActiveLedgersInRange(0, Long.MAX_VALUE).forEach(unverifiedLedgerIds::add);
             firstNewLedgerId =
                     onReplayed.handleReplay(unverifiedLedgerIds.stream().reduce(-1L, Math::max));
-            startNanos = System.nanoTime();
+            openLedgerIdsAtStart = readOpenLedgerIds.call();
         } catch (Exception e) {
             throw new IllegalStateException("Cannot start the ledger storage: " + e.getMessage(), e);
         }
         super.start();
+    }
+
+    @Override
+    public boolean isFenced(long ledgerId) throws IOException, BookieException {
+        return (ledgerId < firstNewLedgerId && !openLedgerIdsAtStart.contains(ledgerId)) || super.isFenced(ledgerId);
     }
 
     @Override
@@ -103,7 +120,7 @@ public final class GuardedLedgerStorage extends DbLedgerStorage implements Verif
             if (state == DiskState.OUTDATED) {
                 throw new IOException("An old disk lacks entry %d of ledger %d".formatted(entryId, ledgerId), absent);
             }
-            if (state == DiskState.UNPROVEN || !mayReportAbsence(ledgerId, entryId)) {
+            if (state == DiskState.UNPROVEN || (mayHaveLostEntries(ledgerId) && entryId != CURRENT_DISK_ENTRY_ID)) {
                 throw new BookieException.BookieUnauthorizedAccessException(
                         "Not an access error: a restarted node lacks entry %d of ledger %d"
                                 .formatted(entryId, ledgerId));
@@ -115,11 +132,14 @@ public final class GuardedLedgerStorage extends DbLedgerStorage implements Verif
         }
     }
 
-    private boolean mayReportAbsence(long ledgerId, long entryId) {
-        return ledgerId >= firstNewLedgerId
-                || entryId == CURRENT_DISK_ENTRY_ID
-                || (entryId == PEER_TIMEOUT_ENTRY_ID
-                        && System.nanoTime() - startNanos >= ServerSettings.PEER_START_TIMEOUT.toNanos());
+    /** Returns whether an earlier process may have acknowledged entries of the ledger that this one lacks. */
+    public boolean mayHaveLostEntries(long ledgerId) {
+        return ledgerId < firstNewLedgerId && !synchronizedLedgerIds.contains(ledgerId);
+    }
+
+    /** The caller has found here every entry that any bookie of the open ledger had, and all of them have responded. */
+    public void markSynchronized(long ledgerId) {
+        synchronizedLedgerIds.add(ledgerId);
     }
 
     @Override
@@ -136,17 +156,23 @@ public final class GuardedLedgerStorage extends DbLedgerStorage implements Verif
             long readAheadBytes)
             throws IOException {
         unverifiedLogger.close();
+        entryLogger = new VerifyingEntryLogger(configuration, ledgerDirectories, allocator, this);
         return super.newSingleDirectoryDbLedgerStorage(
                 configuration,
                 ledgerManager,
                 ledgerDirectories,
                 indexDirectories,
-                new VerifyingEntryLogger(configuration, ledgerDirectories, allocator, this),
+                entryLogger,
                 stats,
                 writeCacheBytes,
                 readCacheBytes,
                 readAheadCount,
                 readAheadBytes);
+    }
+
+    /** Closes the open entry log, which makes it eligible for deletion and compaction. */
+    public void rollEntryLog() throws Exception {
+        requireNonNull(entryLogger).rollEntryLog();
     }
 
     /** A bookie that stops after a failed write closes RocksDB under its own readers, which crashes the JVM. */

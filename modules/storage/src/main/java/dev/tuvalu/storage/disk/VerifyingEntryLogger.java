@@ -2,6 +2,7 @@ package dev.tuvalu.storage.disk;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.tuvalu.storage.common.PrivateFields;
 import dev.tuvalu.storage.common.ServerSettings;
 import io.netty.buffer.AbstractByteBufAllocator;
 import io.netty.buffer.ByteBuf;
@@ -9,12 +10,18 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import org.apache.bookkeeper.bookie.AbstractLogCompactor;
 import org.apache.bookkeeper.bookie.DefaultEntryLogger;
+import org.apache.bookkeeper.bookie.EntryLogMetadata;
 import org.apache.bookkeeper.bookie.LedgerDirsManager;
 import org.apache.bookkeeper.bookie.storage.EntryLogScanner;
 import org.apache.bookkeeper.conf.ServerConfiguration;
 import org.apache.bookkeeper.stats.NullStatsLogger;
+import org.apache.commons.lang3.reflect.MethodUtils;
 import org.jspecify.annotations.Nullable;
 
 /** BookKeeper's entry logs, from which no entry is read or compacted unless it matches its checksum. */
@@ -35,8 +42,13 @@ final class VerifyingEntryLogger extends DefaultEntryLogger {
 
     private static final long TRAILER_ENTRY_ID = -2;
 
+    /** Names the file that all ledgers share. */
+    private static final long UNASSIGNED_LEDGER_ID = -1;
+
     private final Path directory;
     private final Owner owner;
+    private final LedgerDirsManager directories;
+    private final Duration maxGarbageAge;
 
     VerifyingEntryLogger(
             ServerConfiguration configuration, LedgerDirsManager directories, ByteBufAllocator allocator, Owner owner)
@@ -44,6 +56,36 @@ final class VerifyingEntryLogger extends DefaultEntryLogger {
         super(configuration, directories, null, NullStatsLogger.INSTANCE, new BoundedAllocator(allocator));
         this.directory = directories.getAllLedgerDirs().getFirst().toPath();
         this.owner = owner;
+        this.directories = directories;
+        this.maxGarbageAge =
+                Duration.ofMillis(configuration.getLong(GuardedLedgerStorage.MAX_GARBAGE_AGE_PROPERTY, Long.MAX_VALUE));
+    }
+
+    /** Synchronized, because a concurrent call would return before the files that the first has taken are durable. */
+    @Override
+    public synchronized void flush() throws IOException {
+        super.flush();
+    }
+
+    /** Closes the open file, and starts another. */
+    synchronized void rollEntryLog() throws Exception {
+        // Fails on a full disk, before the open file has received its trailer.
+        directories.getWritableLedgerDirsForNewLog();
+        MethodUtils.invokeMethod(
+                PrivateFields.readField(this, "entryLogManager", Object.class),
+                /* forceAccess= */ true,
+                "createNewLog",
+                UNASSIGNED_LEDGER_ID);
+        flush();
+    }
+
+    @Override
+    public EntryLogMetadata getEntryLogMetadata(long entryLogId, AbstractLogCompactor.Throttler throttler)
+            throws IOException {
+        Duration age = Duration.between(
+                Files.getLastModifiedTime(getLogFile(entryLogId)).toInstant(), Instant.now());
+        return new ExpiringLogMetadata(
+                super.getEntryLogMetadata(entryLogId, throttler), maxGarbageAge.minus(age.abs()));
     }
 
     @Override
@@ -67,7 +109,7 @@ final class VerifyingEntryLogger extends DefaultEntryLogger {
      */
     @Override
     public void scanEntryLog(long entryLogId, EntryLogScanner scanner) throws IOException {
-        try (MappedFile file = MappedFile.mapFile(directory.resolve(Long.toHexString(entryLogId) + ".log"))) {
+        try (MappedFile file = MappedFile.mapFile(getLogFile(entryLogId))) {
             for (int position = HEADER_BYTES; position < file.content().limit(); ) {
                 ByteBuffer entry = sliceRecord(file, position);
                 if (entry != null
@@ -86,6 +128,10 @@ final class VerifyingEntryLogger extends DefaultEntryLogger {
                 position += Integer.BYTES + entry.limit();
             }
         }
+    }
+
+    private Path getLogFile(long entryLogId) {
+        return directory.resolve(Long.toHexString(entryLogId) + ".log");
     }
 
     /** Returns the file's size if there is none. A checksum would not do, because a payload can imitate a record. */

@@ -50,6 +50,16 @@ class MachineAwarePlacementTest {
                 .isEqualTo(D);
     }
 
+    @RepeatedTest(20)
+    void secondReplacementAvoidsTheMachineOfTheFirst() throws Exception {
+        BookieId lost = createBookieId("lost");
+        placement.onClusterChanged(Set.of(A1, A2, B, D), Set.of());
+        assertThat(placement
+                        .replaceBookie(3, 3, 2, Map.of(), List.of(B, C, lost), lost, Set.of(C, lost, A1))
+                        .getResult())
+                .isEqualTo(D);
+    }
+
     private List<BookieId> chooseEnsemble() throws BKNotEnoughBookiesException {
         return placement.newEnsemble(3, 3, 2, Map.of(), Set.of()).getResult();
     }

@@ -1,0 +1,103 @@
+package dev.tuvalu.storage.bookkeeper;
+
+import static dev.tuvalu.storage.common.BlockingCalls.await;
+
+import com.google.common.base.Stopwatch;
+import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.core.storage.LedgerStore;
+import dev.tuvalu.storage.bookkeeper.StorageTopology.Relocation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.bookkeeper.client.BKException;
+import org.apache.bookkeeper.client.LedgerMetadataBuilder;
+import org.apache.bookkeeper.client.api.LedgerMetadata;
+import org.apache.bookkeeper.meta.LedgerManager;
+import org.apache.bookkeeper.net.BookieId;
+import org.apache.bookkeeper.versioning.Versioned;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Takes over the copies that share a machine or were on a replaced disk, where {@link StorageTopology} assigns them to
+ * this bookie. The ledger's metadata changes only after the new copy is durable. Not thread-safe.
+ */
+final class PlacementRepair {
+    private static final Logger LOGGER = LoggerFactory.getLogger(PlacementRepair.class);
+
+    private final LedgerManager ledgerManager;
+    private final LedgerStore ledgers;
+    private final CopyRepair copies;
+    private final BookieId bookieId;
+    private final Duration openLedgerTimeout;
+    private final Map<Long, Stopwatch> openLedgerTimers = new HashMap<>();
+
+    /** A writer has {@code openLedgerTimeout} to leave a misplaced ledger before it is fenced. */
+    PlacementRepair(
+            LedgerManager ledgerManager,
+            LedgerStore ledgers,
+            CopyRepair copies,
+            BookieId bookieId,
+            Duration openLedgerTimeout) {
+        this.ledgerManager = ledgerManager;
+        this.ledgers = ledgers;
+        this.copies = copies;
+        this.bookieId = bookieId;
+        this.openLedgerTimeout = openLedgerTimeout;
+    }
+
+    void relocateCopies(List<LedgerMetadata> misplaced, StorageTopology topology) throws Exception {
+        openLedgerTimers
+                .keySet()
+                .retainAll(misplaced.stream().map(LedgerMetadata::getLedgerId).toList());
+        for (LedgerMetadata metadata : misplaced) {
+            long ledgerId = metadata.getLedgerId();
+            try {
+                for (long firstEntryId : metadata.getAllEnsembles().keySet()) {
+                    if (findOwnRelocation(metadata, firstEntryId, topology).isPresent()
+                            && (metadata.isClosed() || closeAfterTimeout(ledgerId))) {
+                        relocateCopy(ledgerId, firstEntryId, topology);
+                    }
+                }
+            } catch (BKException | TuvaluException e) {
+                LOGGER.warn("Cannot yet take over a copy of ledger {}: {}", ledgerId, e.getMessage());
+            }
+        }
+    }
+
+    private Optional<Relocation> findOwnRelocation(
+            LedgerMetadata metadata, long firstEntryId, StorageTopology topology) {
+        return topology.planRelocation(metadata.getLedgerId(), metadata.getEnsembleAt(firstEntryId))
+                .filter(relocation -> relocation.target().equals(bookieId));
+    }
+
+    private boolean closeAfterTimeout(long ledgerId) throws Exception {
+        Stopwatch timer = openLedgerTimers.computeIfAbsent(ledgerId, _ -> Stopwatch.createStarted());
+        if (timer.elapsed().compareTo(openLedgerTimeout) < 0) {
+            return false;
+        }
+        await(ledgers.recover(ledgerId));
+        return true;
+    }
+
+    /** The write is conditional, so it cannot combine with the change of a drain or of auto-recovery. */
+    private void relocateCopy(long ledgerId, long firstEntryId, StorageTopology topology) throws Exception {
+        Versioned<LedgerMetadata> stored = await(ledgerManager.readLedgerMetadata(ledgerId));
+        LedgerMetadata metadata = stored.getValue();
+        Optional<Relocation> relocation = findOwnRelocation(metadata, firstEntryId, topology);
+        if (metadata.isClosed() && relocation.isPresent() && copies.fetchFragment(metadata, firstEntryId)) {
+            List<BookieId> ensemble = new ArrayList<>(metadata.getEnsembleAt(firstEntryId));
+            BookieId previous = ensemble.set(relocation.get().index(), bookieId);
+            await(ledgerManager.writeLedgerMetadata(
+                    ledgerId,
+                    LedgerMetadataBuilder.from(metadata)
+                            .replaceEnsembleEntry(firstEntryId, ensemble)
+                            .build(),
+                    stored.getVersion()));
+            LOGGER.info("Took over the copy of ledger {} from {}", ledgerId, previous);
+        }
+    }
+}

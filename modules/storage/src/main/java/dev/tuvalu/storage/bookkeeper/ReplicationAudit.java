@@ -1,0 +1,139 @@
+package dev.tuvalu.storage.bookkeeper;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.apache.bookkeeper.client.api.LedgerMetadata;
+import org.apache.bookkeeper.net.BookieId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the ledgers that are misplaced or incomplete on this bookie, reports their number for the cluster's verdict, and
+ * then repairs them. Only {@link #invalidateReport} may be called by a second thread.
+ */
+final class ReplicationAudit {
+    /** A writer closes its ledger after two acknowledgements, so the third copy of the last entries may be in flight. */
+    private static final Duration IN_FLIGHT_DELAY = Duration.ofSeconds(1);
+
+    private record Findings(
+            long generation,
+            StorageTopology topology,
+            List<LedgerMetadata> misplaced,
+            List<LedgerMetadata> incomplete) {}
+
+    private final BookKeeperConnection bookKeeper;
+    private final StorageMembership membership;
+    private final CopyRepair copies;
+    private final PlacementRepair placement;
+    private final BookieId bookieId;
+
+    /** Closed, complete and well placed, so their metadata is not read again until the topology changes. */
+    private final Set<Long> stableLedgerIds = new HashSet<>();
+
+    private @Nullable StorageTopology previousTopology;
+    private final AtomicLong generation = new AtomicLong();
+    private long inspectedGeneration;
+    private volatile boolean isFullyReplicated;
+
+    ReplicationAudit(
+            BookKeeperConnection bookKeeper,
+            StorageMembership membership,
+            CopyRepair copies,
+            PlacementRepair placement,
+            BookieId bookieId) {
+        this.bookKeeper = bookKeeper;
+        this.membership = membership;
+        this.copies = copies;
+        this.placement = placement;
+        this.bookieId = bookieId;
+    }
+
+    /** Returns whether the latest report has no ledger. */
+    boolean isFullyReplicated() {
+        return isFullyReplicated;
+    }
+
+    /** Withdraws the report of a bookie that may have missed entries, until an audit that begins later has ended. */
+    synchronized void invalidateReport() throws Exception {
+        generation.incrementAndGet();
+        isFullyReplicated = false;
+        membership.clearReport(bookieId.getId());
+    }
+
+    /** With {@code isWritable} false nothing is repaired. With {@code verifiesEntries}, some entries are read too. */
+    void auditLedgers(boolean isWritable, boolean verifiesEntries) throws Exception {
+        Findings findings = inspectLedgers();
+        if (isFullyReplicated && !findings.incomplete().isEmpty()) {
+            Thread.sleep(IN_FLIGHT_DELAY);
+            findings = inspectLedgers();
+        }
+        reportFindings(findings);
+        if (!isWritable) {
+            return;
+        }
+        if (!isFullyReplicated) {
+            for (LedgerMetadata metadata : findings.incomplete()) {
+                copies.fetchMissingEntries(metadata, findings.topology());
+            }
+            placement.relocateCopies(findings.misplaced(), findings.topology());
+            reportFindings(inspectLedgers());
+        }
+        if (verifiesEntries) {
+            copies.verifyEntries();
+        }
+    }
+
+    private Findings inspectLedgers() throws Exception {
+        long startGeneration = generation.get();
+        StorageTopology topology = StorageTopology.readTopology(bookKeeper, membership);
+        if (!topology.equals(previousTopology)) {
+            stableLedgerIds.clear();
+            previousTopology = topology;
+        }
+        Set<Long> ledgerIds = new HashSet<>(bookKeeper.listLedgerIds());
+        copies.retainLedgers(ledgerIds);
+        if (startGeneration != inspectedGeneration) {
+            copies.requestComparison(ledgerIds);
+            inspectedGeneration = startGeneration;
+        }
+        stableLedgerIds.retainAll(ledgerIds);
+        stableLedgerIds.removeAll(copies.getCorruptLedgerIds());
+        boolean isAutoRecoveryStopped = !bookKeeper.placement().canPlaceLedger();
+        var findings = new Findings(startGeneration, topology, new ArrayList<>(), new ArrayList<>());
+        for (LedgerMetadata metadata :
+                bookKeeper.readExistingMetadata(List.copyOf(Sets.difference(ledgerIds, stableLedgerIds)))) {
+            var ensembles = metadata.getAllEnsembles().values();
+            if (ensembles.stream()
+                    .anyMatch(ensemble -> topology.isMisplaced(ensemble)
+                            || (isAutoRecoveryStopped
+                                    && !topology.machines().keySet().containsAll(ensemble)))) {
+                findings.misplaced().add(metadata);
+            }
+            if (!copies.isComplete(metadata, topology)) {
+                findings.incomplete().add(metadata);
+            } else if (metadata.isClosed() && ensembles.stream().allMatch(topology::isStable)) {
+                stableLedgerIds.add(metadata.getLedgerId());
+            }
+        }
+        return findings;
+    }
+
+    private synchronized void reportFindings(Findings findings) throws Exception {
+        if (findings.generation() != generation.get()) {
+            return;
+        }
+        long ledgerCount = Stream.concat(findings.misplaced().stream(), findings.incomplete().stream())
+                .map(LedgerMetadata::getLedgerId)
+                .distinct()
+                .count();
+        membership.reportUnderReplicatedLedgers(
+                bookieId.getId(), ledgerCount, Lists.transform(findings.incomplete(), LedgerMetadata::getLedgerId));
+        isFullyReplicated = ledgerCount == 0;
+    }
+}

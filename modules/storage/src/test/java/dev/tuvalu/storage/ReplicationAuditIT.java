@@ -1,0 +1,94 @@
+package dev.tuvalu.storage;
+
+import static dev.tuvalu.storage.TestCluster.waitUntil;
+import static dev.tuvalu.storage.TestLedgers.appendEntries;
+import static dev.tuvalu.storage.TestLedgers.assertHasEntries;
+import static dev.tuvalu.storage.TestLedgers.createLedger;
+import static dev.tuvalu.storage.TestLedgers.waitUntilReplicated;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tuvalu.api.v1.StorageStatus;
+import dev.tuvalu.core.storage.LedgerStore.LedgerWriter;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** At the first healthy status after a node's return, every ledger has three complete copies on different machines. */
+class ReplicationAuditIT extends StorageNodeFixture {
+    ReplicationAuditIT() {
+        // A new auditor marks a ledger at once, and an open one then keeps its mark for this long.
+        super(/* repairDelay= */ "20s");
+    }
+
+    @Test
+    void replacedDiskIsRebuiltBeforeTheStatusIsHealthy() throws Exception {
+        LedgerWriter writer = createLedger(ledgers, 100);
+        writer.close().join();
+        List<NodeProcess> ensemble = cluster.readEnsemble(writer.getLedgerId());
+
+        stopNode(ensemble.getFirst());
+        ensemble.getFirst().wipeDisk();
+        ensemble.getFirst().start();
+        waitUntilReplicated(ledgers);
+
+        killAndReadEntries(ensemble.subList(1, 3), writer, 100);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void missedEntriesOfAnOpenLedgerAreFetchedBeforeTheStatusIsHealthy(boolean isPaused) throws Exception {
+        LedgerWriter writer = createLedger(ledgers, 100);
+        List<NodeProcess> ensemble = cluster.readEnsemble(writer.getLedgerId());
+
+        if (isPaused) {
+            ensemble.getFirst().pause();
+            waitUntilNodeIsMissing();
+        } else {
+            stopNode(ensemble.getFirst());
+        }
+        appendEntries(writer, 100, 200);
+        cluster.startAll();
+        waitUntilReplicated(ledgers);
+
+        killAndReadEntries(ensemble.subList(1, 3), writer, 200);
+    }
+
+    @Test
+    void copiesOnOneMachineAreSeparatedBeforeTheStatusIsHealthy() throws Exception {
+        LedgerWriter writer = createLedger(ledgers, 100);
+        writer.close().join();
+        List<NodeProcess> ensemble = cluster.readEnsemble(writer.getLedgerId());
+
+        stopNode(ensemble.getFirst());
+        ensemble.getFirst()
+                .start("node.machine = " + ensemble.getLast().getDataDirectory().getFileName());
+        waitUntilReplicated(ledgers);
+
+        killAndReadEntries(ensemble, writer, 100);
+    }
+
+    private void stopNode(NodeProcess node) throws InterruptedException {
+        node.stop();
+        waitUntilNodeIsMissing();
+    }
+
+    private void waitUntilNodeIsMissing() {
+        waitUntil(() -> assertThat(ledgers.getStatus().getNodesList())
+                .extracting(StorageStatus.Node::getState)
+                .contains("missing"));
+    }
+
+    private void killAndReadEntries(List<NodeProcess> nodes, LedgerWriter writer, int expectedCount) throws Exception {
+        for (NodeProcess node : nodes) {
+            node.kill();
+        }
+        try {
+            // An open ledger cannot be read from one node.
+            writer.close().join();
+            assertHasEntries(cluster.connect().ledgers(), writer.getLedgerId(), expectedCount);
+        } finally {
+            ledgers.delete(writer.getLedgerId()).join();
+        }
+    }
+}

@@ -1,0 +1,46 @@
+package dev.tuvalu.storage.bookkeeper;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tuvalu.storage.bookkeeper.StorageTopology.Relocation;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.bookkeeper.net.BookieId;
+import org.junit.jupiter.api.Test;
+
+class StorageTopologyTest {
+    private static final BookieId A1 = BookieId.parse("a1");
+    private static final BookieId A2 = BookieId.parse("a2");
+    private static final BookieId B = BookieId.parse("b");
+    private static final BookieId C = BookieId.parse("c");
+    private static final BookieId MISSING = BookieId.parse("missing");
+    private static final BookieId REPLACED = BookieId.parse("replaced");
+
+    private final StorageTopology topology = new StorageTopology(
+            Map.of(A1, "a", A2, "a", B, "b", C, "c"),
+            Set.of(A1, A2, B, C),
+            Set.of(A1, A2, B, C, MISSING),
+            Set.of(REPLACED));
+
+    @Test
+    void relocatesTheSecondCopyOfOneMachineOrOneBookie() {
+        for (List<BookieId> ensemble : List.of(List.of(A1, B, A2), List.of(A1, B, A1))) {
+            assertThat(topology.isMisplaced(ensemble)).isTrue();
+            assertThat(topology.planRelocation(1, ensemble)).contains(new Relocation(2, C));
+        }
+    }
+
+    @Test
+    void relocatesTheCopyOfAReplacedDisk() {
+        assertThat(topology.isMisplaced(List.of(A1, REPLACED, B))).isTrue();
+        assertThat(topology.planRelocation(1, List.of(A1, REPLACED, B))).contains(new Relocation(1, C));
+    }
+
+    @Test
+    void leavesTheCopyOfAMissingMemberToAutoRecovery() {
+        assertThat(topology.isMisplaced(List.of(A1, MISSING, B))).isFalse();
+        assertThat(topology.isStable(List.of(A1, MISSING, B))).isFalse();
+        assertThat(topology.planRelocation(1, List.of(A1, MISSING, B))).isEmpty();
+    }
+}
