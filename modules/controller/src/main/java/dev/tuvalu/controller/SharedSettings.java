@@ -1,5 +1,6 @@
 package dev.tuvalu.controller;
 
+import com.google.common.base.Predicate;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.ImmutableSortedMap;
@@ -91,12 +92,17 @@ final class SharedSettings {
     }
 
     /**
-     * Replaces the role's shared values by the cluster's. An action or a feature's key that the cluster lacks is removed.
+     * Replaces the role's shared values by the cluster's, and those of ingest nodes, which every role publishes in topologies and
+     * snapshots. An action or a feature's key that the cluster lacks is removed.
      * Any other key that it lacks comes from a later release, and keeps the node's value.
      */
     static Config applyValues(Config ownConfig, Role role, Map<String, String> clusterValues) {
         Config config = ownConfig;
-        var difference = Maps.difference(selectValues(listValues(ownConfig), role), selectValues(clusterValues, role));
+        Predicate<String> isUsed =
+                key -> listRoles(key).contains(role) || listRoles(key).contains(Role.INGEST);
+        var difference = Maps.difference(
+                Maps.filterKeys(listValues(ownConfig), isUsed),
+                Maps.filterKeys(ImmutableSortedMap.copyOf(clusterValues), isUsed));
         for (String key : Sets.union(
                 difference.entriesOnlyOnRight().keySet(),
                 difference.entriesDiffering().keySet())) {

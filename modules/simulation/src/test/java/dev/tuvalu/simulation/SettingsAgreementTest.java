@@ -8,6 +8,7 @@ import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.TokenResponse;
+import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.core.proto.ClusterRecord;
 import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.core.service.AdminService;
@@ -81,6 +82,25 @@ class SettingsAgreementTest {
         assertThat(first.getProcess().getContext().schema().actionLabels())
                 .containsKey("buy")
                 .doesNotContainKey("share");
+    }
+
+    @Test
+    void everyRolePublishesTheActionsAndTheHorizonOfTheIngestNodes() {
+        Scenario scenario = Scenario.startIdle(ClusterSpec.DEFAULT);
+        for (String ingest : List.of("ingest-0", "ingest-1")) {
+            restartNode(
+                    scenario, ingest, "actions { like = false, share = null, buy = true }, ingest.retry_horizon = 2h");
+        }
+        scenario.simulator.runFor(ofSeconds(1));
+
+        for (String name : List.of("ingest-0", "trainer-0", "replica-0")) {
+            Topology topology = scenario.cluster.getNode(name).getAdmin().getTopology();
+            assertThat(topology.getActionLabelsMap())
+                    .containsEntry("like", false)
+                    .containsKey("buy")
+                    .doesNotContainKey("share");
+            assertThat(topology.getRetryHorizonMs()).isEqualTo(7_200_000);
+        }
     }
 
     @ParameterizedTest
