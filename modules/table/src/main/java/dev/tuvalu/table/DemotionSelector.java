@@ -15,6 +15,12 @@ final class DemotionSelector {
     /** A table that has just filled its memory reaches its target before its segments reach their peaks. */
     private static final int DEMOTIONS_PER_INSERTION = 8;
 
+    /**
+     * Demoted rows are part of the step. Beyond one for each row that it inserts, a step demotes at most this size, however far the
+     * table exceeds its capacity.
+     */
+    private static final int MAX_DEMOTED_BYTES = 8 << 20;
+
     private static final int ROW_INDEX_BITS = 24;
 
     private MemoryShare share = new MemoryShare(Long.MAX_VALUE, 1);
@@ -25,6 +31,15 @@ final class DemotionSelector {
 
     /** By segment, the rows that the step inserts into memory, less its tombstones. */
     private int[] growths = new int[0];
+
+    /** By segment, the rows in memory before the step. */
+    private int[] rowCounts = new int[0];
+
+    /** By segment, the part of the budget that a segment at its peak has reserved. */
+    private int[] reservedCounts = new int[0];
+
+    /** The rows of {@link #MAX_DEMOTED_BYTES} that are neither reserved nor demoted. */
+    private int budget;
 
     private int insertedCount;
     private long credit;
@@ -41,8 +56,13 @@ final class DemotionSelector {
         if (growths.length != segmentCount) {
             growths = new int[segmentCount];
             overflowCounts = new int[segmentCount];
+            rowCounts = new int[segmentCount];
+            reservedCounts = new int[segmentCount];
         }
         Arrays.fill(growths, 0);
+        Arrays.fill(reservedCounts, 0);
+        Arrays.setAll(rowCounts, segment -> table.getStore().getSegment(segment).getRowCount());
+        budget = MAX_DEMOTED_BYTES / table.getLayout().getRowBytes();
         Arrays.fill(overflowCounts, -share.getPeakCount());
         for (int index = 0; index < keys.getSize(); index++) {
             overflowCounts[(int) keys.getHash(index) & (segmentCount - 1)]++;
@@ -54,7 +74,7 @@ final class DemotionSelector {
     boolean tryInsertRow(long hash) {
         if (isActive) {
             int segment = (int) hash & (growths.length - 1);
-            if (overflowCounts[segment]-- > 0) {
+            if (overflowCounts[segment]-- > 0 || !tryReserveDemotions(segment)) {
                 return false;
             }
             growths[segment]++;
@@ -78,34 +98,54 @@ final class DemotionSelector {
         credit = Math.min(credit, 0) + (long) DEMOTIONS_PER_INSERTION * insertedCount;
         int peakCount = share.getPeakCount();
         for (int segment = 0; segment < growths.length; segment++) {
-            if (growths[segment] > 0 && countRows(store, segment) > peakCount) {
-                rowCount -= demoteRows(table, segment, tombstones, edit, clockMillis);
+            if (growths[segment] > 0 && countRows(segment) > peakCount) {
+                int maxCount = reservedCounts[segment] + growths[segment];
+                rowCount -= demoteRows(table, segment, maxCount, tombstones, edit, clockMillis);
             }
         }
-        while (needsDisk && credit > 0 && rowCount > share.getTargetCount() * growths.length) {
-            int demotedCount = demoteRows(table, findFullestSegment(store), tombstones, edit, clockMillis);
+        while (needsDisk && credit > 0 && budget > 0 && rowCount > share.getTargetCount() * growths.length) {
+            int demotedCount = demoteRows(table, findFullestSegment(), budget, tombstones, edit, clockMillis);
             if (demotedCount == 0) {
                 return;
             }
             rowCount -= demotedCount;
             credit -= demotedCount;
+            budget -= demotedCount;
         }
     }
 
-    private int countRows(RowStore store, int segment) {
-        return store.getSegment(segment).getRowCount() + growths[segment];
+    /** Returns false if a further row would take the segment above its peak, and the budget allows it no demotion. */
+    private boolean tryReserveDemotions(int segment) {
+        if (reservedCounts[segment] > 0 || countRows(segment) < share.getPeakCount()) {
+            return true;
+        }
+        if (budget == 0) {
+            return false;
+        }
+        reservedCounts[segment] = Math.clamp(countRows(segment) - share.getLowCount(), 1, budget);
+        budget -= reservedCounts[segment];
+        return true;
     }
 
-    private int findFullestSegment(RowStore store) {
+    private int countRows(int segment) {
+        return rowCounts[segment] + growths[segment];
+    }
+
+    private int findFullestSegment() {
         int fullest = 0;
         for (int segment = 1; segment < growths.length; segment++) {
-            fullest = countRows(store, segment) > countRows(store, fullest) ? segment : fullest;
+            fullest = countRows(segment) > countRows(fullest) ? segment : fullest;
         }
         return fullest;
     }
 
     private int demoteRows(
-            ShardTable table, int number, TombstoneSelector tombstones, DormantEdit edit, long clockMillis) {
+            ShardTable table,
+            int number,
+            int maxCount,
+            TombstoneSelector tombstones,
+            DormantEdit edit,
+            long clockMillis) {
         RowStore store = table.getStore();
         RowFormat format = store.getFormat();
         Segment segment = store.getSegment(number);
@@ -120,9 +160,9 @@ final class DemotionSelector {
         }
         Arrays.sort(idleOrder);
         RowShape shape = table.getLayout().getRowShape();
-        int maxCount = countRows(store, number) - share.getLowCount();
+        int targetCount = Math.min(maxCount, countRows(number) - share.getLowCount());
         int demotedCount = 0;
-        for (int rank = idleOrder.length - 1; rank >= 0 && demotedCount < maxCount; rank--) {
+        for (int rank = idleOrder.length - 1; rank >= 0 && demotedCount < targetCount; rank--) {
             int position = store.getPages().getPosition(number, (int) idleOrder[rank] & ((1 << ROW_INDEX_BITS) - 1));
             if (tombstones.selectRow(position)) {
                 edit.addRow(new StoredRows(
