@@ -44,11 +44,8 @@ class KafkaRunbookIT {
         startCluster("old", 2);
         broker.createTopic(TOPIC, 2);
         Instant badTime = Instant.now().minusSeconds(60).truncatedTo(ChronoUnit.SECONDS);
-        // The rows of one step have equal update times, so a step above MAX_ROWS could evict the category's row.
-        for (long firstUser = 10_000; firstUser < 10_000 + BULK_COUNT; firstUser += BULK_COUNT / 2) {
-            produceEvents(badTime.minusSeconds(3), LongStream.range(firstUser, firstUser + BULK_COUNT / 2));
-            consumeRecords("--stop-at=end");
-        }
+        produceEvents(badTime.minusSeconds(3), LongStream.range(10_000, 10_000 + BULK_COUNT));
+        consumeRecords("--stop-at=end");
         produceEvents(badTime.minusSeconds(2), LongStream.of(DELETED_USER, 2));
         consumeRecords("--stop-at=end");
         produceEvents(badTime.minusSeconds(1), LongStream.of(DELETED_USER, 3));

@@ -41,10 +41,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class SnapshotIT {
     private static final List<String> FEATURES = List.of("user", "clip", "author", "category");
     private static final int TRAINED_ID_COUNT = 500;
-
-    /** Exceeds the rows of {@link #IDS} in each shard, so that training all of them evicts none of them. */
-    private static final int MAX_ROWS = 5000;
-
+    private static final int MAX_ROWS = 4000;
     private static final List<Long> IDS =
             LongStream.range(0, 2 * TRAINED_ID_COUNT).boxed().toList();
 
@@ -207,7 +204,7 @@ class SnapshotIT {
 
         assertThat(cluster.readRows("replica-0", "user", List.of(3L, 4L)).getPresentList())
                 .containsExactly(false, true);
-        assertThat(result.output()).contains("4999 rows and the dense network are restored", "1 rows were left out");
+        assertThat(result.output()).contains("3999 rows and the dense network are restored", "1 rows were left out");
     }
 
     @Test

@@ -9,7 +9,7 @@ import dev.tuvalu.shard.proto.Step;
 
 /** Parses the stored messages of {@code shard.proto} and checks their format version. */
 public final class ShardFormat {
-    public static final int VERSION = 2;
+    public static final int VERSION = 3;
 
     private ShardFormat() {}
 

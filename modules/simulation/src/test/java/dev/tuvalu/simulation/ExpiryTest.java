@@ -94,6 +94,55 @@ class ExpiryTest {
     }
 
     @Test
+    void everyRowExpiresOnTimeWhileTheOwnersChangeMoreOftenThanAScanCompletes() {
+        var scenario = Scenario.startIdle(ClusterSpec.DEFAULT.withOverrides("feature_defaults.ttl=240s"));
+        scenario.trainRange(0, 2000);
+        scenario.simulator.runFor(ofSeconds(235));
+
+        for (int round = 0; round < 5; round++) {
+            var trainer = scenario.cluster
+                    .getNode(scenario.cluster.getView().getShard(0).getOwner())
+                    .getProcess();
+            trainer.pause();
+            scenario.simulator.runFor(ofMillis(1500));
+            trainer.resume();
+            scenario.simulator.runFor(ofMillis(2500));
+        }
+
+        assertThat(scenario.cluster.listNodes(Role.REPLICA)).allMatch(replica -> Scenario.countRows(replica) == 0);
+    }
+
+    @Test
+    void backlogExpiresIdleRowsButNoRowWhoseEventIsWaiting() {
+        var scenario =
+                Scenario.startIdle(SHORT_TTL.withOverrides("trainer.step_size=3KiB", "trainer.step_interval=200ms"));
+        SimulatedNode trainer = scenario.cluster.getNode("trainer-0");
+        long activeId = -1;
+        long idleId = -2;
+        scenario.trainRange(idleId, activeId + 1);
+
+        Token token = Token.EMPTY;
+        for (int second = 0; second < 25; second++) {
+            // A burst, and then slightly more than the trainers' rate.
+            for (int batch = 0; batch < (second == 0 ? 200 : 20); batch++) {
+                long firstId = 10_000L * second + 25L * batch;
+                scenario.sendBatch(LongStream.range(firstId, firstId + 25).toArray());
+            }
+            token = token.merge(scenario.sendBatch(activeId));
+            scenario.simulator.runFor(ofSeconds(1));
+        }
+
+        Token lastToken = token;
+        assertThat(scenario.cluster.getHistory().isTrained(lastToken)).isFalse();
+        assertThat(scenario.readClip(trainer, idleId, Token.EMPTY).getPresent(0))
+                .isFalse();
+        scenario.cluster.runUntil(
+                "the backlog is trained", () -> scenario.cluster.getHistory().isTrained(lastToken), Scenario.TIMEOUT);
+        assertThat(scenario.readClip(trainer, activeId, lastToken).getEventCounts(0))
+                .isEqualTo(26);
+    }
+
+    @Test
     void rowCapacityEvictsIdleRowsAndKeepsAnActiveOne() {
         var scenario = Scenario.startIdle(ClusterSpec.DEFAULT.withOverrides("table.max_rows=2000"));
         long activeId = -1;

@@ -31,6 +31,7 @@ final class DormantEdit {
     private final Map<RowKey, StoredRows> removedRows = new LinkedHashMap<>();
     private final List<AddedRow> addedRows = new ArrayList<>();
     private int droppedCount;
+    private long minAddedRank = Long.MAX_VALUE;
 
     DormantEdit(DormantInput input, int segmentCount) {
         this.input = input;
@@ -58,6 +59,7 @@ final class DormantEdit {
     void addRow(StoredRows row) {
         long hash = row.getHash(0);
         addedRows.add(new AddedRow((int) hash & segmentMask, hash, row));
+        minAddedRank = Math.min(minAddedRank, EvictionSelector.computeRank(row, 0));
     }
 
     /** Drops the rows of {@code deletedKeys} except {@code writtenKeys}, and erases every earlier row of them from the files. */
@@ -74,21 +76,32 @@ final class DormantEdit {
                 input.rewrittenSegments.add(segment);
             }
         }
-        dropRows(rows, writtenKeys);
+        excludeKeys(rows, writtenKeys).forEach(this::dropRow);
     }
 
-    /** Drops the input's obsolete rows, except those of {@code retainedKeys}. */
-    void dropObsoleteRows(KeyBatch retainedKeys) {
-        dropRows(input.obsoleteRows, retainedKeys);
+    /** Drops up to {@code maxCount} of the input's obsolete rows, except those of {@code retainedKeys}. */
+    void dropObsoleteRows(KeyBatch retainedKeys, int maxCount) {
+        List<StoredRows> rows = excludeKeys(input.obsoleteRows, retainedKeys);
+        rows.stream().limit(maxCount).forEach(this::dropRow);
+        if (rows.size() > maxCount) {
+            input.isRangeComplete = false;
+            input.rangeEndSegment = 0;
+        }
     }
 
-    /** Drops up to {@code maxCount} idle rows, and returns their number. */
-    int evictRows(int maxCount) {
-        int previousCount = droppedCount;
-        while (droppedCount - previousCount < maxCount && !input.idleRows.isEmpty()) {
+    /** Returns the ascending ranks of up to {@code maxCount} idle rows. */
+    long[] rankIdleRows(int maxCount) {
+        return input.idleRows.values().stream()
+                .limit(maxCount)
+                .mapToLong(row -> EvictionSelector.computeRank(row, 0))
+                .toArray();
+    }
+
+    /** Drops the first {@code count} idle rows. */
+    void evictRows(int count) {
+        for (int index = 0; index < count; index++) {
             dropRow(requireNonNull(input.idleRows.pollFirstEntry()).getValue());
         }
-        return droppedCount - previousCount;
     }
 
     /** Returns the number of rows that have left the table. */
@@ -103,6 +116,11 @@ final class DormantEdit {
 
     /** Returns the default instance if nothing changes. */
     DormantChanges buildChanges(int rowBytes, RandomGenerator random) {
+        // An added row may be idler than the candidates that later steps would evict.
+        var lastIdleRow = input.idleRows.lastEntry();
+        if (lastIdleRow != null && minAddedRank < EvictionSelector.computeRank(lastIdleRow.getValue(), 0)) {
+            input.idleRows.clear();
+        }
         if (promotedRows.isEmpty()
                 && removedRows.isEmpty()
                 && addedRows.isEmpty()
@@ -134,13 +152,14 @@ final class DormantEdit {
                 .build();
     }
 
-    private void dropRows(List<StoredRows> rows, KeyBatch retainedKeys) {
-        if (!rows.isEmpty()) {
-            Set<RowKey> retained = IntStream.range(0, retainedKeys.getSize())
-                    .mapToObj(index -> new RowKey(retainedKeys.getHash(index), retainedKeys.getFeature(index)))
-                    .collect(Collectors.toSet());
-            rows.stream().filter(row -> !retained.contains(new RowKey(row))).forEach(this::dropRow);
+    private static List<StoredRows> excludeKeys(List<StoredRows> rows, KeyBatch keys) {
+        if (rows.isEmpty()) {
+            return rows;
         }
+        Set<RowKey> excluded = IntStream.range(0, keys.getSize())
+                .mapToObj(index -> new RowKey(keys.getHash(index), keys.getFeature(index)))
+                .collect(Collectors.toSet());
+        return rows.stream().filter(row -> !excluded.contains(new RowKey(row))).toList();
     }
 
     private void dropRow(StoredRows row) {

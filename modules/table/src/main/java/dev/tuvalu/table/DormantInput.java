@@ -35,6 +35,9 @@ public final class DormantInput {
     /** False if {@link #obsoleteRows} covers only some segments of the replaced range. */
     boolean isRangeComplete = true;
 
+    /** The step leaves no row of the replaced range in the segments below this one; 0 if it makes no such claim. */
+    int rangeEndSegment;
+
     /** Creates the input for a table without dormant rows. */
     public DormantInput() {
         this(new LinkedHashMap<>());

@@ -40,8 +40,11 @@ public final class DormantLoader {
     private static final int SAMPLED_KEY_COUNT = 32;
     private static final int EXPIRY_CHECKS_PER_STEP = 256;
 
-    /** An evicted row is among about the oldest 1 / ROWS_PER_IDLE_ROW of its segment. */
+    /** An evicted row is among the oldest 1 / ROWS_PER_IDLE_ROW of the segments that were scanned together. */
     private static final int ROWS_PER_IDLE_ROW = 32;
+
+    /** Small segments are scanned in a number that represents the shard. */
+    private static final int MIN_IDLE_ROW_COUNT = 64;
 
     private final long[] ttlMillisByFeature;
     private final KeyLookup lookup = new KeyLookup();
@@ -58,7 +61,9 @@ public final class DormantLoader {
         final DormantInput input = new DormantInput(idleRows);
         final List<DormantRead> reads = new ArrayList<>();
         final List<CompletableFuture<List<StoredRows>>> obsoleteScans = new ArrayList<>();
-        final List<CompletableFuture<List<StoredRows>>> idleScans = new ArrayList<>();
+
+        /** Their results are one and the same collector. */
+        final List<CompletableFuture<IdleRowCollector>> idleScans = new ArrayList<>();
 
         DormantInput collectResults() {
             for (DormantRead read : reads) {
@@ -71,7 +76,10 @@ public final class DormantLoader {
                 }
             }
             obsoleteScans.forEach(scan -> input.obsoleteRows.addAll(scan.resultNow()));
-            idleScans.forEach(scan -> scan.resultNow().forEach(row -> idleRows.put(new RowKey(row), row)));
+            if (!idleScans.isEmpty()) {
+                idleRows.clear();
+                idleScans.getFirst().resultNow().listRows().forEach(row -> idleRows.put(new RowKey(row), row));
+            }
             return input;
         }
     }
@@ -95,7 +103,7 @@ public final class DormantLoader {
 
         scanExpiredRows(table, tier, clockMillis, load);
         scanIdleRows(
-                table, tier, TombstoneSelector.limitEvictions(limit.countExcessRows(missCount, 0, 0), missCount), load);
+                table, tier, EvictionSelector.limitEvictions(limit.countExcessRows(missCount, 0, 0), missCount), load);
         return startReads(tier, load);
     }
 
@@ -116,7 +124,7 @@ public final class DormantLoader {
             scanIdleRows(
                     table,
                     tier,
-                    TombstoneSelector.limitEvictions(limit.countExcessRows(missCount, 0, 0), missCount),
+                    EvictionSelector.limitEvictions(limit.countExcessRows(missCount, 0, 0), missCount),
                     load);
         }
         return startReads(tier, load);
@@ -139,9 +147,9 @@ public final class DormantLoader {
         return readCount >= MAX_READS_PER_STEP;
     }
 
-    /** Must follow the last step of each operation. */
-    public void finishOperation() {
-        nextRangeSegment = 0;
+    /** Must follow the encoding of each step of an operation. Until then, a load repeats the scans of the previous one. */
+    public void finishOperationStep(DormantInput input, boolean isLast) {
+        nextRangeSegment = isLast ? 0 : Math.max(nextRangeSegment, input.rangeEndSegment);
     }
 
     /** Looks up the keys that are not in memory, and returns their number. */
@@ -198,47 +206,41 @@ public final class DormantLoader {
 
     private void scanRange(ShardTable table, DormantTier tier, KeyRange range, Load load) {
         int segmentCount = table.getLayout().segmentCount();
-        for (int scannedCount = 0;
-                nextRangeSegment < segmentCount && scannedCount < MAX_SCANNED_ROWS;
-                nextRangeSegment++) {
-            DormantSegment segment = tier.getSegment(nextRangeSegment);
-            if (segment.getRowCount() > 0 && KeyRanges.overlapsSegment(range, nextRangeSegment, segmentCount)) {
+        int number = nextRangeSegment;
+        for (int scannedCount = 0; number < segmentCount && scannedCount < MAX_SCANNED_ROWS; number++) {
+            DormantSegment segment = tier.getSegment(number);
+            if (segment.getRowCount() > 0 && KeyRanges.overlapsSegment(range, number, segmentCount)) {
                 scannedCount += segment.estimateRowCount(range.getMinHash(), range.getMaxHash());
                 load.obsoleteScans.add(tier.scanRows(
-                        nextRangeSegment,
+                        number,
                         range.getMinHash(),
                         range.getMaxHash(),
                         rows -> selectRows(rows, _ -> true).toList()));
             }
         }
-        load.input.isRangeComplete = nextRangeSegment == segmentCount;
+        load.input.rangeEndSegment = number;
+        load.input.isRangeComplete = number == segmentCount;
     }
 
     private void scanIdleRows(ShardTable table, DormantTier tier, int evictionCount, Load load) {
+        if (Math.min(evictionCount, tier.getRowCount()) <= idleRows.size()) {
+            return;
+        }
         int segmentCount = table.getLayout().segmentCount();
-        long missingCount = (long) evictionCount - idleRows.size();
-        double fraction =
-                Math.clamp((double) evictionCount / Math.max(1, tier.getRowCount()), 1.0 / ROWS_PER_IDLE_ROW, 1);
-        for (int scan = 0; scan < segmentCount && missingCount > 0; scan++) {
-            int segment = nextEvictionSegment++ & (segmentCount - 1);
-            int count = (int) Math.ceil(fraction * tier.getSegment(segment).getRowCount());
-            if (count > 0) {
-                missingCount -= count;
-                load.idleScans.add(tier.scanRows(segment, 0, MAX_HASH, rows -> selectIdleRows(rows, count)));
+        // A restore fills neighboring segments at the same time. An odd stride visits each segment once.
+        int stride = (int) (segmentCount * IdleRowSampler.STRIDE_FRACTION) | 1;
+        long minRowCount = (long) ROWS_PER_IDLE_ROW * Math.max(evictionCount, MIN_IDLE_ROW_COUNT);
+        List<Integer> segments = new ArrayList<>();
+        long rowCount = 0;
+        for (int scan = 0; scan < segmentCount && rowCount < minRowCount; scan++) {
+            nextEvictionSegment = (nextEvictionSegment + stride) & (segmentCount - 1);
+            if (tier.getSegment(nextEvictionSegment).getRowCount() > 0) {
+                rowCount += tier.getSegment(nextEvictionSegment).getRowCount();
+                segments.add(nextEvictionSegment);
             }
         }
-    }
-
-    private static List<StoredRows> selectIdleRows(StoredRows rows, int count) {
-        long thresholdMillis = IntStream.range(0, rows.getCount())
-                .mapToLong(rows::getUpdateMillis)
-                .sorted()
-                .toArray()[count - 1];
-        return Stream.concat(
-                        selectRows(rows, index -> rows.getUpdateMillis(index) < thresholdMillis),
-                        selectRows(rows, index -> rows.getUpdateMillis(index) == thresholdMillis))
-                .limit(count)
-                .toList();
+        var collector = new IdleRowCollector((int) Math.max(evictionCount, rowCount / ROWS_PER_IDLE_ROW));
+        segments.forEach(segment -> load.idleScans.add(tier.scanRows(segment, 0, MAX_HASH, collector::addRows)));
     }
 
     private static Stream<StoredRows> selectRows(StoredRows rows, IntPredicate isSelected) {

@@ -17,26 +17,32 @@ final class IdleRowSampler {
     /** In a table whose rows are mostly free, a smaller sample is used after this many positions per sample. */
     private static final int MAX_POSITIONS_PER_SAMPLE = 16;
     /** A stride of this fraction of the positions, the golden ratio's, spreads any number of them evenly. */
-    private static final double STRIDE_FRACTION = 0.6180339887498949;
+    static final double STRIDE_FRACTION = 0.6180339887498949;
 
     private final KeyLookup lookup = new KeyLookup();
     private final int[] blockPositions = new int[KeyLookup.BLOCK_SIZE];
     private final long[] blockRows = new long[KeyLookup.BLOCK_SIZE];
     private int[] samplePositions = new int[0];
-    private long[] sampleMillis = new long[0];
+    private long[] sampleRanks = new long[0];
+    private long[] sortedRanks = new long[0];
 
-    /** Passes {@code count} distinct positions to {@code consumer}. At least that many rows must be eligible. */
-    void selectRows(RowStore store, int count, IntPredicate isExcluded, RandomGenerator random, IntConsumer consumer) {
+    /** Takes a sample, and returns its {@code count} lowest ranks in ascending order. At least that many rows must be eligible. */
+    long[] rankRows(RowStore store, int count, IntPredicate isExcluded, RandomGenerator random) {
         int sampleCount = sampleRows(store, count, isExcluded, random);
-        long[] sortedMillis = Arrays.copyOf(sampleMillis, sampleCount);
-        Arrays.sort(sortedMillis);
-        long thresholdMillis = sortedMillis[count - 1];
-        long remainingTieCount = Arrays.stream(sortedMillis, 0, count)
-                .filter(millis -> millis == thresholdMillis)
+        sortedRanks = Arrays.copyOf(sampleRanks, sampleCount);
+        Arrays.sort(sortedRanks);
+        return Arrays.copyOf(sortedRanks, count);
+    }
+
+    /** Passes the positions of the latest sample's {@code count} lowest ranks to {@code consumer}. */
+    void selectRows(int count, IntConsumer consumer) {
+        long thresholdRank = sortedRanks[count - 1];
+        long remainingTieCount = Arrays.stream(sortedRanks, 0, count)
+                .filter(rank -> rank == thresholdRank)
                 .count();
-        for (int index = 0; index < sampleCount; index++) {
-            long millis = sampleMillis[index];
-            if (millis < thresholdMillis || (millis == thresholdMillis && remainingTieCount-- > 0)) {
+        for (int index = 0; index < sortedRanks.length; index++) {
+            long rank = sampleRanks[index];
+            if (rank < thresholdRank || (rank == thresholdRank && remainingTieCount-- > 0)) {
                 consumer.accept(samplePositions[index]);
             }
         }
@@ -69,7 +75,8 @@ final class IdleRowSampler {
                 long row = blockRows[offset];
                 if (format.getFeature(row) != RowFormat.NO_FEATURE && !isExcluded.test(blockPositions[offset])) {
                     samplePositions[sampleCount] = blockPositions[offset];
-                    sampleMillis[sampleCount++] = format.getUpdateMillis(row);
+                    sampleRanks[sampleCount++] =
+                            EvictionSelector.computeRank(format.getUpdateMillis(row), format.getEventCount(row));
                 }
             }
             visitedCount += blockSize;
@@ -80,7 +87,7 @@ final class IdleRowSampler {
     private void reserveSamples(int capacity) {
         if (samplePositions.length < capacity || samplePositions.length / 16 > capacity) {
             samplePositions = new int[capacity];
-            sampleMillis = new long[capacity];
+            sampleRanks = new long[capacity];
         }
     }
 }

@@ -9,12 +9,17 @@ import dev.tuvalu.api.v1.RowValues;
 import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowOperations;
 import dev.tuvalu.core.data.Schema;
+import dev.tuvalu.table.EvictionSelector.Evictions;
 import dev.tuvalu.table.dormant.DormantTier;
 import dev.tuvalu.table.dormant.RowShape;
 import dev.tuvalu.table.dormant.StoredRows;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 
 /**
@@ -31,8 +36,12 @@ public final class OperationEncoder {
      */
     public record Result(EncodedStep step, int deletedCount, int omittedCount, boolean isLast) {}
 
+    /** Bounds the bytes that the dormant rows of a replaced range add to one step. */
+    private static final int MAX_DROPPED_ROWS_PER_STEP = 1 << 18;
+
     private final long maxRowCount;
     private final TombstoneSelector tombstoneSelector;
+    private final EvictionSelector evictionSelector;
     private final KeyLookup lookup = new KeyLookup();
     private final StepWriter writer;
     private long memoryCapacity = Long.MAX_VALUE;
@@ -40,6 +49,7 @@ public final class OperationEncoder {
     public OperationEncoder(Schema schema, TableSettings settings) {
         maxRowCount = settings.getMaxShardRows(schema.shardCount());
         tombstoneSelector = new TombstoneSelector(schema);
+        evictionSelector = new EvictionSelector(tombstoneSelector);
         writer = new StepWriter(UpdateCodec.createCodec(
                 settings.createLayout(schema, true).dimension(),
                 settings.updateEncoding().getBitsPerWeight()));
@@ -86,7 +96,7 @@ public final class OperationEncoder {
 
         boolean isLast =
                 !operation.hasReplacedRange() || tombstoneSelector.selectRange(store, operation.getReplacedRange());
-        edit.dropObsoleteRows(keys);
+        edit.dropObsoleteRows(keys, MAX_DROPPED_ROWS_PER_STEP);
         if (!isLast || !dormantInput.isRangeComplete) {
             return new Result(
                     finishStep(table, rows, edit, 0, 0, 0, random),
@@ -97,28 +107,36 @@ public final class OperationEncoder {
         deleteKeys(table, RowOperations.decodeKeys(operation.getDeletedKeys()), keys, edit);
         int deletedCount = tombstoneSelector.getTombstoneCount() + edit.getDroppedCount();
 
-        var isNew = new boolean[positions.length];
+        List<Integer> newIndexes = new ArrayList<>();
         for (int index : rowIndexes) {
             StoredRows dormantRow = edit.findRow(keys.getHash(index), keys.getFeature(index));
-            isNew[index] = positions[index] == RowStore.NO_POSITION && dormantRow == null;
             if (dormantRow != null) {
                 edit.replaceRow(dormantRow);
+            } else if (positions[index] == RowStore.NO_POSITION) {
+                newIndexes.add(index);
             }
         }
+        newIndexes.sort(Comparator.comparingLong(rows::getIdleMillis));
         var limit = new RowLimit(table.getRowCount(), maxRowCount, rowCapacity);
         int replacedCount = replacedPositions.getSize() + edit.getUpdatedCount();
-        int newCount = rowIndexes.length - replacedCount;
+        int newCount = newIndexes.size();
         boolean allowsEviction = operation.getAllowEviction();
         int insertedCount = (int) Math.min(
                 newCount,
                 allowsEviction ? limit.countInsertableRows(replacedCount) : limit.countFreeRows(deletedCount));
-        int evictedCount =
-                allowsEviction ? tombstoneSelector.selectEvictedRows(store, edit, insertedCount, limit, random) : 0;
-
+        // At equal update times, a written row displaces a stored one.
+        long[] newRanks = newIndexes.subList(0, insertedCount).reversed().stream()
+                .mapToLong(
+                        index -> EvictionSelector.computeRank(clockMillis - rows.getIdleMillis(index), Long.MAX_VALUE))
+                .toArray();
+        Evictions evictions = allowsEviction
+                ? evictionSelector.selectRows(store, edit, insertedCount, newRanks, limit, random)
+                : new Evictions(0, 0);
+        int evictedCount = evictions.storedCount() + evictions.newCount();
+        Set<Integer> unwrittenIndexes = Set.copyOf(newIndexes.subList(insertedCount - evictions.newCount(), newCount));
         int[] freeCounts = countFreeRows(table);
-        int insertionBudget = insertedCount;
         for (int index : rowIndexes) {
-            if (isNew[index] && insertionBudget-- <= 0) {
+            if (unwrittenIndexes.contains(index)) {
                 continue;
             }
             boolean isResident = positions[index] != RowStore.NO_POSITION;

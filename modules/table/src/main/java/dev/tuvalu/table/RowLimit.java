@@ -17,9 +17,9 @@ public record RowLimit(long rowCount, long maxRowCount, long rowCapacity) {
         return Math.max(0, getLimit() - (rowCount - removedCount));
     }
 
-    /** Returns the number of new rows that the memory holds if a step evicts all rows but the {@code updatedCount} that it updates. */
+    /** Returns the number of new rows that fit if a step evicts all rows but the {@code updatedCount} that it updates. */
     long countInsertableRows(long updatedCount) {
-        return getHardLimit() - updatedCount;
+        return Math.max(0, getLimit() - updatedCount);
     }
 
     /** Returns the number of rows that a step must evict. It cannot evict the rows that it updates. */

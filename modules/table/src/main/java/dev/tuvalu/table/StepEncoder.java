@@ -8,8 +8,11 @@ import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowUpdates;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.proto.DormantChanges;
+import dev.tuvalu.core.proto.ExpiryScan;
 import dev.tuvalu.table.dormant.StoredRows;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +32,7 @@ public final class StepEncoder {
     private final UpdateEncoding encoding;
     private final long maxRowCount;
     private final TombstoneSelector tombstoneSelector;
+    private final EvictionSelector evictionSelector;
     private final ActivationSelector activationSelector;
     private final DemotionSelector demotionSelector = new DemotionSelector();
     private final KeyLookup lookup = new KeyLookup();
@@ -43,13 +47,19 @@ public final class StepEncoder {
     private long memoryCapacity = Long.MAX_VALUE;
     private int activeRowLimit = ShardTable.ALL_ROWS;
 
-    /** The number of further rows that the current step may insert. */
-    private long insertionBudget;
+    private long expiryDelayMillis;
+    private ExpiryScan committedScan = ExpiryScan.getDefaultInstance();
+
+    /** The scan after the step of {@link #proposedVersion}, which is committed once the table has that version. */
+    private ExpiryScan proposedScan = committedScan;
+
+    private long proposedVersion = ShardTable.NO_VERSION;
 
     public StepEncoder(Schema schema, TableSettings settings) {
         encoding = settings.updateEncoding();
         maxRowCount = settings.getMaxShardRows(schema.shardCount());
         tombstoneSelector = new TombstoneSelector(schema);
+        evictionSelector = new EvictionSelector(tombstoneSelector);
         activationSelector = new ActivationSelector(schema.shardCount());
         writer = new StepWriter(UpdateCodec.createCodec(schema.getTableDimension(), encoding.getBitsPerWeight()));
         dimension = schema.getTableDimension();
@@ -73,6 +83,23 @@ public final class StepEncoder {
     /** Sets the number of rows per segment that scorers store, into which later steps move the trained rows. */
     public void setActiveRowLimit(int activeRowLimit) {
         this.activeRowLimit = activeRowLimit;
+    }
+
+    /** Returns the duration of the expiry scan's cycle. A delay of as much keeps expiry within a twentieth of the shortest TTL. */
+    public static long computeExpiryCycleMillis(Schema schema) {
+        return TombstoneSelector.computeCycleMillis(schema);
+    }
+
+    /** Makes the next step continue {@code scan}, and expire only rows that are over {@code delayMillis} past their TTL. */
+    public void resumeExpiry(ExpiryScan scan, long delayMillis) {
+        committedScan = scan;
+        proposedScan = scan;
+        expiryDelayMillis = delayMillis;
+    }
+
+    /** Returns the scan's progress after the step that was encoded last. */
+    public ExpiryScan getExpiryScan() {
+        return proposedScan;
     }
 
     /** Encodes the next step of a table without dormant rows. */
@@ -110,33 +137,28 @@ public final class StepEncoder {
         var edit = new DormantEdit(dormantInput, table.getLayout().segmentCount());
         demotionSelector.startStep(table, updates.getKeys(), memoryCapacity);
         var limit = new RowLimit(table.getRowCount(), maxRowCount, rowCapacity);
-        // Only a step with more keys than the table can hold omits new rows, and needs the count of its resident keys.
-        long maxInsertedCount = keyCount > limit.countInsertableRows(0)
-                ? limit.countInsertableRows(countResidentKeys(store, updates.getKeys()) + dormantInput.rowsByKey.size())
-                : keyCount;
-        insertionBudget = maxInsertedCount;
+        BitSet omittedKeys = selectOmittedKeys(store, updates, edit, limit);
         KeyLookup.forEachBlock(keyCount, (start, count) -> {
             lookup.findRows(singleStore, store.getFormat(), updates.getKeys(), start, count);
             for (int from = 0; from < count; from += BLOCK_ROWS) {
                 int to = Math.min(count, from + BLOCK_ROWS);
                 computeUpdates(store.getFormat(), updates, edit, start, from, to);
                 for (int offset = from; offset < to; offset++) {
-                    if (lookup.getPosition(offset) == RowStore.NO_POSITION) {
-                        insertRow(table, updates, edit, start + offset, offset - from, clockMillis);
-                    } else {
+                    if (lookup.getPosition(offset) != RowStore.NO_POSITION) {
                         updateRow(updates.getKeys(), start + offset, offset - from, lookup.getPosition(offset));
+                    } else if (!omittedKeys.get(start + offset)) {
+                        insertRow(table, updates, edit, start + offset, offset - from, clockMillis);
                     }
                 }
             }
         });
 
         int updatedCount = updatedPositions.getSize() + edit.getUpdatedCount();
-        int insertedCount = (int) (maxInsertedCount - insertionBudget);
-        int omittedCount = keyCount - updatedCount - insertedCount;
+        int omittedCount = omittedKeys.cardinality();
+        int insertedCount = keyCount - updatedCount - omittedCount;
         tombstoneSelector.startStep(store, updatedPositions);
-        edit.dropObsoleteRows(updates.getKeys());
-        int expiredCount = tombstoneSelector.selectExpiredRows(store, version, clockMillis) + edit.getDroppedCount();
-        int evictedCount = tombstoneSelector.selectEvictedRows(store, edit, insertedCount, limit, random);
+        int expiredCount = expireRows(store, updates.getKeys(), edit, version, clockMillis);
+        int evictedCount = evictionSelector.selectRows(store, edit, insertedCount, limit, random);
         demotionSelector.selectRows(table, tombstoneSelector, edit, clockMillis);
         DormantChanges dormant = edit.buildChanges(store.getFormat().rowBytes(), random);
         if (keyCount + expiredCount + evictedCount + dormant.getRewrittenSegmentsCount() == 0) {
@@ -156,11 +178,33 @@ public final class StepEncoder {
                 evictedCount + omittedCount);
     }
 
-    private static long countResidentKeys(RowStore store, KeyBatch keys) {
-        return IntStream.range(0, keys.getSize())
-                .filter(index -> store.findPosition(keys.getHash(index), keys.getFeature(index), keys.getId(index))
-                        != RowStore.NO_POSITION)
-                .count();
+    /** Returns the indexes of the new keys that do not fit beside the updated rows: those with the fewest events, and then the earliest. */
+    private static BitSet selectOmittedKeys(RowStore store, RowUpdates updates, DormantEdit edit, RowLimit limit) {
+        var omittedKeys = new BitSet(0);
+        KeyBatch keys = updates.getKeys();
+        if (keys.getSize() > limit.getLimit()) {
+            IntStream.range(0, keys.getSize())
+                    .filter(index -> edit.findRow(keys.getHash(index), keys.getFeature(index)) == null
+                            && store.findPosition(keys.getHash(index), keys.getFeature(index), keys.getId(index))
+                                    == RowStore.NO_POSITION)
+                    .boxed()
+                    .sorted(Comparator.comparingInt(updates::getEventCount))
+                    .limit(keys.getSize() - limit.getLimit())
+                    .forEach(omittedKeys::set);
+        }
+        return omittedKeys;
+    }
+
+    /** Returns the number of rows that expire in the step of {@code version}. */
+    private int expireRows(RowStore store, KeyBatch keys, DormantEdit edit, long version, long clockMillis) {
+        if (version != proposedVersion) {
+            committedScan = proposedScan;
+        }
+        proposedVersion = version;
+        proposedScan = tombstoneSelector.selectExpiredRows(store, committedScan, clockMillis - expiryDelayMillis);
+        int residentCount = tombstoneSelector.getTombstoneCount();
+        edit.dropObsoleteRows(keys, Math.max(0, TombstoneSelector.MAX_TOMBSTONES_PER_STEP - residentCount));
+        return residentCount + edit.getDroppedCount();
     }
 
     /** Computing and rounding are long dependency chains. In separate loops, the processor overlaps several rows. */
@@ -208,12 +252,6 @@ public final class StepEncoder {
     private void insertRow(
             ShardTable table, RowUpdates updates, DormantEdit edit, int index, int blockRow, long clockMillis) {
         StoredRows dormantRow = blockDormantRows[blockRow];
-        if (dormantRow == null) {
-            if (insertionBudget == 0) {
-                return;
-            }
-            insertionBudget--;
-        }
         KeyBatch keys = updates.getKeys();
         short[] weights = blockWeights[blockRow];
         if (demotionSelector.tryInsertRow(keys.getHash(index))) {

@@ -2,30 +2,27 @@ package dev.tuvalu.table;
 
 import static dev.tuvalu.table.RowPages.ROWS_PER_RUN;
 
+import com.google.common.primitives.Longs;
 import dev.tuvalu.api.v1.KeyRange;
 import dev.tuvalu.core.data.Schema;
-import java.util.Arrays;
-import java.util.random.RandomGenerator;
+import dev.tuvalu.core.proto.ExpiryScan;
 
 /**
  * Chooses the rows that one shard's next step removes: those past their TTL, idle ones beyond the row capacity, and
  * those that an operation deletes.
  *
- * <p>The expiry scan visits the runs of {@link RowPages} in a cycle. The shard clock, not the number of steps, grants it runs, at a rate that
- * completes {@link #SCANS_PER_TTL} cycles in the shortest TTL. Its cursor affects only when a row is found, so a new
- * owner starts from any point.
+ * <p>The expiry scan visits the runs of {@link RowPages} in a cycle. Its clock, not the number of steps, grants it runs, at a rate that
+ * completes {@link #SCANS_PER_TTL} cycles in the shortest TTL. Each step stores the scan's progress, so a new owner continues it.
  */
 final class TombstoneSelector {
-    static final int SCANS_PER_TTL = 20;
-    private static final int MAX_SCANNED_ROWS_PER_STEP = 1 << 19;
-    private static final int MAX_TOMBSTONES_PER_STEP = 1 << 15;
+    /** A row expires at most two cycles late: one for the scan, and one by which the scan's clock trails the shard clock. */
+    static final int SCANS_PER_TTL = 50;
 
-    /** The scan after the step of {@code version}, with {@code runCredit} runs granted and not yet visited. */
-    private record Progress(long version, long clockMillis, int nextRun, double runCredit) {}
+    static final int MAX_TOMBSTONES_PER_STEP = 1 << 15;
+    private static final int MAX_SCANNED_ROWS_PER_STEP = 1 << 19;
 
     private final long[] ttlMillisByFeature;
     private final double cycleMillis;
-    private final IdleRowSampler sampler = new IdleRowSampler();
     private final IntList tombstones = new IntList();
     /** One bit per position: the row already has a tombstone. */
     private long[] tombstoneBits = new long[0];
@@ -34,24 +31,19 @@ final class TombstoneSelector {
 
     private boolean retainedPositionsSorted;
 
-    private Progress committedProgress = new Progress(ShardTable.NO_VERSION, 0, 0, 0);
-    private Progress proposedProgress = committedProgress;
-
     TombstoneSelector(Schema schema) {
         ttlMillisByFeature = listTtlMillis(schema);
-        cycleMillis =
-                Math.max(1.0, (double) Arrays.stream(ttlMillisByFeature).min().orElseThrow() / SCANS_PER_TTL);
+        cycleMillis = computeCycleMillis(schema);
+    }
+
+    static long computeCycleMillis(Schema schema) {
+        return Math.max(1, Longs.min(listTtlMillis(schema)) / SCANS_PER_TTL);
     }
 
     static long[] listTtlMillis(Schema schema) {
         return schema.features().stream()
                 .mapToLong(feature -> feature.ttl().toMillis())
                 .toArray();
-    }
-
-    /** Returns how many of {@code excessCount} rows one step evicts. */
-    static int limitEvictions(long excessCount, int insertedCount) {
-        return (int) Math.min(excessCount, insertedCount + MAX_TOMBSTONES_PER_STEP);
     }
 
     /** Starts a selection that excludes the rows at {@code updatedPositions}, which it may reorder. */
@@ -70,18 +62,14 @@ final class TombstoneSelector {
         retainedPositionsSorted = false;
     }
 
-    /** Continues the scan and returns the number of rows that expire in the step of {@code version}. */
-    int selectExpiredRows(RowStore store, long version, long clockMillis) {
-        if (version != proposedProgress.version()) {
-            committedProgress = proposedProgress;
-        }
-        Progress progress = committedProgress;
+    /** Continues the {@code previous} scan up to {@code maxClockMillis}, selects the expired rows, and returns its progress. */
+    ExpiryScan selectExpiredRows(RowStore store, ExpiryScan previous, long maxClockMillis) {
         int runCount = Math.ceilDiv(store.getMaxRowIndexLimit(), ROWS_PER_RUN)
                 * store.getLayout().segmentCount();
-        long elapsedMillis =
-                progress.version() == ShardTable.NO_VERSION ? 0 : Math.max(0, clockMillis - progress.clockMillis());
-        double credit = Math.min(runCount, progress.runCredit() + elapsedMillis / cycleMillis * runCount);
-        int run = progress.nextRun();
+        long clockMillis = Math.max(previous.getClockMillis(), maxClockMillis);
+        long elapsedMillis = clockMillis - previous.getClockMillis();
+        double credit = Math.min(runCount, previous.getRunCredit() + elapsedMillis / cycleMillis * runCount);
+        int run = previous.getNextRun();
         int scannedRowCount = 0;
         while (credit >= 1
                 && scannedRowCount < MAX_SCANNED_ROWS_PER_STEP
@@ -90,24 +78,11 @@ final class TombstoneSelector {
             scannedRowCount += scanRun(store, run++, clockMillis);
             credit--;
         }
-        proposedProgress = new Progress(version, clockMillis, run, credit);
-        return tombstones.getSize();
-    }
-
-    /** Evicts enough rows, the dormant ones first, for {@code insertedCount} new ones to fit in {@code limit}. Returns their number. */
-    int selectEvictedRows(RowStore store, DormantEdit edit, int insertedCount, RowLimit limit, RandomGenerator random) {
-        long excessCount = limit.countExcessRows(
-                insertedCount,
-                retainedPositions.getSize() + edit.getUpdatedCount(),
-                tombstones.getSize() + edit.getDroppedCount());
-        int evictionCount = limitEvictions(excessCount, insertedCount);
-        int dormantCount = edit.evictRows(evictionCount);
-        int residentCount = (int) Math.min(
-                evictionCount - dormantCount, store.getRowCount() - retainedPositions.getSize() - tombstones.getSize());
-        if (residentCount > 0) {
-            sampler.selectRows(store, residentCount, this::isExcluded, random, this::addTombstone);
-        }
-        return dormantCount + residentCount;
+        return ExpiryScan.newBuilder()
+                .setClockMillis(clockMillis)
+                .setNextRun(run)
+                .setRunCredit(credit)
+                .build();
     }
 
     /** Selects the row at {@code position}, and returns false if it is excluded. */
@@ -126,6 +101,11 @@ final class TombstoneSelector {
             return tombstones.getSize() < MAX_TOMBSTONES_PER_STEP;
         });
         return tombstones.getSize() < MAX_TOMBSTONES_PER_STEP;
+    }
+
+    /** Returns the number of rows in memory that the step updates. */
+    int getRetainedCount() {
+        return retainedPositions.getSize();
     }
 
     int getTombstoneCount() {
@@ -161,7 +141,7 @@ final class TombstoneSelector {
         return rowCount;
     }
 
-    private boolean isExcluded(int position) {
+    boolean isExcluded(int position) {
         if (!retainedPositionsSorted) {
             retainedPositions.sortValues();
             retainedPositionsSorted = true;

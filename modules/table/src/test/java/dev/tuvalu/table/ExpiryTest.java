@@ -111,13 +111,12 @@ class ExpiryTest {
     }
 
     @Test
-    void exceedsTheRowCapacityOnlyByTheRowsOfTheCurrentStep() {
+    void neverExceedsMaxRowsInALargeStep() {
         try (var bounded = new TestShard(16, new TableSettings(1024, 10, 0, UpdateEncoding.INT4))) {
-            bounded.commitStep(createKeys(1, 0, 50));
-            bounded.commitStep(createKeys(1, 40, 60));
-            assertThat(bounded.replica.getRowCount()).isEqualTo(20);
-            bounded.commitStep(List.of());
-            assertThat(bounded.replica.getRowCount()).isEqualTo(10);
+            for (List<Key> keys : List.of(createKeys(1, 0, 50), createKeys(1, 45, 60), List.<Key>of())) {
+                bounded.commitStep(keys);
+                assertThat(bounded.replica.getRowCount()).isEqualTo(10);
+            }
         }
     }
 

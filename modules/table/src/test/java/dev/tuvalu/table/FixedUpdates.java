@@ -5,7 +5,7 @@ import java.util.Collection;
 import java.util.function.IntToDoubleFunction;
 
 /** Adds the same fixed-point units to each row, counts one event, and counts the updates in the optimizer state. */
-final class FixedUpdates extends SyntheticUpdates {
+class FixedUpdates extends SyntheticUpdates {
     private final IntToDoubleFunction unitsByWeight;
 
     FixedUpdates(Collection<Key> keys, IntToDoubleFunction unitsByWeight) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Booleans;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -55,6 +56,28 @@ class RowCapacityTest {
             assertThat(shard.replica.getRowCount()).isEqualTo(20_000);
             assertThat(readRows(shard.replica, createKeys(1, 2000, 21_000)).getPresence())
                     .containsOnly(true);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, 0", "1000, 0", "1000, 500", "1000, 999"})
+    void keepsTheBusiestRowAmongThoseOfOneStep(int keyCount, int busyId) {
+        try (var shard = new TestShard(UpdateEncoding.INT4)) {
+            shard.getEncoder().setRowCapacity(100);
+            var updates = new FixedUpdates(createKeys(1, 0, keyCount), _ -> 3) {
+                @Override
+                public int getEventCount(int index) {
+                    return index == busyId ? 50 : 1;
+                }
+            };
+            EncodedStep step = shard.getEncoder().encodeStep(shard.owner, updates, 0, new SplittableRandom(1));
+            List.of(shard.owner, shard.replica).forEach(new TestShard.Step(1, 0, step)::applyTo);
+
+            shard.clockMillis++;
+            shard.commitStep(createKeys(1, 2000, 2099));
+
+            assertThat(readRows(shard.owner, List.of(new Key(1, busyId))).getEventCounts())
+                    .containsExactly(50);
         }
     }
 

@@ -9,6 +9,7 @@ import com.typesafe.config.ConfigFactory;
 import dev.tuvalu.api.v1.KeyRange;
 import dev.tuvalu.api.v1.RowKeys;
 import dev.tuvalu.api.v1.RowOperation;
+import dev.tuvalu.api.v1.RowValues;
 import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowBatch;
 import dev.tuvalu.core.data.RowOperations;
@@ -26,10 +27,12 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -181,6 +184,81 @@ class TieredTableTest {
                 .containsOnly(true);
     }
 
+    @Test
+    void demotesInBoundedStepsAfterTheMemoryCapacityFalls() {
+        encoder.setMemoryCapacity(Long.MAX_VALUE);
+        trainKeys(TestShard.createKeys(1, 0, 300_000));
+        encoder.setMemoryCapacity(MEMORY_CAPACITY);
+
+        for (long id = 0; id < 400; id += 100) {
+            EncodedStep step = trainKeys(TestShard.createKeys(0, id, id + 100));
+            assertThat(step.dormant().getSerializedSize()).isLessThan(9 << 20);
+        }
+
+        assertThat(owner.getRowCount() - owner.getDormantRowCount()).isLessThan(2 * MEMORY_CAPACITY);
+        assertEqualRows();
+    }
+
+    @Test
+    void expiresDormantRowsInBoundedSteps() {
+        trainKeys(TestShard.createKeys(0, 0, 50_000));
+        reference.clockMillis = 2 * TestShard.SHORT_TTL_MILLIS;
+
+        for (int step = 0; step < 2; step++) {
+            simulator.runFor(Duration.ofSeconds(1));
+            assertThat(trainKeys(List.of()).expiredCount()).isBetween(1, 33_000);
+        }
+
+        assertThat(owner.getRowCount()).isZero();
+    }
+
+    @Test
+    void repeatsTheScanOfAReplacedRangeWhoseStepWasNotBuilt() {
+        Lists.partition(ALL_KEYS, 1000).forEach(this::trainKeys);
+        RowOperation operation = RowOperation.newBuilder()
+                .setReplacedRange(
+                        KeyRange.newBuilder().setMaxHash(-1).setSegmentCount(1).setEndSegment(1))
+                .build();
+        awaitResult(loader.loadForOperation(owner, operation, getLimit()));
+
+        commitOperation(operation);
+
+        assertThat(owner.getRowCount()).isZero();
+    }
+
+    @Test
+    void evictsOldRowsInMemoryBeforeNewRowsOnDisk() {
+        trainKeys(TestShard.createKeys(1, 0, MEMORY_CAPACITY));
+        reference.clockMillis += 1000;
+        List<Key> imported = TestShard.createKeys(1, 1000, 2000);
+        commitOperation(createWrite(imported, _ -> 0));
+        rowCapacity = owner.getRowCount();
+        encoder.setRowCapacity(rowCapacity);
+
+        for (List<Key> keys : Lists.partition(TestShard.createKeys(1, 2000, 2150), 5)) {
+            reference.clockMillis += 10;
+            trainKeys(keys);
+        }
+
+        assertThat(owner.getRowCount()).isEqualTo(rowCapacity);
+        assertThat(readRows(replica, imported).getPresence()).containsOnly(true);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {50, 500, 3000})
+    void operationsKeepTheMostRecentRowsInAnyOrderOfArrival(int rowsPerOperation) {
+        rowCapacity = 1100;
+        List<Key> keys = TestShard.createKeys(1, 0, ID_COUNT).stream()
+                .sorted(Comparator.comparingLong(key -> KeyBatch.hashKey(key.feature(), key.id()) & 3))
+                .toList();
+
+        Lists.partition(keys, rowsPerOperation).forEach(part -> commitOperation(createWrite(part, Key::id)));
+
+        assertThat(owner.getRowCount()).isEqualTo(rowCapacity);
+        assertThat(readRows(replica, TestShard.createKeys(1, 0, 1000)).getPresence())
+                .containsOnly(true);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void deletionErasesTheIdFromTheFiles(boolean isPromoted) {
@@ -216,12 +294,14 @@ class TieredTableTest {
         return new RowLimit(owner.getRowCount(), Long.MAX_VALUE, rowCapacity);
     }
 
-    private void trainKeys(List<Key> keys) {
+    private EncodedStep trainKeys(List<Key> keys) {
         reference.commitStep(keys);
         var updates = new FixedUpdates(keys, _ -> 3);
         DormantInput input =
                 awaitResult(loader.loadForTraining(owner, updates.getKeys(), reference.clockMillis, getLimit()));
-        applyStep(encoder.encodeStep(owner, updates, input, reference.clockMillis, loop.getRandom()), owner, replica);
+        EncodedStep step = encoder.encodeStep(owner, updates, input, reference.clockMillis, loop.getRandom());
+        applyStep(step, owner, replica);
+        return step;
     }
 
     private void commitOperation(RowOperation operation) {
@@ -232,7 +312,7 @@ class TieredTableTest {
                         .step(),
                 owner,
                 replica);
-        loader.finishOperation();
+        loader.finishOperationStep(input, true);
         applyStep(
                 new OperationEncoder(reference.schema, reference.settings)
                         .encodeOperation(
@@ -250,11 +330,26 @@ class TieredTableTest {
     }
 
     private static RowOperation createDeletion(List<Key> keys) {
-        var deleted = RowKeys.newBuilder()
+        return RowOperation.newBuilder().setDeletedKeys(encodeKeys(keys)).build();
+    }
+
+    private RowOperation createWrite(List<Key> keys, ToLongFunction<Key> getIdleMillis) {
+        int rowBytes = (reference.schema.getTableDimension() + 1) * Short.BYTES;
+        var rows = RowValues.newBuilder()
+                .setKeys(encodeKeys(keys))
+                .setWeights(ByteString.copyFrom(new byte[keys.size() * rowBytes]));
+        keys.forEach(key -> rows.addOptimizerStates(0).addEventCounts(0).addIdleMillis(getIdleMillis.applyAsLong(key)));
+        return RowOperation.newBuilder()
+                .setWrittenRows(rows)
+                .setAllowEviction(true)
+                .build();
+    }
+
+    private static RowKeys.Builder encodeKeys(List<Key> keys) {
+        return RowKeys.newBuilder()
                 .addAllIds(Lists.transform(keys, Key::id))
                 .setFeatures(ByteString.copyFrom(
                         com.google.common.primitives.Bytes.toArray(Lists.transform(keys, Key::feature))));
-        return RowOperation.newBuilder().setDeletedKeys(deleted).build();
     }
 
     private List<RowOperation> readSnapshot() {

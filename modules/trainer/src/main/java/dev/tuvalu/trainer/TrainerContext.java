@@ -12,12 +12,14 @@ import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.core.runtime.RpcMethod;
 import dev.tuvalu.core.storage.Storage;
 import dev.tuvalu.model.ModelSettings;
+import dev.tuvalu.shard.read.FreshnessProof;
 import dev.tuvalu.shard.read.PeerRowReader;
 import dev.tuvalu.trainer.proto.Push;
 import dev.tuvalu.trainer.proto.PushProgress;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 
 /** What the workers and shards of one trainer share. */
@@ -26,7 +28,8 @@ public record TrainerContext(
         Cluster cluster,
         Storage storage,
         TrainerSettings settings,
-        Supplier<ModelSettings> modelSettingsSupplier) {
+        Supplier<ModelSettings> modelSettingsSupplier,
+        IntFunction<FreshnessProof> proofsByShard) {
     /** The stream from a worker to an owner. */
     public static final RpcMethod<Push, PushProgress> PUSH =
             new RpcMethod<>("Push", Push.parser(), PushProgress.parser(), RpcMethod.TrafficClass.STREAM);

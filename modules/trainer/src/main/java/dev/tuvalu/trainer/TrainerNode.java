@@ -17,6 +17,7 @@ import dev.tuvalu.model.ModelSettings;
 import dev.tuvalu.model.learning.Quality;
 import dev.tuvalu.model.learning.QualityMonitor;
 import dev.tuvalu.shard.ShardStore;
+import dev.tuvalu.shard.read.FreshnessProof;
 import dev.tuvalu.shard.read.ShardReader;
 import dev.tuvalu.shard.replication.SegmentDonor;
 import dev.tuvalu.shard.replication.StepServer;
@@ -62,7 +63,8 @@ public final class TrainerNode {
                 cluster,
                 storage,
                 TrainerSettings.fromConfig(node.config()),
-                node.liveConfig().followConfig(ModelSettings::fromConfig));
+                node.liveConfig().followConfig(ModelSettings::fromConfig),
+                this::getProof);
         this.store = new ShardStore(node, memory, true);
         this.logServer = new DeltaLogServer(node.transport());
         this.memory = memory;
@@ -137,6 +139,10 @@ public final class TrainerNode {
                 .setState("training")
                 .setOffset(worker.getTrainedOffset())));
         return status;
+    }
+
+    private FreshnessProof getProof(int shard) {
+        return reader.getProof(shard);
     }
 
     private List<String> listPeers(int shard) {

@@ -15,6 +15,7 @@ import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.core.runtime.RpcMethod;
 import dev.tuvalu.core.runtime.StreamListener;
 import dev.tuvalu.model.ModelSettings;
+import dev.tuvalu.shard.read.FreshnessProof;
 import dev.tuvalu.testkit.SimulatedProcess;
 import dev.tuvalu.testkit.Simulator;
 import java.time.Duration;
@@ -68,7 +69,8 @@ public final class TrainerFixture {
                 cluster,
                 process.getStorage(),
                 TrainerSettings.fromConfig(config),
-                () -> ModelSettings.fromConfig(config));
+                () -> ModelSettings.fromConfig(config),
+                _ -> new FreshnessProof(0, node.getNanos(), node.getNanos()));
     }
 
     /** Makes the peer accept the streams of {@code method}, and returns the growing list of them. */

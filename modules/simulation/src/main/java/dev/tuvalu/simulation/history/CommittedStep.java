@@ -20,8 +20,7 @@ public record CommittedStep(
         List<CommittedBatch> batches,
         List<RowChange> changes,
         OperationState operationState,
-        long clockMillis,
-        boolean changesDormantRows) {
+        long clockMillis) {
     /**
      * One row before and after a step.
      *

@@ -93,7 +93,6 @@ public final class ShardHistory {
                 batches,
                 rows == null ? List.of() : rows.applyStep(step, batches),
                 step.getOperationState(),
-                step.getClockMillis(),
-                step.getDormant().getSerializedSize() > 0);
+                step.getClockMillis());
     }
 }

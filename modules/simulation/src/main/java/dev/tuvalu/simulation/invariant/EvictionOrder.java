@@ -1,39 +1,52 @@
 package dev.tuvalu.simulation.invariant;
 
 import static com.google.common.base.Verify.verify;
+import static java.util.Objects.requireNonNull;
 
 import dev.tuvalu.simulation.history.CommittedBatch;
 import dev.tuvalu.simulation.history.CommittedStep;
 import dev.tuvalu.simulation.history.RowKey;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
-/** Verifies that one shard evicts its longest-idle rows, by the shard clock, as far as sampling allows. */
+/**
+ * Verifies that one shard evicts its longest-idle rows, by the shard clock, from memory and disks alike, as far as sampling allows. Of the
+ * rows of one step, those with fewer events go first.
+ */
 final class EvictionOrder {
+    private record Rank(long updateMillis, long eventCount) {}
+
+    private static final Comparator<Rank> RANK_ORDER =
+            Comparator.comparingLong(Rank::updateMillis).thenComparingLong(Rank::eventCount);
+
     /** The owner samples at least this many rows, so its choice among fewer is exact. */
     private static final int MAX_EXACT_ROW_COUNT = 256;
 
-    /** The oldest 3% of a sample reach beyond this fraction of all rows with a probability below 1e-9. */
+    private static final int SAMPLES_PER_EVICTION = 32;
+
+    /** The oldest 3% of the smallest sample reach beyond this fraction of all rows with a probability below 1e-9. */
     private static final double MAX_OLDER_FRACTION = 0.15;
 
-    private final Map<RowKey, Long> updateMillisByKey = new HashMap<>();
-
-    /** Dormant rows are evicted first, and segment by segment, which gives no order within the shard. */
-    private boolean hasUsedDisk;
+    private final Map<RowKey, Rank> ranksByKey = new HashMap<>();
 
     void checkStep(CommittedStep step, List<RowKey> evictedKeys) {
-        hasUsedDisk |= step.changesDormantRows();
-        long latestEvictedMillis =
-                evictedKeys.stream().mapToLong(updateMillisByKey::get).max().orElse(Long.MIN_VALUE);
-        step.changes().forEach(change -> updateMillisByKey.remove(change.key()));
-        if (!evictedKeys.isEmpty() && !hasUsedDisk) {
-            long eligibleCount = (long) updateMillisByKey.size() + evictedKeys.size();
-            long olderCount = updateMillisByKey.values().stream()
-                    .filter(millis -> millis < latestEvictedMillis)
+        Optional<Rank> highestEvicted = evictedKeys.stream()
+                .map(key -> requireNonNull(ranksByKey.get(key)))
+                .max(RANK_ORDER);
+        step.changes().forEach(change -> ranksByKey.remove(change.key()));
+        if (highestEvicted.isPresent()) {
+            long eligibleCount = (long) ranksByKey.size() + evictedKeys.size();
+            long olderCount = ranksByKey.values().stream()
+                    .filter(rank -> RANK_ORDER.compare(rank, highestEvicted.get()) < 0)
                     .count();
             verify(
-                    olderCount <= (eligibleCount <= MAX_EXACT_ROW_COUNT ? 0 : MAX_OLDER_FRACTION * eligibleCount),
+                    olderCount
+                            <= (eligibleCount <= MAX_EXACT_ROW_COUNT
+                                    ? 0
+                                    : computeMaxOlderFraction(evictedKeys.size()) * eligibleCount),
                     "An eviction kept olderCount=%s of eligibleCount=%s rows: shard=%s, version=%s",
                     olderCount,
                     eligibleCount,
@@ -41,6 +54,12 @@ final class EvictionOrder {
                     step.version());
         }
         recordUpdates(step);
+    }
+
+    /** Returns 3% and the sampling error at the same probability, which falls with the size of the sample. */
+    private static double computeMaxOlderFraction(int evictedCount) {
+        double upperCount = evictedCount + 6 * Math.sqrt(evictedCount) + 15;
+        return Math.min(MAX_OLDER_FRACTION, upperCount / SAMPLES_PER_EVICTION / evictedCount);
     }
 
     private void recordUpdates(CommittedStep step) {
@@ -54,7 +73,10 @@ final class EvictionOrder {
         }
         step.changes().stream()
                 .filter(change -> change.after().isPresent())
-                .forEach(change -> updateMillisByKey.put(
-                        change.key(), step.clockMillis() - idleMillisByKey.getOrDefault(change.key(), 0L)));
+                .forEach(change -> ranksByKey.put(
+                        change.key(),
+                        new Rank(
+                                step.clockMillis() - idleMillisByKey.getOrDefault(change.key(), 0L),
+                                change.after().eventCount())));
     }
 }

@@ -7,6 +7,7 @@ import dev.tuvalu.simulation.history.CommittedBatch;
 import dev.tuvalu.simulation.history.CommittedStep;
 import dev.tuvalu.simulation.history.CommittedStep.RowChange;
 import dev.tuvalu.simulation.history.History;
+import dev.tuvalu.table.TableSettings;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -17,10 +18,12 @@ import java.util.Set;
 final class ExactlyOnce implements Invariant {
     private final History history;
     private final Set<Fingerprint> loggedBatches = new HashSet<>();
+    private final boolean hasMaxRows;
     private long expectedDenseEventCount;
 
     ExactlyOnce(History history) {
         this.history = history;
+        this.hasMaxRows = TableSettings.fromConfig(history.getConfig()).maxRows() > 0;
     }
 
     @Override
@@ -36,7 +39,7 @@ final class ExactlyOnce implements Invariant {
     public void checkStep(CommittedStep step) {
         for (RowChange change : step.changes()) {
             // NoEarlyExpiry verifies that a shard omits a new row only at its row capacity.
-            boolean isOmitted = (history.getMaxTableBytes() > 0 || change.assignedValue() != null)
+            boolean isOmitted = (history.getMaxTableBytes() > 0 || hasMaxRows || change.assignedValue() != null)
                     && !change.before().isPresent()
                     && !change.after().isPresent();
             verify(

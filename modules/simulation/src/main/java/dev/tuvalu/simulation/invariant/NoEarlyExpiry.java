@@ -9,6 +9,7 @@ import com.google.common.collect.Multimap;
 import com.google.common.collect.Multiset;
 import com.google.common.primitives.Longs;
 import dev.tuvalu.api.Fingerprint;
+import dev.tuvalu.api.v1.OperationState;
 import dev.tuvalu.api.v1.RowValues;
 import dev.tuvalu.simulation.SimulatedDisk;
 import dev.tuvalu.simulation.history.CommittedBatch;
@@ -37,7 +38,7 @@ final class NoEarlyExpiry implements Invariant {
     private static final int MAX_MEMORY_PER_DORMANT_ROW = 10;
 
     private final History history;
-    private final Map<Integer, Long> omittedCountsByShard = new HashMap<>();
+    private final Map<Integer, OperationState> operationStatesByShard = new HashMap<>();
     private final long minRowCapacity;
     private final long maxShardRows;
     private final Map<Integer, EvictionOrder> evictionOrdersByShard = new HashMap<>();
@@ -138,14 +139,34 @@ final class NoEarlyExpiry implements Invariant {
                 "Rows were omitted below the row limit: shard=%s, version=%s",
                 step.shard(),
                 step.version());
-        long expectedTotal = omittedCountsByShard.merge(step.shard(), omittedCount, Long::sum);
+        OperationState previous =
+                operationStatesByShard.getOrDefault(step.shard(), OperationState.getDefaultInstance());
+        operationStatesByShard.put(step.shard(), step.operationState());
+        long countedAsOmitted = step.operationState().getOmittedRowCount() - previous.getOmittedRowCount();
+        // A written row that is idler than the stored ones is evicted by its own operation.
+        long countedAsEvicted = omittedCount > 0
+                        && step.batches().stream()
+                                .anyMatch(batch -> batch.operation().getAllowEviction())
+                ? step.operationState().getEvictedRowCount() - previous.getEvictedRowCount() - countEvictedRows(step)
+                : 0;
         verify(
-                step.operationState().getOmittedRowCount() == expectedTotal,
-                "omitted_row_count=%s; expected %s: shard=%s, version=%s",
-                step.operationState().getOmittedRowCount(),
-                expectedTotal,
+                countedAsEvicted >= 0 && countedAsOmitted + countedAsEvicted == omittedCount,
+                "%s written rows count as omitted and %s as evicted; expected %s in total: shard=%s, version=%s",
+                countedAsOmitted,
+                countedAsEvicted,
+                omittedCount,
                 step.shard(),
                 step.version());
+    }
+
+    /** Returns the number of stored rows that the step of an operation removes without deleting them. */
+    private static long countEvictedRows(CommittedStep step) {
+        return step.changes().stream()
+                .filter(change -> change.before().isPresent() && !change.after().isPresent())
+                .filter(change -> !RowValue.ABSENT.equals(change.assignedValue()))
+                .filter(change -> step.batches().stream()
+                        .noneMatch(batch -> change.key().isIn(batch.operation().getReplacedRange())))
+                .count();
     }
 
     private static boolean isOmitted(RowChange change) {

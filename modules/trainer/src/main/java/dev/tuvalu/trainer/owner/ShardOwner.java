@@ -271,6 +271,9 @@ final class ShardOwner {
                 .setFormatVersion(ShardFormat.VERSION)
                 .setVersion(copy.getVersion() + 1)
                 .setClockMillis(clock.advanceClock(inbox.getAddedOffsets(), lastStepNanos));
+        if (copy.getLastStep().hasExpiryScan()) {
+            next.setExpiryScan(copy.getLastStep().getExpiryScan());
+        }
         if (operation == null) {
             builder.buildStep(next);
         } else if (builder.buildOperationStep(operation, next)) {

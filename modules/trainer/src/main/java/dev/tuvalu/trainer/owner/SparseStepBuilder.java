@@ -38,13 +38,17 @@ final class SparseStepBuilder implements StepBuilder {
     private final StepEncoder encoder;
     private final OperationEncoder operationEncoder;
     private final DormantLoader loader;
+    private final ExpiryDelay expiryDelay;
     private final long maxShardRows;
     private final MeterProvider<Counter> changedRows;
     private final Counter promotedRows;
     private final Counter rowBytes;
     private CompletableFuture<DormantInput> dormantInput = new CompletableFuture<>();
 
-    SparseStepBuilder(TrainerContext context, SparseState state, EventLoop loop) {
+    /** The capacity for which {@link #dormantInput} has the rows to evict. */
+    private long preparedRowCapacity;
+
+    SparseStepBuilder(TrainerContext context, int shard, SparseState state, EventLoop loop) {
         this.cluster = context.cluster();
         this.maxRowCount = context.computeBudget().maxStepRows();
         this.state = state;
@@ -55,6 +59,7 @@ final class SparseStepBuilder implements StepBuilder {
         this.encoder = new StepEncoder(context.getSchema(), tableSettings);
         this.operationEncoder = new OperationEncoder(context.getSchema(), tableSettings);
         this.loader = new DormantLoader(schema, loop.getRandom());
+        this.expiryDelay = new ExpiryDelay(context, shard);
         this.maxShardRows = tableSettings.getMaxShardRows(schema.shardCount());
         this.changedRows = Counter.builder(CapacityReporter.STEP_ROWS_METER)
                 .description("Row changes in the steps that this node built")
@@ -81,9 +86,15 @@ final class SparseStepBuilder implements StepBuilder {
 
     @Override
     public CompletableFuture<?> prepareStep(@Nullable RowOperation operation, Step lastStep) {
-        var limit = new RowLimit(state.getRowCount(), maxShardRows, getRowCapacity(lastStep));
+        preparedRowCapacity =
+                CapacityReporter.getMemoryCapacity(cluster.getView().getPlacement(), lastStep.getOperationState());
+        var limit = new RowLimit(state.getRowCount(), maxShardRows, preparedRowCapacity);
         dormantInput = operation == null
-                ? loader.loadForTraining(state.getTable(), accumulator.getKeys(), lastStep.getClockMillis(), limit)
+                ? loader.loadForTraining(
+                        state.getTable(),
+                        accumulator.getKeys(),
+                        lastStep.getExpiryScan().getClockMillis(),
+                        limit)
                 : loader.loadForOperation(state.getTable(), operation, limit);
         return dormantInput;
     }
@@ -95,10 +106,11 @@ final class SparseStepBuilder implements StepBuilder {
                 ShardTable.decodeActiveRowLimit(cluster.getView().getPlacement().getActiveRowLimit()));
         encoder.setRowCapacity(getRowCapacity(step));
         encoder.setMemoryCapacity(getMemoryCapacity());
+        encoder.resumeExpiry(step.getExpiryScan(), expiryDelay.computeMillis(loop.getNanos()));
         EncodedStep encoded = encoder.encodeStep(
                 state.getTable(), accumulator, dormantInput.resultNow(), step.getClockMillis(), loop.getRandom());
         accumulator.clear();
-        setColumns(step, encoded);
+        setColumns(step.setExpiryScan(encoder.getExpiryScan()), encoded);
         if (step.getOperationState().hasIncompleteRestore()) {
             addEvictedRows(step.getOperationStateBuilder(), encoded);
         }
@@ -119,8 +131,8 @@ final class SparseStepBuilder implements StepBuilder {
                 loop.getRandom());
         setColumns(step, result.step());
         countRows("deleted", result.deletedCount());
+        loader.finishOperationStep(dormantInput.resultNow(), result.isLast());
         if (result.isLast()) {
-            loader.finishOperation();
             int skippedCount = RowOperations.countWrittenRows(operation) - RowOperations.countWrittenRows(filtered);
             OperationState.Builder totals = step.getOperationStateBuilder();
             totals.setOmittedRowCount(totals.getOmittedRowCount() + result.omittedCount())
@@ -140,7 +152,9 @@ final class SparseStepBuilder implements StepBuilder {
     }
 
     private long getRowCapacity(StepOrBuilder step) {
-        return CapacityReporter.getMemoryCapacity(cluster.getView().getPlacement(), step.getOperationState());
+        return Math.max(
+                preparedRowCapacity,
+                CapacityReporter.getMemoryCapacity(cluster.getView().getPlacement(), step.getOperationState()));
     }
 
     private void setColumns(Step.Builder step, EncodedStep encoded) {

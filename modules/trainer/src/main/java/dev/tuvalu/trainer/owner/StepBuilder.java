@@ -38,7 +38,7 @@ interface StepBuilder {
 
     static StepBuilder createBuilder(TrainerContext context, ShardCopy copy) {
         StepBuilder builder = switch (copy.getState()) {
-            case SparseState sparse -> new SparseStepBuilder(context, sparse, copy.getLoop());
+            case SparseState sparse -> new SparseStepBuilder(context, copy.getShard(), sparse, copy.getLoop());
             case DenseState dense -> new DenseStepBuilder(context, dense);
         };
         return new RestoreFence(copy, builder);
