@@ -39,7 +39,9 @@ import org.slf4j.LoggerFactory;
  * them, or when it is an outlier; a broken link between two controllers therefore changes nothing.
  *
  * <p>A placement is published only after its compare-and-set, and its version is the stored version plus one, so each
- * version has one content even when two controllers act at once.
+ * version has one content even when two controllers act at once. A node that knows a higher version than the
+ * store therefore proves that the store was rolled back. The stored plan then {@linkplain Plan#supersedeVersion skips}
+ * the lost versions, because nodes ignore a placement whose version is not above their own.
  */
 public final class Controller {
     static final String PLACEMENT_PATH = "/placement";
@@ -75,6 +77,7 @@ public final class Controller {
     /** Null until the store has responded, because the startup grace must not elapse while the store starts. */
     private @Nullable LivenessTracker tracker;
 
+    private long highestReportedVersion;
     private boolean storeBusy;
     private boolean hasNewSuspicion;
     private long busyUntilNanos;
@@ -152,6 +155,7 @@ public final class Controller {
         if (request.getReport().getReceivedEvents()) {
             busyUntilNanos = receivedNanos + settings.replicaTimeout().toNanos();
         }
+        highestReportedVersion = Math.max(highestReportedVersion, request.getPlacementVersion());
         LivenessTracker liveness = tracker;
         if (liveness != null) {
             liveness.recordHeartbeat(request, loop.getNanos());
@@ -170,10 +174,27 @@ public final class Controller {
     }
 
     private void readPlan() {
-        loop.onComplete(store.readLinearizable(PLACEMENT_PATH), this::applyStoredValue, error -> {
-            LOGGER.debug("Cannot read the placement: {}", error.getMessage());
-            loop.schedule(MIN_WRITE_INTERVAL, this::readPlan);
-        });
+        long knownVersion =
+                Math.max(highestReportedVersion, membership.getPlan().getVersion());
+        loop.onComplete(
+                store.readLinearizable(PLACEMENT_PATH), stored -> verifyStoredValue(stored, knownVersion), error -> {
+                    LOGGER.debug("Cannot read the placement: {}", error.getMessage());
+                    loop.schedule(MIN_WRITE_INTERVAL, this::readPlan);
+                });
+    }
+
+    /** {@code knownVersion} was committed before the read of {@code stored} began. */
+    private void verifyStoredValue(VersionedValue stored, long knownVersion) {
+        Plan plan = stored.value().isEmpty() ? Plan.EMPTY : PlanCodec.decodePlan(stored.value());
+        if (plan.getVersion() >= knownVersion) {
+            applyStoredValue(stored);
+            return;
+        }
+        LOGGER.warn(
+                "The metadata was rolled back: its placement has version {}, but a node knows version {}",
+                plan.getVersion(),
+                knownVersion);
+        writePlan(plan, plan.supersedeVersion(knownVersion));
     }
 
     private void applyStoredValue(VersionedValue stored) {
@@ -206,6 +227,10 @@ public final class Controller {
         acting = isNamed()
                 && liveness.isReliable()
                 && nowNanos - storeIdleAtNanos <= settings.failureTimeout().toNanos();
+        if (!storeBusy && highestReportedVersion > plan.getVersion()) {
+            storeBusy = true;
+            readPlan();
+        }
         if (storeBusy || !liveness.isReliable()) {
             return;
         }
@@ -268,7 +293,7 @@ public final class Controller {
         ByteString bytes = PlanCodec.encodePlan(next);
         storeBusy = true;
         loop.onComplete(
-                store.compareAndSet(PLACEMENT_PATH, previous.getVersion() - 1, bytes),
+                store.compareAndSet(PLACEMENT_PATH, previous.getStoreVersion(), bytes),
                 version -> {
                     logChanges(previous.placement(), next.placement());
                     recorder.recordWrite(

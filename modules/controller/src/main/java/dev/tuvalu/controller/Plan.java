@@ -9,12 +9,33 @@ import java.util.List;
 record Plan(Placement placement, List<StoredAssignment> assignments, List<NodeMemory> nodeMemories) {
     static final Plan EMPTY = new Plan(Placement.getDefaultInstance(), List.of());
 
+    /** A version's low bits count the writes of the stored value, and its high bits the rollbacks of the store. */
+    private static final long VERSIONS_PER_GENERATION = 1L << 32;
+
     Plan(Placement placement, List<StoredAssignment> assignments) {
         this(placement, assignments, List.of());
     }
 
     long getVersion() {
         return placement.getVersion();
+    }
+
+    /** Returns the metadata store's version of the value that holds this plan. */
+    long getStoreVersion() {
+        return getVersion() % VERSIONS_PER_GENERATION - 1;
+    }
+
+    /**
+     * Returns the successor of this plan, whose version and epochs exceed those of every plan up to {@code lostVersion}.
+     * An epoch rises at most once per version, so it never exceeds its plan's version.
+     */
+    Plan supersedeVersion(long lostVersion) {
+        long version = (lostVersion / VERSIONS_PER_GENERATION + 1) * VERSIONS_PER_GENERATION + getStoreVersion() + 2;
+        Placement.Builder next =
+                placement.toBuilder().setFormatVersion(PlanCodec.FORMAT_VERSION).setVersion(version);
+        next.getPartitionsBuilderList().forEach(partition -> partition.setEpoch(version));
+        next.getShardsBuilderList().forEach(shard -> shard.setEpoch(version));
+        return new Plan(next.build(), assignments, nodeMemories);
     }
 
     Plan withVersion(long version) {

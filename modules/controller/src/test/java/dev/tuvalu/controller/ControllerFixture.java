@@ -125,7 +125,9 @@ final class ControllerFixture {
     }
 
     long getStoredVersion() {
-        return simulator.getMetadataStore().getValue(Controller.PLACEMENT_PATH).version() + 1;
+        var stored =
+                simulator.getMetadataStore().getValue(Controller.PLACEMENT_PATH).value();
+        return stored.isEmpty() ? 0 : PlanCodec.decodePlan(stored).getVersion();
     }
 
     List<Placement> listPlacementsSince(Placement placement) {

@@ -58,6 +58,40 @@ final class ControllerTest {
         assertThat(elapsed).isBetween(Duration.ofMillis(200), Duration.ofMillis(700));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void failsOverAfterRepeatedRollbacksOfTheMetadata(boolean coordinatorsRestart) {
+        var backup = simulator.getMetadataStore().getValue(Controller.PLACEMENT_PATH);
+        for (String failedTrainer : List.of("trainer-0", "trainer-1")) {
+            for (int restart = 0; restart < 5; restart++) {
+                fixture.getProcess("trainer-2").crash();
+                simulator.runFor(Duration.ofSeconds(3));
+                fixture.getProcess("trainer-2").restart();
+                simulator.runFor(Duration.ofSeconds(3));
+            }
+            Placement lost = fixture.getPlacement();
+            if (coordinatorsRestart) {
+                ControllerFixture.COORDINATORS.forEach(
+                        name -> fixture.getProcess(name).crash());
+            }
+            simulator.getMetadataStore().restoreValue(Controller.PLACEMENT_PATH, backup);
+            if (coordinatorsRestart) {
+                ControllerFixture.COORDINATORS.forEach(
+                        name -> fixture.getProcess(name).restart());
+            }
+            fixture.getProcess(failedTrainer).crash();
+
+            var survivor = fixture.nodes.get("ingest-0");
+            fixture.runUntil(() -> survivor.getPlacement().getVersion() > lost.getVersion()
+                    && !listOwners(survivor.getPlacement()).contains(failedTrainer));
+
+            for (int shard = 0; shard < lost.getShardsCount(); shard++) {
+                assertThat(survivor.getPlacement().getShards(shard).getEpoch())
+                        .isGreaterThan(lost.getShards(shard).getEpoch());
+            }
+        }
+    }
+
     @Test
     void dropsNobodyWhenEveryControllerWasPaused() {
         ControllerFixture.COORDINATORS.forEach(name -> fixture.getProcess(name).pause());

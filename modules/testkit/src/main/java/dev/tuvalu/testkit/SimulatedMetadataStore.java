@@ -40,6 +40,11 @@ public final class SimulatedMetadataStore {
         return getValueAt(path, simulator.getNanos());
     }
 
+    /** Replaces a value and its version by an earlier result of {@link #getValue}, as the restore of a backup does. */
+    public void restoreValue(String path, VersionedValue backup) {
+        histories.put(path, new ArrayList<>(List.of(new Write(0, backup))));
+    }
+
     public List<String> listPaths() {
         return List.copyOf(histories.keySet());
     }
