@@ -1,11 +1,13 @@
 package dev.tuvalu.core.security;
 
 import com.typesafe.config.Config;
+import com.typesafe.config.ConfigException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
+import java.util.Collections;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.TrustManagerFactory;
 
@@ -47,6 +49,24 @@ public record TlsSettings(Path keyStore, Path trustStore, Path passwordFile) {
         } catch (GeneralSecurityException e) {
             throw new IllegalArgumentException("Cannot load security.tls.trust_store=" + trustStore, e);
         }
+    }
+
+    /** ZooKeeper trusts only trusted-certificate entries, whereas the JDK's factory also trusts the certificate of a key. */
+    public void requireTrustedCertificate() {
+        try {
+            KeyStore store = loadStore(trustStore);
+            for (String alias : Collections.list(store.aliases())) {
+                if (store.isCertificateEntry(alias)) {
+                    return;
+                }
+            }
+        } catch (GeneralSecurityException e) {
+            throw new IllegalArgumentException("Cannot load security.tls.trust_store=" + trustStore, e);
+        }
+        throw new ConfigException.BadValue(
+                "security.tls.trust_store",
+                trustStore + " has no trusted-certificate entry. Add the certificate that signed the nodes'"
+                        + " certificates with \"keytool -importcert\", or name a file that has it");
     }
 
     public String readPassword() {

@@ -84,7 +84,7 @@ public final class ZooKeeperSecurity {
     private static void configureTls(TlsSettings tls) {
         // ZooKeeper would report an unreadable store only as a failed connection.
         tls.createKeyManagerFactory();
-        tls.createTrustManagerFactory();
+        tls.requireTrustedCertificate();
         System.setProperty("zookeeper.client.secure", "true");
         System.setProperty("zookeeper.clientCnxnSocket", ClientCnxnSocketNetty.class.getName());
         // Without a named provider, a server decrypts both stores again for every connection. See journal/two-cores.md.
