@@ -162,6 +162,7 @@ class MetadataRecoveryIT extends RecoveryFixture {
         List<Long> countsAtBackup = readEventCounts();
         sendBatch();
         killAllNodes();
+        long lostEpoch = readCoordinatorEpoch();
         for (String name : coordinators) {
             restoreBackup(name);
         }
@@ -170,11 +171,16 @@ class MetadataRecoveryIT extends RecoveryFixture {
         assertThat(recoverCluster()).contains("after the coordinators' data ends");
 
         cluster.runCommand("up").assertSuccess();
+        assertThat(readCoordinatorEpoch()).as("the epoch by which a returning disk is ranked").isGreaterThan(lostEpoch);
         assertThat(readEventCounts()).isEqualTo(countsAtBackup);
         sendBatch();
         assertThat(readEventCounts())
                 .isEqualTo(countsAtBackup.stream().map(count -> count + 1).toList());
         cluster.runCommand("verify").assertSuccess();
+    }
+
+    private long readCoordinatorEpoch() throws IOException {
+        return Long.parseLong(Files.readString(getDisk("coordinator-0").resolve("zookeeper/version-2/currentEpoch")).strip());
     }
 
     private void sendExtraIds(String batchId) {

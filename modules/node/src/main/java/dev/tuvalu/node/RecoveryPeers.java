@@ -1,6 +1,7 @@
 package dev.tuvalu.node;
 
 import com.google.protobuf.BoolValue;
+import com.google.protobuf.Int64Value;
 import com.google.protobuf.StringValue;
 import com.typesafe.config.Config;
 import dev.tuvalu.core.runtime.LiveConfig;
@@ -27,6 +28,9 @@ public final class RecoveryPeers implements AutoCloseable {
     private static final RpcMethod<BoolValue, StringValue> INSPECT_DISK = new RpcMethod<>(
             "InspectCoordinatorDisk", BoolValue.parser(), StringValue.parser(), RpcMethod.TrafficClass.CONTROL);
 
+    private static final RpcMethod<Int64Value, Int64Value> RAISE_EPOCH = new RpcMethod<>(
+            "RaiseCoordinatorEpoch", Int64Value.parser(), Int64Value.parser(), RpcMethod.TrafficClass.CONTROL);
+
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(30);
 
@@ -49,6 +53,23 @@ public final class RecoveryPeers implements AutoCloseable {
                 INSPECT_DISK,
                 acceptsLoss ->
                         CompletableFuture.completedFuture(StringValue.of(server.inspectDisk(acceptsLoss.getValue()))));
+        // Ending a leadership blocks.
+        transport.register(
+                RAISE_EPOCH,
+                minEpoch -> CompletableFuture.supplyAsync(
+                        () -> Int64Value.of(server.raiseEpoch(minEpoch.getValue())), Thread::startVirtualThread));
+    }
+
+    /** Calls {@link CoordinatorServer#raiseEpoch} on every coordinator, and returns the highest result, or 0. */
+    public long raiseEpoch(long minEpoch) {
+        List<CompletableFuture<Long>> epochs = coordinators.stream()
+                .map(address -> unboundContext
+                        .transport()
+                        .call(address, RAISE_EPOCH, Int64Value.of(minEpoch), CALL_TIMEOUT)
+                        .thenApply(Int64Value::getValue)
+                        .exceptionally(_ -> 0L))
+                .toList();
+        return epochs.stream().mapToLong(CompletableFuture::join).max().orElse(0);
     }
 
     /** Returns {@link CoordinatorServer#inspectDisk} by address, or empty for a coordinator that does not respond. */

@@ -63,6 +63,14 @@ public final class CoordinatorServer implements AutoCloseable {
         return description;
     }
 
+    /**
+     * Requests an election unless the quorum's epoch is at least {@code minEpoch}, and returns that epoch, or 0 without a
+     * quorum. A disk with a lower epoch loses every later election.
+     */
+    public long raiseEpoch(long minEpoch) {
+        return member.map(server -> server.raiseEpoch(minEpoch)).orElse(minEpoch);
+    }
+
     /** Until the result is closed, this server resigns as ZooKeeper's leader whenever {@code isSlow} stays true. */
     public AutoCloseable resignWhileSlow(BooleanSupplier isSlow) {
         var slowPollCount = new AtomicInteger();

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import org.apache.zookeeper.server.persistence.FileSnap;
 import org.apache.zookeeper.server.persistence.FileTxnLog;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterEach;
@@ -117,13 +118,34 @@ class CoordinatorDiskGuardIT {
     }
 
     @Test
-    void anyTwoIntactCoordinatorsRestartTheCluster() throws Exception {
+    void twoIntactCoordinatorsRestartTheClusterBesideAnEmptyOne() throws Exception {
         lagging.kill();
         writeValue("acknowledged");
         cluster.killAll();
         lagging.start();
         intact.start();
+        damaged.wipeDisk();
+        damaged.start();
         assertThat(readValue()).isEqualTo("acknowledged");
+    }
+
+    /** The coordinator is absent during an election and a write, so only its newest snapshot has that write. */
+    @Test
+    void coordinatorWithACorruptSnapshotStartsEmpty() throws Exception {
+        damaged.kill();
+        writeValue("in the snapshot");
+        damaged.start().waitUntilReady();
+        cluster.killAll();
+        File directory = findLastLog(damaged).toFile().getParentFile();
+        Path snapshot = new FileSnap(directory).findMostRecentSnapshot().toPath();
+        byte[] content = Files.readAllBytes(snapshot);
+        content[Bytes.indexOf(content, "in the snapshot".getBytes(UTF_8))] ^= 1;
+        Files.write(snapshot, content);
+
+        cluster.startAll();
+        assertThat(damaged.readLog()).contains("is damaged", snapshot.getFileName() + " is corrupt");
+        intact.kill();
+        assertThat(readValue()).isEqualTo("in the snapshot");
     }
 
     /** The last write is on two coordinators, and the one with the intact copy starts after the others. */
@@ -182,8 +204,8 @@ class CoordinatorDiskGuardIT {
         if (hasLaterData) {
             damaged.waitForLog("has a torn log");
             assertNoQuorum(lagging, damaged);
-            intact.start();
         }
+        intact.start();
         assertThat(readValue()).isEqualTo("old");
     }
 

@@ -11,9 +11,9 @@ import dev.tuvalu.log.StoredNames;
 import dev.tuvalu.log.proto.LogLedger;
 import dev.tuvalu.node.RecoveryPeers;
 import dev.tuvalu.storage.StorageClient;
-import dev.tuvalu.storage.common.ServerSettings;
 import dev.tuvalu.storage.disk.MetadataRollbacks;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -40,6 +40,12 @@ public final class ClusterRecovery {
 
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
+    /** ZooKeeper's epochs have 31 bits, which hold the seconds of 68 years. */
+    private static final Instant EPOCH_ORIGIN = Instant.parse("2020-01-01T00:00:00Z");
+
+    /** Leaves room for elections after a repair whose clock was far ahead. */
+    private static final long MAX_CLOCK_EPOCH = 2_000_000_000;
+
     /** Starts the storage nodes that have exited, where no service manager does. */
     public interface StorageStarter {
         void startStorageNodes() throws Exception;
@@ -60,7 +66,7 @@ public final class ClusterRecovery {
     /** Returns whether damage remains, which it does only when the loss is not accepted. */
     public boolean recoverCluster() throws Exception {
         try (var peers = new RecoveryPeers(config)) {
-            boolean lacksQuorum = !waitForQuorum(peers);
+            boolean lacksQuorum = !waitUntil(QUORUM_TIMEOUT, () -> hasQuorum(peers));
             if (lacksQuorum && !restoreQuorum(peers)) {
                 describeConsequences(Stream.of(Loss.values()));
                 return true;
@@ -68,16 +74,9 @@ public final class ClusterRecovery {
             NodeContext node = peers.joinCluster();
             try (StorageClient client = StorageClient.connect(config)) {
                 return recoverStorage(
-                        new RecoveryContext(node, client.getStorage(), client.createSalvage()), lacksQuorum);
+                        new RecoveryContext(node, client.getStorage(), client.createSalvage()), peers, lacksQuorum);
             }
         }
-    }
-
-    /** Restarted coordinators wait for an absent one before they elect a leader. */
-    private static boolean waitForQuorum(RecoveryPeers peers) throws Exception {
-        return waitUntil(QUORUM_TIMEOUT, () -> hasQuorum(peers))
-                || (peers.inspectCoordinators(false).containsValue(Optional.empty())
-                        && waitUntil(ServerSettings.PEER_START_TIMEOUT, () -> hasQuorum(peers)));
     }
 
     private static boolean hasQuorum(RecoveryPeers peers) {
@@ -97,6 +96,8 @@ public final class ClusterRecovery {
         if (!acceptsLoss) {
             return false;
         }
+        // The new quorum outranks the missing disks from its first write on.
+        var _ = peers.raiseEpoch(computeClockEpoch());
         var _ = peers.inspectCoordinators(true);
         if (!waitUntil(START_TIMEOUT, () -> hasQuorum(peers))) {
             throw new TuvaluException(
@@ -106,7 +107,27 @@ public final class ClusterRecovery {
         return true;
     }
 
-    private boolean recoverStorage(RecoveryContext context, boolean lackedQuorum) throws Exception {
+    /**
+     * The epochs of the missing disks are unknown, but a cluster has fewer elections than seconds. An epoch that is derived
+     * from the clock therefore exceeds them, even if an earlier repair has raised them.
+     */
+    private static long computeClockEpoch() {
+        return Math.min(Duration.between(EPOCH_ORIGIN, Instant.now()).toSeconds(), MAX_CLOCK_EPOCH);
+    }
+
+    /** Makes the coordinators' current data win every election against a disk from before this repair. */
+    private static void supersedeMissingDisks(RecoveryPeers peers) throws Exception {
+        long minEpoch = computeClockEpoch();
+        if (!waitUntil(START_TIMEOUT, () -> peers.raiseEpoch(minEpoch) >= minEpoch)) {
+            throw new TuvaluException(
+                    ErrorCode.UNAVAILABLE,
+                    "The coordinators have elected no leader with an epoch of at least %d; they must run this release and reach each other"
+                            .formatted(minEpoch));
+        }
+    }
+
+    private boolean recoverStorage(RecoveryContext context, RecoveryPeers peers, boolean lackedQuorum)
+            throws Exception {
         List<LogEditor> logs = listLogs(context);
         boolean wasInterrupted = false;
         for (LogEditor log : logs) {
@@ -141,6 +162,9 @@ public final class ClusterRecovery {
                             .formatted(LedgerStore.COPY_COUNT));
         }
         setLocked(context, logs, true);
+        if (isRolledBack && !lackedQuorum) {
+            supersedeMissingDisks(peers);
+        }
         if (isRolledBack) {
             admitStorageNodes(context, rollbacks);
         }

@@ -12,12 +12,14 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import javax.security.sasl.SaslException;
+import org.apache.zookeeper.common.X509Exception;
 import org.apache.zookeeper.server.DataNode;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.ZooKeeperServer;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Election;
 import org.apache.zookeeper.server.quorum.Leader;
+import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
 import org.apache.zookeeper.server.quorum.QuorumCnxManager;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.Vote;
@@ -37,6 +39,10 @@ import org.slf4j.LoggerFactory;
  * messages, which are authenticated and whose parser ignores trailing bytes. The trailer is big-endian:
  *
  * <pre>int32 senderId, int8 state, int64 epoch, int64 lastZxid, int64 recipientCounter, int32 magic number and version</pre>
+ *
+ * <p>An extension precedes it, which releases up to 0.2.0 neither send nor read:
+ *
+ * <pre>int64 clusterCreationMillis, int32 magic number and version</pre>
  */
 final class GuardedQuorumPeer extends QuorumPeer {
     private static final Logger LOGGER = LoggerFactory.getLogger(GuardedQuorumPeer.class);
@@ -47,6 +53,8 @@ final class GuardedQuorumPeer extends QuorumPeer {
     private static final long ABSTAINING_ZXID = -1;
     private static final int TRAILER_BYTES = 33;
     private static final int TRAILER_MAGIC = 0x54564703;
+    private static final int EXTENSION_BYTES = 12;
+    private static final int EXTENSION_MAGIC = 0x54564301;
     private static final int HANDSHAKE_TIMEOUT_MILLIS = 5_000;
 
     private final VotingGuard guard;
@@ -57,6 +65,8 @@ final class GuardedQuorumPeer extends QuorumPeer {
     private volatile ZKDatabase database;
 
     private volatile boolean resigning;
+    private volatile long minEpoch;
+    private volatile long clusterCreationMillis = VotingGuard.UNKNOWN_CLUSTER;
 
     /** ZooKeeper's getter loads the database if it is cleared, which would corrupt a snapshot that is being received. */
     private volatile long zxidAtStart = ABSTAINING_ZXID;
@@ -125,6 +135,33 @@ final class GuardedQuorumPeer extends QuorumPeer {
         }
     }
 
+    /**
+     * Makes this server lead only in {@code epoch} or a later one, and ends its leadership of an earlier one. Returns the
+     * epoch of its quorum, or 0 while it has none.
+     */
+    long raiseEpoch(long epoch) throws IOException {
+        minEpoch = Math.max(minEpoch, epoch);
+        ZooKeeperServer server = getActiveServer();
+        if (server == null || getZabState() != ZabState.BROADCAST) {
+            return 0;
+        }
+        long currentEpoch = getCurrentEpoch();
+        if (currentEpoch < epoch && server instanceof LeaderZooKeeperServer) {
+            server.shutdown();
+        }
+        return currentEpoch;
+    }
+
+    @Override
+    protected Leader makeLeader(FileTxnSnapLog files) throws IOException, X509Exception {
+        return new Leader(this, new LeaderZooKeeperServer(files, this, database)) {
+            @Override
+            public long getEpochToPropose(long serverId, long acceptedEpoch) throws InterruptedException, IOException {
+                return super.getEpochToPropose(serverId, Math.max(acceptedEpoch, minEpoch - 1));
+            }
+        };
+    }
+
     @Override
     protected Election makeLEStrategy() {
         if (resigning) {
@@ -169,10 +206,19 @@ final class GuardedQuorumPeer extends QuorumPeer {
     /** Requires that the peer has started. */
     Report createReport() {
         try {
-            return new Report((int) getMyId(), guard.getState(), getCurrentEpoch(), zxidAtStart);
+            return new Report((int) getMyId(), guard.getState(), getCurrentEpoch(), zxidAtStart, identifyCluster());
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot read the current epoch", e);
         }
+    }
+
+    /** The second value of a counter proves that the root's creation was committed. The database is empty at times. */
+    private long identifyCluster() {
+        DataNode root = database.getNode(metadataRoot);
+        if (root != null && getRecordedCounter(getMyId()) > 0) {
+            clusterCreationMillis = root.stat.getCtime();
+        }
+        return clusterCreationMillis;
     }
 
     @SuppressWarnings("EnumOrdinal") // The trailer's magic number changes with the enum.
@@ -198,8 +244,10 @@ final class GuardedQuorumPeer extends QuorumPeer {
             Report report = createReport();
             super.toSend(
                     recipientId,
-                    ByteBuffer.allocate(message.capacity() + TRAILER_BYTES)
+                    ByteBuffer.allocate(message.capacity() + EXTENSION_BYTES + TRAILER_BYTES)
                             .put(message.duplicate().clear())
+                            .putLong(report.clusterCreationMillis())
+                            .putInt(EXTENSION_MAGIC)
                             .putInt(report.serverId())
                             .put((byte) report.state().ordinal())
                             .putLong(report.epoch())
@@ -212,23 +260,31 @@ final class GuardedQuorumPeer extends QuorumPeer {
         @Override
         public @Nullable Message pollRecvQueue(long timeout, TimeUnit unit) throws InterruptedException {
             Message message = super.pollRecvQueue(timeout, unit);
-            if (message != null) {
-                recordTrailer(PrivateFields.readField(message, "buffer", ByteBuffer.class));
-            }
-            return message;
+            return message != null && recordTrailer(PrivateFields.readField(message, "buffer", ByteBuffer.class))
+                    ? message
+                    : null;
         }
 
-        private void recordTrailer(ByteBuffer content) {
-            int length = content.capacity();
-            if (length < TRAILER_BYTES || content.getInt(length - Integer.BYTES) != TRAILER_MAGIC) {
-                return;
+        /** Returns false for a message that could make this server follow another cluster's leader, and lose its data. */
+        private boolean recordTrailer(ByteBuffer content) {
+            int position = content.capacity() - TRAILER_BYTES;
+            if (position < EXTENSION_BYTES || content.getInt(content.capacity() - Integer.BYTES) != TRAILER_MAGIC) {
+                return true;
             }
-            ByteBuffer trailer = content.slice(length - TRAILER_BYTES, TRAILER_BYTES);
-            var report = new Report(
-                    trailer.getInt(), VotingGuard.State.values()[trailer.get()], trailer.getLong(), trailer.getLong());
-            if (report.serverId() != getMyId()) {
-                guard.recordReport(report, trailer.getLong());
+            ByteBuffer trailer = content.slice(position, TRAILER_BYTES);
+            var peer = new Report(
+                    trailer.getInt(),
+                    VotingGuard.State.values()[trailer.get()],
+                    trailer.getLong(),
+                    trailer.getLong(),
+                    content.getInt(position - Integer.BYTES) == EXTENSION_MAGIC
+                            ? content.getLong(position - EXTENSION_BYTES)
+                            : VotingGuard.UNKNOWN_CLUSTER);
+            Report self = createReport();
+            if (peer.serverId() != self.serverId()) {
+                guard.recordReport(self, peer, trailer.getLong());
             }
+            return self.state().mayVote() || !peer.isForeignTo(self);
         }
     }
 }

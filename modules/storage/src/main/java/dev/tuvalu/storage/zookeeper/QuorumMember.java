@@ -11,10 +11,12 @@ import dev.tuvalu.storage.disk.DurableFiles;
 import dev.tuvalu.storage.disk.ProcessRestart;
 import dev.tuvalu.storage.disk.TransactionLogRepair;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.apache.zookeeper.server.DatadirCleanupManager;
@@ -73,12 +75,20 @@ public final class QuorumMember {
             throw new IOException("%s belongs to %s, but this node is %s in cluster.coordinators"
                     .formatted(directory, record.node(), node));
         }
-        guard = new VotingGuard(
-                storage.coordinators().size(), stored, hasData(), settings.createCluster(), Ticker.systemTicker());
-        if (storage.coordinators().size() == 1 && !hasData() && !settings.createCluster()) {
-            throw new IOException(directory + " is empty; set node.create_cluster=true to create a new cluster");
-        }
         configuration = ZooKeeperConfigurations.createServerConfiguration(storage, settings, serverId, directory);
+        if (hasData()) {
+            discardDamagedData();
+        }
+        // A disk with a record has been part of a cluster, even if its data is gone.
+        boolean createsCluster = settings.createCluster() && stored.isEmpty();
+        guard = new VotingGuard(
+                storage.coordinators().size(), stored, hasData(), createsCluster, Ticker.systemTicker());
+        if (storage.coordinators().size() == 1 && !hasData() && !createsCluster) {
+            throw new IOException(directory
+                    + (stored.isEmpty()
+                            ? " is empty; set node.create_cluster=true to create a new cluster"
+                            : " has lost its data; restore a backup of it"));
+        }
         peer = new GuardedQuorumPeer(guard, storage.metadataRoot(), this::handleSynchronization);
     }
 
@@ -113,6 +123,15 @@ public final class QuorumMember {
 
     public void acceptLoss() {
         guard.acceptLoss();
+    }
+
+    /** See {@link GuardedQuorumPeer#raiseEpoch}. */
+    public long raiseEpoch(long minEpoch) {
+        try {
+            return peer.raiseEpoch(minEpoch);
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot read the current epoch in " + directory, e);
+        }
     }
 
     public void close() {
@@ -151,6 +170,23 @@ public final class QuorumMember {
         return stored;
     }
 
+    /** Moves files with a gap in their history aside, so that this server starts empty and copies the leader's data. */
+    private void discardDamagedData() throws IOException {
+        Optional<String> damage = StoredHistory.findDamage(directory);
+        if (damage.isEmpty()) {
+            return;
+        }
+        Path data = directory.resolve(DATA_SUBDIRECTORY);
+        if (storage.coordinators().size() == 1) {
+            throw new IOException("%s is damaged, and no other coordinator has a copy; restore a backup. %s"
+                    .formatted(data, damage.get()));
+        }
+        Path target = directory.resolve("damaged-" + System.currentTimeMillis());
+        LOGGER.error(
+                "{} is damaged, so this coordinator moves it to {} and starts empty. {}", data, target, damage.get());
+        DurableFiles.renamePath(data, target);
+    }
+
     /** A server's epoch is 0 until it has been part of a quorum. */
     private boolean hasData() throws IOException {
         Path epochFile = directory.resolve(DATA_SUBDIRECTORY).resolve(QuorumPeer.CURRENT_EPOCH_FILENAME);
@@ -175,15 +211,17 @@ public final class QuorumMember {
         logAbstention();
         for (int round = 1; !ready.isDone() && !closed; round++) {
             Thread.sleep(GUARD_INTERVAL);
-            if (round % ROUNDS_PER_WARNING == 0
-                    && !guard.getState().mayVote()
-                    && guard.getState() != VotingGuard.State.RESTARTED) {
-                LOGGER.warn(
-                        "No quorum yet, and this coordinator {}. Start every coordinator with its newest disk; if"
-                                + " those disks are gone, run \"tuvalu recover\"",
-                        describeDisk());
+            if (!peer.isAlive()) {
+                continue;
             }
-            if (peer.isAlive() && guard.isPromotable(peer.createReport())) {
+            if (guard.hasForeignDisk(peer.createReport())) {
+                throw new IOException(directory + " belongs to another cluster than the disks of most coordinators."
+                        + " Start this coordinator with its own disk, or on an empty directory");
+            }
+            if (round % ROUNDS_PER_WARNING == 0 && !guard.getState().mayVote()) {
+                logMissingQuorum();
+            }
+            if (guard.isPromotable(peer.createReport())) {
                 if (guard.getState() != VotingGuard.State.EMPTY
                         && guard.getState() != VotingGuard.State.RESTARTED
                         && storage.coordinators().size() > 1) {
@@ -201,6 +239,19 @@ public final class QuorumMember {
         }
     }
 
+    private void logMissingQuorum() {
+        List<String> missingPeers = guard.listMissingPeers(peer.createReport()).stream()
+                .map(serverId -> storage.coordinators().get(serverId).toString())
+                .toList();
+        LOGGER.warn(
+                "No quorum yet, and this coordinator {}.{} Start every coordinator with its newest disk; if"
+                        + " those disks are gone, run \"tuvalu recover\"",
+                describeDisk(),
+                missingPeers.isEmpty()
+                        ? ""
+                        : " It waits for " + missingPeers + ", each of which is absent or has another cluster's disk.");
+    }
+
     private void logAbstention() {
         switch (guard.getState()) {
             case EMPTY ->
@@ -215,8 +266,7 @@ public final class QuorumMember {
                         directory);
             case RESTARTED ->
                 LOGGER.info(
-                        "This coordinator votes once it has caught up with a quorum of the others, or has compared its data with theirs. It waits {} s for an absent one",
-                        ServerSettings.PEER_START_TIMEOUT.toSeconds());
+                        "This coordinator votes once it has caught up with a quorum of the others, or has compared its data with that of all others");
             default -> {}
         }
     }

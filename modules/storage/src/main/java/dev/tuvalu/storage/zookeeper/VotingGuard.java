@@ -2,14 +2,15 @@ package dev.tuvalu.storage.zookeeper;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Ticker;
-import dev.tuvalu.storage.common.ServerSettings;
 import dev.tuvalu.storage.disk.DiskRecord;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,8 +33,11 @@ import org.slf4j.LoggerFactory;
  * its election. If a whole quorum is empty or outdated, a write may have been on those disks alone, and a promotion needs
  * the operator's {@link #acceptLoss}.
  *
- * <p>A restarted server does without the missing reports after {@link ServerSettings#PEER_START_TIMEOUT}. After twice that
- * time it votes even if peers have reported newer data, because those have stopped again or cannot be promoted.
+ * <p>A log that has lost its end looks intact, and an absent server may have the only other copy of that end. No timeout
+ * therefore replaces a missing report; only {@link #acceptLoss} does.
+ *
+ * <p>Epochs and counters of different clusters are not comparable. While the reports name several clusters, only the
+ * servers of the cluster that has a quorum can be promoted.
  */
 final class VotingGuard {
     enum State {
@@ -50,8 +54,22 @@ final class VotingGuard {
         }
     }
 
-    /** What a coordinator adds about itself to each election message. Its epoch is 0 until it has been in a quorum, and its zxid is that of its start. */
-    record Report(int serverId, State state, long epoch, long lastZxid) {}
+    /**
+     * What a coordinator adds about itself to each election message. Its epoch is 0 until it has been in a quorum, and its
+     * zxid is that of its start. {@code clusterCreationMillis} is its {@link MetadataIdentity}, or {@link #UNKNOWN_CLUSTER}.
+     */
+    record Report(int serverId, State state, long epoch, long lastZxid, long clusterCreationMillis) {
+        boolean isForeignTo(Report other) {
+            return clusterCreationMillis != other.clusterCreationMillis
+                    && clusterCreationMillis != UNKNOWN_CLUSTER
+                    && other.clusterCreationMillis != UNKNOWN_CLUSTER;
+        }
+    }
+
+    static final long UNKNOWN_CLUSTER = 0;
+
+    /** After an accepted loss, the time for which peers that have reported newer data may take to form a quorum. */
+    static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(30);
 
     private static final Logger LOGGER = LoggerFactory.getLogger(VotingGuard.class);
 
@@ -65,13 +83,12 @@ final class VotingGuard {
     private final boolean createCluster;
     private final long diskCounter;
     private final Map<Integer, Report> peerReports = new HashMap<>();
-    private final Stopwatch sinceLastNewPeer;
+    private final Stopwatch sinceLossAccepted;
     private State state;
-    private boolean lossAccepted;
 
     /** {@code hasData} is whether this server has ever been part of a quorum. */
     VotingGuard(int serverCount, Optional<DiskRecord> record, boolean hasData, boolean createCluster, Ticker ticker) {
-        this.sinceLastNewPeer = Stopwatch.createStarted(ticker);
+        this.sinceLossAccepted = Stopwatch.createUnstarted(ticker);
         this.serverCount = serverCount;
         this.createCluster = createCluster;
         this.diskCounter = record.map(DiskRecord::counter).orElse(Long.MAX_VALUE);
@@ -86,12 +103,15 @@ final class VotingGuard {
         return state;
     }
 
-    /** {@code recordedCounter} is this server's {@code DiskCounter} in the peer's copy of the metadata. */
-    synchronized void recordReport(Report peer, long recordedCounter) {
-        if (peerReports.put(peer.serverId(), peer) == null) {
-            sinceLastNewPeer.reset().start();
-        }
+    /**
+     * {@code recordedCounter} is this server's {@code DiskCounter} in the peer's copy of the metadata. A higher counter
+     * from an earlier epoch belongs to a history that a repair has replaced.
+     */
+    synchronized void recordReport(Report self, Report peer, long recordedCounter) {
+        peerReports.put(peer.serverId(), peer);
         if ((state == State.RESTARTED || state == State.CURRENT || state == State.UNPROVEN)
+                && !peer.isForeignTo(self)
+                && peer.epoch() >= self.epoch()
                 && recordedCounter > diskCounter) {
             LOGGER.warn(
                     "This coordinator's disk is old: its counter is {}, but coordinator {} has recorded {}."
@@ -105,7 +125,27 @@ final class VotingGuard {
 
     /** Permits a promotion among the servers that have reported, whatever the others' disks held. */
     synchronized void acceptLoss() {
-        lossAccepted = true;
+        if (!sinceLossAccepted.isRunning()) {
+            sinceLossAccepted.start();
+        }
+    }
+
+    /** Returns the IDs of the other servers that have not reported, or whose disks belong to another cluster. */
+    synchronized List<Integer> listMissingPeers(Report self) {
+        return IntStream.range(0, serverCount)
+                .filter(id -> id != self.serverId())
+                .filter(id ->
+                        !peerReports.containsKey(id) || peerReports.get(id).isForeignTo(self))
+                .boxed()
+                .toList();
+    }
+
+    /** Returns whether a quorum of the peers shares a cluster to which this server's disk does not belong. */
+    synchronized boolean hasForeignDisk(Report self) {
+        List<Report> reports = List.copyOf(peerReports.values());
+        return reports.stream()
+                .anyMatch(peer ->
+                        peer.isForeignTo(self) && listSameCluster(reports, peer).size() >= getQuorumSize());
     }
 
     /** Returns whether this abstaining server, whose own report is {@code self}, may be promoted. */
@@ -119,20 +159,21 @@ final class VotingGuard {
         if (reports.stream().allMatch(report -> report.epoch() == 0)) {
             return createCluster && hasAllReports;
         }
-        int quorumSize = serverCount / 2 + 1;
-        long damagedCount = reports.stream()
-                .filter(report -> report.state() == State.EMPTY || report.state() == State.OUTDATED)
-                .count();
+        if (namesSeveralClusters(reports)) {
+            reports = listSameCluster(reports, self);
+        }
+        int quorumSize = getQuorumSize();
         if (reports.size() < quorumSize) {
             return false;
         }
-        long timeoutCount =
-                state == State.RESTARTED ? sinceLastNewPeer.elapsed().dividedBy(ServerSettings.PEER_START_TIMEOUT) : 0;
-        if (timeoutCount >= 2) {
-            return true;
-        }
-        if (!lossAccepted && timeoutCount == 0 && (!hasAllReports || damagedCount >= quorumSize)) {
+        long usableCount = reports.stream()
+                .filter(report -> report.state() != State.EMPTY && report.state() != State.OUTDATED)
+                .count();
+        if (!sinceLossAccepted.isRunning() && (!hasAllReports || serverCount - usableCount >= quorumSize)) {
             return false;
+        }
+        if (state == State.RESTARTED && sinceLossAccepted.elapsed().compareTo(ELECTION_TIMEOUT) >= 0) {
+            return true;
         }
         long voterCount =
                 reports.stream().filter(report -> report.state().mayVote()).count();
@@ -154,5 +195,20 @@ final class VotingGuard {
 
     synchronized void markSynchronized() {
         state = State.SYNCHRONIZED;
+    }
+
+    private int getQuorumSize() {
+        return serverCount / 2 + 1;
+    }
+
+    private static boolean namesSeveralClusters(List<Report> reports) {
+        return reports.stream().anyMatch(report -> reports.stream().anyMatch(report::isForeignTo));
+    }
+
+    private static List<Report> listSameCluster(List<Report> reports, Report member) {
+        return reports.stream()
+                .filter(report -> report.clusterCreationMillis() != UNKNOWN_CLUSTER
+                        && report.clusterCreationMillis() == member.clusterCreationMillis())
+                .toList();
     }
 }

@@ -1,6 +1,5 @@
 package dev.tuvalu.storage.zookeeper;
 
-import static dev.tuvalu.storage.common.ServerSettings.PEER_START_TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
@@ -10,6 +9,7 @@ import dev.tuvalu.storage.disk.DiskHistory;
 import dev.tuvalu.storage.disk.DiskRecord;
 import dev.tuvalu.storage.zookeeper.VotingGuard.Report;
 import dev.tuvalu.storage.zookeeper.VotingGuard.State;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -18,6 +18,8 @@ import org.junit.jupiter.api.Test;
 
 class VotingGuardTest {
     private static final long COUNTER = 10;
+    private static final long CLUSTER = 1_000;
+    private static final long OTHER_CLUSTER = 2_000;
     private static final List<State> DISK_STATES =
             List.of(State.EMPTY, State.UNPROVEN, State.RESTARTED, State.OUTDATED);
 
@@ -31,14 +33,14 @@ class VotingGuardTest {
 
     @Test
     void emptyServerCreatesAClusterOnlyWhenConfiguredAndEveryPeerIsEmpty() {
-        var self = new Report(0, State.EMPTY, 0, 0);
+        var self = createReport(0, State.EMPTY, 0, 0);
         for (boolean createCluster : new boolean[] {false, true}) {
             VotingGuard guard = new VotingGuard(3, Optional.empty(), false, createCluster, ticker);
-            guard.recordReport(new Report(1, State.EMPTY, 0, 0), -1);
+            guard.recordReport(self, createReport(1, State.EMPTY, 0, 0), -1);
             assertThat(guard.promoteIfPossible(self)).isFalse();
-            guard.recordReport(new Report(2, State.CURRENT, 1, 5), -1);
+            guard.recordReport(self, createReport(2, State.CURRENT, 1, 5), -1);
             assertThat(guard.promoteIfPossible(self)).isFalse();
-            guard.recordReport(new Report(2, State.EMPTY, 0, 0), -1);
+            guard.recordReport(self, createReport(2, State.EMPTY, 0, 0), -1);
             assertThat(guard.promoteIfPossible(self)).isEqualTo(createCluster);
             assertThat(guard.getState().mayVote()).isEqualTo(createCluster);
         }
@@ -46,9 +48,9 @@ class VotingGuardTest {
 
     @Test
     void copyWaitsForAnAbsentPeerUntilTheLossIsAccepted() {
-        var self = new Report(0, State.UNPROVEN, 1, 5);
+        var self = createReport(0, State.UNPROVEN, 1, 5);
         VotingGuard guard = createGuard(State.UNPROVEN);
-        guard.recordReport(new Report(1, State.CURRENT, 1, 5), COUNTER);
+        guard.recordReport(self, createReport(1, State.CURRENT, 1, 5), COUNTER);
         assertThat(guard.isPromotable(self)).isFalse();
         guard.acceptLoss();
         assertThat(guard.isPromotable(self)).isTrue();
@@ -56,46 +58,88 @@ class VotingGuardTest {
 
     @Test
     void originalDiskAbstainsFromAHigherRecordedCounterUntilItIsSynchronized() {
-        var peer = new Report(1, State.CURRENT, 1, 5);
+        var self = createReport(0, State.RESTARTED, 1, 5);
+        var peer = createReport(1, State.CURRENT, 1, 5);
         VotingGuard guard = createGuard(State.RESTARTED);
-        guard.recordReport(peer, COUNTER);
-        nowNanos += PEER_START_TIMEOUT.toNanos();
-        assertThat(guard.promoteIfPossible(new Report(0, State.RESTARTED, 1, 5)))
-                .isTrue();
+        guard.recordReport(self, peer, COUNTER);
+        guard.recordReport(self, createReport(2, State.RESTARTED, 1, 4), COUNTER);
+        assertThat(guard.promoteIfPossible(self)).isTrue();
         assertThat(guard.getState().mayVote()).isTrue();
-        guard.recordReport(peer, COUNTER + 1);
+        guard.recordReport(self, peer, COUNTER + 1);
         assertThat(guard.getState().mayVote()).isFalse();
         guard.markSynchronized();
-        guard.recordReport(peer, COUNTER + 2);
+        guard.recordReport(self, peer, COUNTER + 2);
         assertThat(guard.getState().mayVote()).isTrue();
     }
 
     @Test
-    void restartedServerWaitsForAnAbsentPeerFromTheLatestNewReport() {
-        var self = new Report(0, State.RESTARTED, 1, 5);
+    void restartedServerWaitsForAnAbsentPeerWithoutATimeout() {
+        var self = createReport(0, State.RESTARTED, 1, 5);
         VotingGuard guard = createGuard(State.RESTARTED);
-        nowNanos += 3 * PEER_START_TIMEOUT.toNanos();
+        guard.recordReport(self, createReport(1, State.RESTARTED, 1, 5), COUNTER);
+        nowNanos += Duration.ofDays(1).toNanos();
+        assertThat(guard.isPromotable(self)).isFalse();
+        assertThat(guard.listMissingPeers(self)).containsExactly(2);
+
+        guard.acceptLoss();
+        assertThat(guard.isPromotable(self)).isTrue();
+    }
+
+    @Test
+    void restartedServerWithTheOldestDataVotesOnlyIfTheOthersFormNoQuorumAfterAnAcceptedLoss() {
+        var self = createReport(0, State.RESTARTED, 1, 5);
+        VotingGuard guard = createGuard(State.RESTARTED);
+        guard.recordReport(self, createReport(1, State.RESTARTED, 1, 6), COUNTER);
+        guard.recordReport(self, createReport(2, State.RESTARTED, 1, 7), COUNTER);
+        nowNanos += Duration.ofDays(1).toNanos();
         assertThat(guard.isPromotable(self)).isFalse();
 
-        guard.recordReport(new Report(1, State.RESTARTED, 1, 5), COUNTER);
-        nowNanos += PEER_START_TIMEOUT.toNanos() - 1;
-        guard.recordReport(new Report(1, State.CURRENT, 1, 5), COUNTER);
+        guard.acceptLoss();
+        nowNanos += VotingGuard.ELECTION_TIMEOUT.toNanos() - 1;
         assertThat(guard.isPromotable(self)).isFalse();
         nowNanos++;
         assertThat(guard.isPromotable(self)).isTrue();
     }
 
     @Test
-    void restartedServerWithTheOldestDataVotesOnlyIfTheOthersFormNoQuorum() {
-        var self = new Report(0, State.RESTARTED, 1, 5);
+    void counterFromBeforeARepairDoesNotOutdateARepairedDisk() {
+        var self = createReport(0, State.RESTARTED, 1_000, 5);
         VotingGuard guard = createGuard(State.RESTARTED);
-        guard.recordReport(new Report(1, State.RESTARTED, 1, 6), COUNTER);
-        guard.recordReport(new Report(2, State.RESTARTED, 1, 7), COUNTER);
+        guard.recordReport(self, createReport(1, State.RESTARTED, 1_000, 5), COUNTER);
+        guard.recordReport(self, createReport(2, State.RESTARTED, 4, 9), COUNTER + 100);
 
-        nowNanos += 2 * PEER_START_TIMEOUT.toNanos() - 1;
-        assertThat(guard.isPromotable(self)).isFalse();
-        nowNanos++;
-        assertThat(guard.isPromotable(self)).isTrue();
+        assertThat(guard.promoteIfPossible(self)).isTrue();
+        assertThat(guard.getState()).isEqualTo(State.CURRENT);
+    }
+
+    @Test
+    void diskOfAnotherClusterNeitherOutranksNorOutdatesTheOthers() {
+        var self = createReport(0, State.RESTARTED, 1, 5);
+        var peer = createReport(1, State.RESTARTED, 1, 6);
+        var foreign = new Report(2, State.RESTARTED, 9, 9, OTHER_CLUSTER);
+        VotingGuard guard = createGuard(State.RESTARTED);
+        guard.recordReport(self, peer, COUNTER);
+        guard.recordReport(self, foreign, COUNTER + 100);
+        assertThat(guard.hasForeignDisk(self)).isFalse();
+        assertThat(guard.promoteIfPossible(self)).isTrue();
+        assertThat(guard.getState()).isEqualTo(State.CURRENT);
+
+        VotingGuard foreignGuard = createGuard(State.RESTARTED);
+        foreignGuard.recordReport(foreign, self, COUNTER);
+        assertThat(foreignGuard.hasForeignDisk(foreign)).isFalse();
+        foreignGuard.recordReport(foreign, peer, COUNTER);
+        assertThat(foreignGuard.hasForeignDisk(foreign)).isTrue();
+        assertThat(foreignGuard.isPromotable(foreign)).isFalse();
+    }
+
+    @Test
+    void acceptedLossDoesNotChooseBetweenTwoClusters() {
+        List<Report> reports = List.of(
+                createReport(0, State.RESTARTED, 1, 5),
+                createReport(1, State.EMPTY, 0, 0),
+                new Report(2, State.RESTARTED, 9, 9, OTHER_CLUSTER));
+
+        assertThat(listVoters(reports, true)).isEmpty();
     }
 
     @Test
@@ -112,8 +156,8 @@ class VotingGuardTest {
             for (List<Long> zxids : Collections2.permutations(List.of(1L, 2L, 3L))) {
                 List<Report> reports = IntStream.range(0, 3)
                         .mapToObj(id -> states.get(id) == State.EMPTY
-                                ? new Report(id, State.EMPTY, 0, 0)
-                                : new Report(id, states.get(id), 1, zxids.get(id)))
+                                ? createReport(id, State.EMPTY, 0, 0)
+                                : createReport(id, states.get(id), 1, zxids.get(id)))
                         .toList();
                 long newestZxid =
                         reports.stream().mapToLong(Report::lastZxid).max().orElseThrow();
@@ -140,7 +184,8 @@ class VotingGuardTest {
             VotingGuard guard = createGuard(self.state());
             reports.stream()
                     .filter(peer -> !peer.equals(self))
-                    .forEach(peer -> guard.recordReport(peer, self.state() == State.OUTDATED ? COUNTER + 1 : COUNTER));
+                    .forEach(peer ->
+                            guard.recordReport(self, peer, self.state() == State.OUTDATED ? COUNTER + 1 : COUNTER));
             if (acceptsLoss) {
                 guard.acceptLoss();
             }
@@ -149,6 +194,10 @@ class VotingGuardTest {
             }
         }
         return voters;
+    }
+
+    private static Report createReport(int serverId, State state, long epoch, long lastZxid) {
+        return new Report(serverId, state, epoch, lastZxid, epoch == 0 ? VotingGuard.UNKNOWN_CLUSTER : CLUSTER);
     }
 
     private VotingGuard createGuard(State state) {
