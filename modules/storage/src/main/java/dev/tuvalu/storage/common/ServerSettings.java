@@ -23,12 +23,6 @@ public record ServerSettings(
 
     private static final long MIN_WRITE_CACHE_BYTES = 2L * MAX_FRAME_BYTES;
 
-    /**
-     * How long a restarted server waits for an absent peer, which may have the only intact copy of a write, before its own
-     * disk decides. See journal/restarted-disks.md.
-     */
-    public static final Duration PEER_START_TIMEOUT = Duration.ofSeconds(15);
-
     public static ServerSettings fromConfig(Config config) {
         String host = config.getString("node.host");
         String machine = config.getString("node.machine");

@@ -215,6 +215,8 @@ public final class QuorumMember {
                 continue;
             }
             if (guard.hasForeignDisk(peer.createReport())) {
+                // The others need this report before they vote.
+                Thread.sleep(REPORT_EXCHANGE_DURATION);
                 throw new IOException(directory + " belongs to another cluster than the disks of most coordinators."
                         + " Start this coordinator with its own disk, or on an empty directory");
             }
