@@ -13,6 +13,7 @@ import dev.tuvalu.storage.bookkeeper.BookKeeperLedgerStore;
 import dev.tuvalu.storage.bookkeeper.BookieAuthentication;
 import dev.tuvalu.storage.bookkeeper.DrainRequests;
 import dev.tuvalu.storage.bookkeeper.LedgerSalvage;
+import dev.tuvalu.storage.bookkeeper.RegistrationWatches;
 import dev.tuvalu.storage.bookkeeper.StorageDrain;
 import dev.tuvalu.storage.bookkeeper.StorageMembership;
 import dev.tuvalu.storage.bookkeeper.StorageMonitor;
@@ -174,6 +175,7 @@ public final class StorageClient implements AutoCloseable {
                         configuration.setProperty(
                                 BookieAuthentication.INSTANCE_ID_PROPERTY, readInstanceId(ledgerRoot));
                         BookKeeperConnection opened = BookKeeperConnection.open(configuration, zooKeeper);
+                        RegistrationWatches.resetVersionsOnConnection(opened.client(), zooKeeper);
                         if (!connection.complete(opened)) {
                             opened.close();
                         }
