@@ -96,6 +96,14 @@ final class ShardDiagnosis {
                 .orElse(stored);
     }
 
+    /** Returns the step of an interrupted repair that had committed the checkpoint, but not yet the log of that step. */
+    Optional<Step> findPendingStep() {
+        return Optional.of(log.getPendingEntry())
+                .filter(entry -> !entry.isEmpty())
+                .map(ShardFormat::parseStep)
+                .filter(step -> step.getVersion() == checkpoint.getOldestVersion());
+    }
+
     Finding describeSource() {
         long version = baseStep.map(Step::getVersion).orElse(0L);
         return switch (source) {
@@ -137,12 +145,8 @@ final class ShardDiagnosis {
     }
 
     private void selectSource() throws Exception {
-        if (checkpoint.getLostFragmentCount() == 0 && !log.getPendingEntry().isEmpty()) {
-            // An interrupted repair had committed the checkpoint, but not yet the log of its step.
-            Step pending = ShardFormat.parseStep(log.getPendingEntry());
-            if (pending.getVersion() == checkpoint.getOldestVersion()) {
-                offerSource(Source.CHECKPOINT, Optional.of(pending));
-            }
+        if (checkpoint.getLostFragmentCount() == 0) {
+            offerSource(Source.CHECKPOINT, findPendingStep());
         }
         trainerCopy.ifPresent(copy -> offerSource(Source.TRAINER, Optional.of(copy.lastStep())));
         long replayedVersion = log.findReadableEnd(getFirstNeededOffset());

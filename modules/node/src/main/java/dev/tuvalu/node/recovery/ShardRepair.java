@@ -82,15 +82,24 @@ final class ShardRepair {
         }
         copy.getState().skipToVersion(step.getVersion());
         LogEditor log = context.openLog(StoredNames.getDeltaLogName(copy.getShard()));
+        // The log has room for one pending step, and the committed checkpoint still needs that of an earlier repair.
+        Optional<Step> earlierStep = diagnosis.findPendingStep();
+        if (earlierStep.isPresent()) {
+            replaceLog(log, earlierStep.get());
+        }
         // Without it, an interruption after the checkpoint's commit would leave rows whose watermarks are unknown.
         context.runOnLoop(() -> log.setPendingEntry(step.toByteString()));
         writeCheckpoint(step.getVersion());
-        LogEditor.Replacement replacement = context.runOnLoop(log::beginReplacement);
-        context.runOnLoop(() -> replacement.appendEntries(List.of(step.toByteString())));
-        context.runOnLoop(() -> replacement.commitLedger(step.getVersion() - 1, List.of()));
+        replaceLog(log, step);
         return copy.getState() instanceof DenseState
                 ? "Stored the dense network at version %d.".formatted(step.getVersion())
                 : "Stored %d rows at version %d.".formatted(copy.getState().getRowCount(), step.getVersion());
+    }
+
+    private void replaceLog(LogEditor log, Step step) throws Exception {
+        LogEditor.Replacement replacement = context.runOnLoop(log::beginReplacement);
+        context.runOnLoop(() -> replacement.appendEntries(List.of(step.toByteString())));
+        context.runOnLoop(() -> replacement.commitLedger(step.getVersion() - 1, List.of()));
     }
 
     private void loadState() throws Exception {

@@ -6,11 +6,14 @@ import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
+import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.storage.MetadataStore;
 import dev.tuvalu.core.storage.MetadataStore.VersionedValue;
 import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * The storage nodes that refuse to start because their disks are newer than the coordinators' data, under which they
@@ -36,14 +39,10 @@ public final class MetadataRollbacks {
 
     /** Permits each listed node to start. */
     public void acceptRollbacks() throws Exception {
-        VersionedValue stored = await(metadata.readLinearizable(PATH));
-        for (String bookieId : parseLines(stored).keySet()) {
-            await(metadata.compareAndSet(
-                    DiskCounter.getMetadataPath(bookieId),
-                    DiskCounter.readRecordedCounter(metadata, bookieId),
-                    ACCEPTED));
+        for (String bookieId : listRollbacks().keySet()) {
+            updateValue(DiskCounter.getMetadataPath(bookieId), _ -> ACCEPTED);
+            updateLines(lines -> lines.remove(bookieId));
         }
-        await(metadata.compareAndSet(PATH, stored.version(), ByteString.EMPTY));
     }
 
     public boolean isAccepted(String bookieId) throws Exception {
@@ -53,14 +52,33 @@ public final class MetadataRollbacks {
     }
 
     public void reportRollback(String bookieId, Duration lostTime) throws Exception {
-        VersionedValue stored = await(metadata.readLinearizable(PATH));
-        Map<String, String> lines = parseLines(stored);
-        lines.put(bookieId, Long.toString(lostTime.toSeconds()));
-        await(metadata.compareAndSet(
-                PATH,
-                stored.version(),
-                ByteString.copyFromUtf8(
-                        Joiner.on('\n').withKeyValueSeparator('=').join(lines))));
+        updateLines(lines -> lines.put(bookieId, Long.toString(lostTime.toSeconds())));
+    }
+
+    private void updateLines(Consumer<Map<String, String>> change) throws Exception {
+        updateValue(PATH, stored -> {
+            Map<String, String> lines = parseLines(stored);
+            change.accept(lines);
+            return ByteString.copyFromUtf8(
+                    Joiner.on('\n').withKeyValueSeparator('=').join(lines));
+        });
+    }
+
+    /** Repeats the change after a conflict, because the storage nodes report while the operator accepts. */
+    private void updateValue(String path, Function<VersionedValue, ByteString> change) throws Exception {
+        VersionedValue stored = await(metadata.readLinearizable(path));
+        while (!change.apply(stored).equals(stored.value())) {
+            try {
+                await(metadata.compareAndSet(path, stored.version(), change.apply(stored)));
+                return;
+            } catch (TuvaluException e) {
+                long expectedVersion = stored.version();
+                stored = await(metadata.readLinearizable(path));
+                if (stored.version() == expectedVersion) {
+                    throw e;
+                }
+            }
+        }
     }
 
     private static Map<String, String> parseLines(VersionedValue stored) {
