@@ -171,7 +171,9 @@ class MetadataRecoveryIT extends RecoveryFixture {
         assertThat(recoverCluster()).contains("after the coordinators' data ends");
 
         cluster.runCommand("up").assertSuccess();
-        assertThat(readCoordinatorEpoch()).as("the epoch by which a returning disk is ranked").isGreaterThan(lostEpoch);
+        assertThat(readCoordinatorEpoch())
+                .as("the epoch by which a returning disk is ranked")
+                .isGreaterThan(lostEpoch);
         assertThat(readEventCounts()).isEqualTo(countsAtBackup);
         sendBatch();
         assertThat(readEventCounts())
@@ -180,7 +182,8 @@ class MetadataRecoveryIT extends RecoveryFixture {
     }
 
     private long readCoordinatorEpoch() throws IOException {
-        return Long.parseLong(Files.readString(getDisk("coordinator-0").resolve("zookeeper/version-2/currentEpoch")).strip());
+        return Long.parseLong(Files.readString(getDisk("coordinator-0").resolve("zookeeper/version-2/currentEpoch"))
+                .strip());
     }
 
     private void sendExtraIds(String batchId) {

@@ -74,9 +74,13 @@ class RecoveryIT extends RecoveryFixture {
         String report = recoverCluster();
 
         assertThat(report)
-                .contains("in the memory of trainer-", "but every shard has trained them", "LOST: the fingerprints");
+                .contains(
+                        "in the memory of trainer-",
+                        "but every shard has trained them",
+                        "has the fingerprints of the batches");
+        sendBatch(createBatch(USER_IDS).setBatchId("batch-0").build());
         assertThat(readEventCounts()).containsOnly(expectedEventCount);
-        assertThat(cluster.runCommand("sources").output()).doesNotContain("bulk");
+        assertThat(cluster.runCommand("sources").output()).containsPattern("bulk\\W+" + MAX_ROWS);
         cluster.runCommand("snapshot", directory.resolveSibling("incomplete")).assertFailure("restore_incomplete");
         assertThat(cluster.runCommand("restore", snapshot).output())
                 .contains((MAX_ROWS - 1) + " rows and", "1 rows were left out");

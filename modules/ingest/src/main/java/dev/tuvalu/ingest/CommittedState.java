@@ -94,6 +94,18 @@ record CommittedState(
         return response.setClockMillis(fingerprints.getClockMillis()).build();
     }
 
+    /** See {@link FingerprintEditor#READ_COPY}. */
+    ReadStateResponse readForRepair(int firstSegment) {
+        return ReadStateResponse.newBuilder()
+                .setHeader(FingerprintCheckpointCodec.encodeHeader(this))
+                .addAllEntries(
+                        firstSegment == 0
+                                ? summaries.readEntries(summaries.getStartOffset(), Integer.MAX_VALUE)
+                                : List.of())
+                .setChunk(FingerprintCheckpointCodec.encodeChunk(fingerprints.getSet(), firstSegment))
+                .build();
+    }
+
     private static StoredBatch removePayload(StoredBatch batch) {
         if (batch.hasAnnouncedDeletion()) {
             return batch;

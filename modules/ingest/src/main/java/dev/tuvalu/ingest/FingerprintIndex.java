@@ -7,6 +7,7 @@ import dev.tuvalu.ingest.proto.PartitionHeader.SecondCount;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 
 /**
@@ -24,6 +25,7 @@ final class FingerprintIndex {
 
     private final FingerprintSet set = new FingerprintSet();
     private final ArrayDeque<SecondCount.Builder> counts = new ArrayDeque<>();
+    private final TreeSet<Integer> uncertainSeconds;
     private final EventLoop loop;
     private final Supplier<Duration> retryHorizon;
     private long clockOriginNanos;
@@ -37,6 +39,7 @@ final class FingerprintIndex {
         this.retryHorizon = retryHorizon;
         this.clockOriginNanos = loop.getNanos() - header.getClockMillis() * NANOS_PER_MILLI;
         this.lastRoutingHashSecond = header.getLastRoutingHashSecond();
+        this.uncertainSeconds = new TreeSet<>(header.getUncertainSecondsList());
         for (SecondCount count : header.getCountsList()) {
             counts.add(count.toBuilder());
             size += count.getFingerprintCount();
@@ -46,6 +49,11 @@ final class FingerprintIndex {
     /** Returns the positive number of the second that contains a time of the partition's clock. */
     static int convertToSecond(long clockMillis) {
         return Math.toIntExact(1 + clockMillis / MILLIS_PER_SECOND);
+    }
+
+    /** Returns the first time of the partition's clock after {@code second}. */
+    static long getEndMillis(int second) {
+        return second * MILLIS_PER_SECOND;
     }
 
     FingerprintSet getSet() {
@@ -60,6 +68,12 @@ final class FingerprintIndex {
         return set.contains(batch.getFingerprintHigh(), batch.getFingerprintLow())
                 || (!set.isExpired(lastRoutingHashSecond)
                         && set.contains(batch.getRoutingHashHigh(), batch.getRoutingHashLow()));
+    }
+
+    /** Returns whether the batch was committed, but a loss of entries may have kept it from some shard. */
+    boolean isUncertain(StoredBatch batch) {
+        return !uncertainSeconds.isEmpty()
+                && uncertainSeconds.contains(set.getSecond(batch.getFingerprintHigh(), batch.getFingerprintLow()));
     }
 
     /** Adds the batches of one committed entry. Heartbeats have none, but keep expiry running. */
@@ -90,6 +104,7 @@ final class FingerprintIndex {
     void writeHeader(PartitionHeader.Builder header) {
         header.setClockMillis(getClockMillis()).setLastRoutingHashSecond(lastRoutingHashSecond);
         counts.forEach(header::addCounts);
+        header.addAllUncertainSeconds(uncertainSeconds);
     }
 
     /** Sets the clock back to {@code maxClockMillis} if it is later. */
@@ -103,6 +118,9 @@ final class FingerprintIndex {
 
     private void expireBefore(int second) {
         set.expireBefore(second);
+        while (!uncertainSeconds.isEmpty() && uncertainSeconds.first() < second) {
+            uncertainSeconds.removeFirst();
+        }
         while (!counts.isEmpty() && counts.getFirst().getSecond() < second) {
             size -= counts.removeFirst().getFingerprintCount();
         }

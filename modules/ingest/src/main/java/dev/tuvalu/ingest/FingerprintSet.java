@@ -65,8 +65,13 @@ final class FingerprintSet {
     }
 
     boolean contains(long high, long low) {
+        return getSecond(high, low) >= oldestSecond;
+    }
+
+    /** Returns an expired second for a fingerprint that the set does not contain. */
+    int getSecond(long high, long low) {
         Segment segment = segments[selectSegment(low)];
-        return segment.seconds[segment.findSlot(high, low)] >= oldestSecond;
+        return segment.seconds[segment.findSlot(high, low)];
     }
 
     /** Adds a fingerprint, or replaces its second. */

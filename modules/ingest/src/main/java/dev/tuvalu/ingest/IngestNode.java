@@ -126,6 +126,7 @@ public final class IngestNode implements IngestService {
         transport.register(LeaderMethods.LIST_SOURCES, this::listLocalSources);
 
         transport.register(LeaderMethods.READ_STATE, this::readLocalState);
+        transport.register(FingerprintEditor.READ_COPY, this::readLocalCopy);
         transport.registerStream(
                 IngestMethods.FOLLOW_EVENTS,
                 (first, stream) -> partitions.get(first.getPartition()).acceptWorker(first, stream));
@@ -395,6 +396,11 @@ public final class IngestNode implements IngestService {
     private CompletableFuture<ReadStateResponse> readLocalState(ReadStateRequest request) {
         Partition partition = partitions.get(request.getPartition());
         return callOnLoop(partition.getLoop(), () -> partition.readState(request), Function.identity());
+    }
+
+    private CompletableFuture<ReadStateResponse> readLocalCopy(ReadStateRequest request) {
+        Partition partition = partitions.get(request.getPartition());
+        return callOnLoop(partition.getLoop(), () -> partition.readCopy(request), Function.identity());
     }
 
     private CompletableFuture<ConfirmOffsetResponse> confirmOffset(ConfirmOffsetRequest request) {

@@ -97,6 +97,7 @@ final class LeaderRouter {
         // OVERLOADED says that nothing was saved, which is unknown once an earlier attempt has failed.
         if (error instanceof TuvaluException failure
                 && (failure.getCode() == ErrorCode.TOO_LARGE
+                        || failure.getCode() == ErrorCode.INVALID_ARGUMENT
                         || (attempt == 1 && failure.getCode() == ErrorCode.OVERLOADED))) {
             failCall(call, failure);
         } else if (loop.getNanos() - call.deadlineNanos >= 0) {

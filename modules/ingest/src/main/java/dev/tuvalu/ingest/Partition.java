@@ -18,6 +18,7 @@ import dev.tuvalu.ingest.proto.AppendBatchResponse;
 import dev.tuvalu.ingest.proto.ReadStateRequest;
 import dev.tuvalu.ingest.proto.ReadStateResponse;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -131,8 +132,20 @@ final class Partition {
                 .mapValue(CompletableFuture.completedFuture(request), currentLeader.getState()::readForStandby));
     }
 
+    /** See {@link FingerprintEditor#READ_COPY}. */
+    CompletableFuture<ReadStateResponse> readCopy(ReadStateRequest request) {
+        return Optional.ofNullable(leader)
+                .map(PartitionLeader::getState)
+                .or(standby::findCompleteState)
+                .map(state -> CompletableFuture.completedFuture(state.readForRepair(request.getFirstSegment())))
+                .orElseGet(() -> CompletableFuture.failedFuture(createNotLeaderError()));
+    }
+
     CompletableFuture<AppendBatchResponse> appendBatch(StoredBatch batch) {
-        return callLeader(currentLeader -> currentLeader.appendBatch(batch));
+        return callLeader(
+                currentLeader -> currentLeader.getState().fingerprints().isUncertain(batch)
+                        ? CompletableFuture.failedFuture(createUncertainBatchError())
+                        : currentLeader.appendBatch(batch));
     }
 
     CompletableFuture<Long> readHead(boolean isUrgent) {
@@ -196,7 +209,8 @@ final class Partition {
     private void startRecovery() {
         // Repeated attempts that each read a little and then fail must not look like progress.
         boolean reportsProgress = failureCount <= 1;
-        recovery = PartitionRecovery.recoverPartition(context, epoch, eventServer, standby.removeState(), () -> {
+        standby.stopPolling();
+        recovery = PartitionRecovery.recoverPartition(context, epoch, eventServer, standby.findCompleteState(), () -> {
             if (reportsProgress) {
                 publishRecovery(loop.getNanos());
             }
@@ -212,7 +226,7 @@ final class Partition {
                 recovered.state().getEndOffset(),
                 recovered.state().fingerprints().getSize());
         recovery = null;
-
+        standby.discardState();
         leader = new PartitionLeader(
                 context, attempt, recovered, eventServer, () -> recordCommit(recovered.state()), this::scheduleRetry);
     }
@@ -252,6 +266,7 @@ final class Partition {
         }
         if (leader != null) {
             leader.stop(createNotLeaderError());
+            standby.adoptState(leader.getState());
             leader = null;
         }
         eventServer.reset();
@@ -270,6 +285,13 @@ final class Partition {
                 progress.backlogAgeNanos(),
                 0,
                 advancedAtNanos);
+    }
+
+    private static TuvaluException createUncertainBatchError() {
+        return new TuvaluException(
+                ErrorCode.INVALID_ARGUMENT,
+                "batch_id: this batch was received before a loss of data that \"tuvalu recover\" has reported, and the"
+                        + " model may lack some or all of it. A new batch_id applies all of it again");
     }
 
     private TuvaluException createNotLeaderError() {

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps a copy of the committed state of a partition that another node leads, so that a takeover reads no checkpoint and
  * replays only the entries of one poll interval. Committed entries never change, so any leader's response is valid, also a
- * deposed one's. Confined to the partition's loop.
+ * deposed one's. The copy also outlasts this node's own leadership and its failed takeovers, so that a repair can read it
+ * after a loss of disks. Confined to the partition's loop.
  */
 final class PartitionStandby {
     /** Each poll also loads one chunk of fingerprints, so this limits the load on the leader. */
@@ -56,18 +57,27 @@ final class PartitionStandby {
         }
     }
 
-    /** Stops following, and returns the copy if it is complete. */
-    Optional<CommittedState> removeState() {
-        stopPolling();
+    /** Continues from the state of this node's own leadership, which has ended. */
+    void adoptState(CommittedState leaderState) {
+        leaderState.sources().releaseUncommittedSources();
+        state = leaderState;
+        nextSegment = FingerprintSet.SEGMENT_COUNT;
+        clockMillis = leaderState.fingerprints().getClockMillis();
+    }
+
+    void discardState() {
+        state = null;
+    }
+
+    Optional<CommittedState> findCompleteState() {
         Optional<CommittedState> complete =
                 Optional.ofNullable(state).filter(_ -> nextSegment == FingerprintSet.SEGMENT_COUNT);
-        state = null;
         // The clock does not run without a leader.
         complete.ifPresent(copy -> copy.fingerprints().limitClock(clockMillis));
         return complete;
     }
 
-    private void stopPolling() {
+    void stopPolling() {
         polling.cancel();
         polling = new Scope(context.loop());
         leader = "";

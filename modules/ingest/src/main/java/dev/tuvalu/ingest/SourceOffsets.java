@@ -78,6 +78,11 @@ final class SourceOffsets {
         return true;
     }
 
+    /** Stops counting the sources whose first batches will not be committed. */
+    void releaseUncommittedSources() {
+        uncommittedSources.clear();
+    }
+
     void addBatches(List<StoredBatch> batches) {
         for (StoredBatch batch : batches) {
             if (hasSource(batch)) {

@@ -1,6 +1,7 @@
 package dev.tuvalu.node.recovery;
 
 import dev.tuvalu.controller.Controller;
+import dev.tuvalu.core.cluster.ClusterView;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.log.LogEditor;
@@ -39,15 +40,20 @@ final class ClusterRepair {
             LogEditor log = context.openLog(StoredNames.getEventLogName(partition));
             eventStartOffsets.add(context.runOnLoop(log::readMetadata).getStartOffset());
         }
-        List<Member> trainers = context.runOnLoop(
-                        () -> Controller.readStoredView(context.storage().metadata()))
-                .listMembers(Role.TRAINER);
+        ClusterView view = context.runOnLoop(
+                () -> Controller.readStoredView(context.storage().metadata()));
+        List<Member> trainers = view.listMembers(Role.TRAINER);
         for (int shard = 0; shard <= context.node().schema().getDenseShard(); shard++) {
             shards.add(new ShardDiagnosis(context, shard, trainers));
         }
         for (int partition = 0; partition < partitionCount; partition++) {
             LogPosition highestWatermark = findHighestWatermark(partition);
-            partitions.add(new PartitionRepair(context, partition, eventStartOffsets.get(partition), highestWatermark));
+            partitions.add(new PartitionRepair(
+                    context,
+                    partition,
+                    eventStartOffsets.get(partition),
+                    highestWatermark,
+                    view.listMembers(Role.INGEST)));
         }
     }
 
@@ -85,7 +91,10 @@ final class ClusterRepair {
                 .toList();
         for (int partition = 0; partition < partitions.size(); partition++) {
             if (!replacedShards.isEmpty() || !listPartitionFindings(partition).isEmpty()) {
-                partitions.get(partition).replacePartition(findLowestWatermark(replacedShards, partition));
+                partitions
+                        .get(partition)
+                        .replacePartition(
+                                findLowestWatermark(replacedShards, partition), findLowestWatermark(shards, partition));
             }
         }
         // The shards' clocks advance together, so another's serves where a shard's own is lost.

@@ -6,6 +6,7 @@ import com.google.common.collect.RangeSet;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.storage.EventEntryCodec;
 import dev.tuvalu.log.CheckpointStore;
 import dev.tuvalu.log.Log;
@@ -16,6 +17,8 @@ import dev.tuvalu.node.recovery.LogScan.LedgerSpan;
 import dev.tuvalu.shard.LogPosition;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 
 /**
  * The damage of one partition's event log and fingerprint checkpoint, and its repair. Every surviving entry keeps its
@@ -27,10 +30,10 @@ final class PartitionRepair {
 
     private final RecoveryContext context;
     private final LogEditor editor;
-    private final CheckpointStore fingerprintStore;
-    private final CheckpointScan fingerprints;
+    private final FingerprintRepair fingerprints;
     private final LogScan log;
-    private final boolean lacksFingerprints;
+    /** No shard has any effect of the entries from this offset on. */
+    private final long trainedEndOffset;
     /** The offset below which entries are known to have existed. */
     private final long knownEndOffset;
 
@@ -38,16 +41,22 @@ final class PartitionRepair {
     private long pendingBytes;
 
     /** {@code startOffset} and {@code highestWatermark} were read earlier, so a running leader causes no finding. */
-    PartitionRepair(RecoveryContext context, int partition, long startOffset, LogPosition highestWatermark)
+    PartitionRepair(
+            RecoveryContext context,
+            int partition,
+            long startOffset,
+            LogPosition highestWatermark,
+            List<Member> ingestNodes)
             throws Exception {
         this.context = context;
         editor = context.openLog(StoredNames.getEventLogName(partition));
-        fingerprintStore = context.openCheckpoints(StoredNames.getFingerprintCheckpointName(partition));
-        fingerprints = new CheckpointScan(context, fingerprintStore);
+        Optional<IngestCopy> copy = IngestCopy.findNewestCopy(context, ingestNodes, partition);
+        CheckpointStore store = context.openCheckpoints(StoredNames.getFingerprintCheckpointName(partition));
+        var checkpoint = new CheckpointScan(context, store);
         log = new LogScan(context, editor);
-        lacksFingerprints = fingerprints.getLostFragmentCount() > 0 || fingerprints.getOldestVersion() < startOffset;
-        long trainedEndOffset = highestWatermark.offset() + (highestWatermark.eventIndex() > 0 ? 1 : 0);
-        knownEndOffset = Math.max(log.getEndOffset(), Math.max(trainedEndOffset, fingerprints.getOldestVersion()));
+        fingerprints = new FingerprintRepair(context, store, checkpoint, log, startOffset, copy);
+        trainedEndOffset = highestWatermark.offset() + (highestWatermark.eventIndex() > 0 ? 1 : 0);
+        knownEndOffset = Math.max(log.getEndOffset(), Math.max(trainedEndOffset, fingerprints.getKnownEndOffset()));
     }
 
     long getKnownEndOffset() {
@@ -86,30 +95,21 @@ final class PartitionRepair {
                             .formatted(knownEndOffset),
                     Loss.values()));
         }
-        RangeSet<Long> unrecorded = listLostOffsets();
-        if (lacksFingerprints) {
-            findings.add(new Finding("Its fingerprint checkpoint has no intact copy."));
-            unrecorded.add(Range.closedOpen(0L, log.getStartOffset()));
-        } else {
-            unrecorded.remove(Range.lessThan(fingerprints.getOldestVersion()));
-        }
-        if (!unrecorded.isEmpty()) {
-            findings.add(new Finding(
-                    "LOST: the fingerprints and source offsets of the batches at offsets %s, so a retry of one trains again."
-                            .formatted(LogScan.formatOffsets(unrecorded, 0)),
-                    Loss.FINGERPRINTS,
-                    Loss.ROW_OPERATIONS));
-        }
+        findings.addAll(fingerprints.listFindings(listLostOffsets(), trainedOffset));
         return findings;
     }
 
     /**
      * Requires that the log is locked. Copies it from the first damaged ledger on into one new ledger, which also gets
      * the entries from {@code retainedOffset}. Ingest may have recorded those as trained, but it truncates only whole
-     * ledgers, and the end of this one lies beyond every watermark.
+     * ledgers, and the end of this one lies beyond every watermark. The fingerprints come first, because the new ledger
+     * does not show which entries are lost.
      */
-    void replacePartition(long retainedOffset) throws Exception {
+    void replacePartition(long retainedOffset, long trainedOffset) throws Exception {
         RangeSet<Long> lostOffsets = listLostOffsets();
+        Map<Long, ByteString> removals =
+                fingerprints.createSourceRemovals(lostOffsets, trainedOffset, trainedEndOffset);
+        fingerprints.replaceCheckpoint(lostOffsets, trainedOffset, trainedEndOffset);
         long firstOffset = lostOffsets.isEmpty()
                 ? retainedOffset
                 : Math.min(retainedOffset, lostOffsets.span().lowerEndpoint());
@@ -126,17 +126,14 @@ final class PartitionRepair {
                         ErrorCode.UNAVAILABLE,
                         "The entry at offset %d has just become unreadable. Run the command again".formatted(offset));
             }
-            appendEntry(replacement, entry.orElse(HEARTBEAT));
+            appendEntry(replacement, entry.orElse(removals.getOrDefault(offset, HEARTBEAT)));
         });
         for (long offset = log.getEndOffset(); offset < knownEndOffset + Log.PADDING_ENTRY_COUNT; offset++) {
-            appendEntry(replacement, HEARTBEAT);
+            appendEntry(replacement, removals.getOrDefault(offset, HEARTBEAT));
         }
         context.runOnLoop(() -> replacement.appendEntries(pendingEntries));
         context.runOnLoop(() -> replacement.commitLedger(
                 log.getStartOffset(), keptSpans.stream().map(LedgerSpan::ledger).toList()));
-        if (lacksFingerprints) {
-            context.runOnLoop(() -> fingerprintStore.resetCheckpoint(log.getStartOffset()));
-        }
     }
 
     private List<Finding> findSourceGaps(RangeSet<Long> untrainedOffsets) throws Exception {

@@ -15,11 +15,12 @@ class ZooKeeperSecurityTest {
     @Test
     void refusesATrustStoreWithoutATrustedCertificate(@TempDir Path directory) throws IOException {
         var certificate = TestCertificate.createCertificate(directory, "node");
-        var settings = StorageSettings.fromConfig(ConfigFactory.parseString("""
+        var settings = StorageSettings.fromConfig(
+                ConfigFactory.parseString("""
                         cluster.coordinators = ["127.0.0.1:7000"], storage.zookeeper_servers = ["127.0.0.1:2181"]
                         security.tls { enabled = true, key_store = "%s", password_file = "%s" }
                         """.formatted(certificate.keyStore(), certificate.passwordFile()))
-                .withFallback(ConfigFactory.defaultReference()));
+                        .withFallback(ConfigFactory.defaultReference()));
 
         assertThatThrownBy(() -> ZooKeeperSecurity.configureProcess(settings))
                 .isInstanceOf(ConfigException.BadValue.class)

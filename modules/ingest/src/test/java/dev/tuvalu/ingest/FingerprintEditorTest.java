@@ -1,0 +1,159 @@
+package dev.tuvalu.ingest;
+
+import static dev.tuvalu.ingest.TestBatches.createBatch;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.api.v1.SendEventsRequest;
+import dev.tuvalu.api.v1.Source;
+import dev.tuvalu.api.v1.SourceRange;
+import dev.tuvalu.core.proto.StoredBatch;
+import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.core.storage.EventEntryCodec;
+import dev.tuvalu.ingest.FingerprintEditor.Outcome;
+import dev.tuvalu.ingest.IngestCluster.Node;
+import dev.tuvalu.ingest.proto.PartitionHeader;
+import dev.tuvalu.ingest.proto.ReadStateRequest;
+import dev.tuvalu.ingest.proto.ReadStateResponse;
+import dev.tuvalu.log.CheckpointStore;
+import dev.tuvalu.log.CheckpointWriter;
+import dev.tuvalu.log.Log;
+import dev.tuvalu.log.LogEditor;
+import dev.tuvalu.log.LogSettings;
+import dev.tuvalu.log.StoredNames;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+
+/** The only ingest node has lost its leadership to a repair, which reads its state and stores an edited checkpoint. */
+final class FingerprintEditorTest {
+    private final IngestCluster cluster = new IngestCluster(1, 1, "cluster.partitions = 1, ingest.retry_horizon = 1m");
+    private final Node node = cluster.nodes.getFirst();
+    private final EventLoop loop = cluster.client.getContext().controlLoop();
+    private final String logName = StoredNames.getEventLogName(0);
+    private final LogEditor log = new LogEditor(logName, cluster.client.getStorage(), loop);
+    private PartitionHeader header;
+    private List<StoredBatch> summarizedBatches;
+
+    @Test
+    void retryIsADuplicateRefusedOrAppendedByTheOutcomeOfItsBatch() {
+        FingerprintEditor editor = readCopyAfter(createBatch(0), createBatch(1), createBatch(2));
+        editor.addBatch(summarizedBatches.get(0), Outcome.INTACT);
+        editor.addBatch(summarizedBatches.get(1), Outcome.UNCERTAIN);
+        editor.addBatch(summarizedBatches.get(2), Outcome.UNTRAINED);
+        restartFromCheckpoint(editor);
+
+        assertThat(isDuplicate(createBatch(0))).isTrue();
+        assertRefused(createBatch(1));
+        assertThat(isDuplicate(createBatch(2))).isFalse();
+        assertThat(isDuplicate(createBatch(2))).isTrue();
+    }
+
+    @Test
+    void batchThatMayBeInAnUnknownEntryIsRefusedAcrossCheckpointsUntilItExpires() {
+        FingerprintEditor editor = readCopyAfter(createBatch(0), createBatch(1));
+        editor.addUnknownEntry(/* followsHeader= */ false);
+        editor.addBatch(summarizedBatches.get(1), Outcome.INTACT);
+        restartFromCheckpoint(editor);
+        cluster.runForMillis(30_000);
+        cluster.failOver(node);
+
+        assertRefused(createBatch(0));
+        assertThat(isDuplicate(createBatch(1))).isTrue();
+        cluster.runForMillis(120_000);
+        assertThat(isDuplicate(createBatch(0))).isFalse();
+    }
+
+    @Test
+    void sourceContinuesBeforeItsUntrainedBatches() {
+        FingerprintEditor editor = readCopyAfter(createSourceBatch(0), createSourceBatch(1), createSourceBatch(2));
+        editor.addBatch(summarizedBatches.get(0), Outcome.INTACT);
+        editor.addBatch(summarizedBatches.get(1), Outcome.UNTRAINED);
+        editor.addBatch(summarizedBatches.get(2), Outcome.UNTRAINED);
+        restartFromCheckpoint(editor);
+
+        assertThat(cluster.awaitValue(node.ingest.listSources()).getSourcesList())
+                .extracting(Source::getOffset)
+                .containsExactly(1L);
+    }
+
+    @Test
+    void removalCoversTheSourcesOfTheHeaderAndOfLaterBatches() {
+        var _ = readCopyAfter(createSourceBatch(0));
+        var sources = new SourceOffsets(header);
+        var laterBatches = List.of(StoredBatch.newBuilder()
+                .setSourceName("later")
+                .setSourceEndOffset(1)
+                .build());
+
+        ByteString removal =
+                FingerprintEditor.encodeSourceRemoval(header, laterBatches).orElseThrow();
+
+        List<StoredBatch> batches = EventEntryCodec.decodeEntry(removal);
+        assertThat(batches.getFirst().getSourceUpdate().getRemovedNamesList()).containsExactly("source", "later");
+        sources.addBatches(batches);
+        assertThat(sources.listSources().getSourcesList()).isEmpty();
+    }
+
+    private static SendEventsRequest createSourceBatch(long offset) {
+        return createBatch(offset).toBuilder()
+                .clearBatchId()
+                .setSource(SourceRange.newBuilder()
+                        .setName("source")
+                        .setStartOffset(offset)
+                        .setEndOffset(offset + 1))
+                .build();
+    }
+
+    private FingerprintEditor readCopyAfter(SendEventsRequest... batches) {
+        for (SendEventsRequest batch : batches) {
+            cluster.sendBatch(node, batch);
+        }
+        var settings = LogSettings.fromConfig(cluster.client.getContext().config());
+        runOnLoop(() -> new Log(logName, cluster.client.getStorage(), loop, settings).seal(1));
+        runOnLoop(() -> log.setLocked(true));
+        cluster.runForMillis(5000);
+        assertThat(node.ingest.isReady()).isFalse();
+
+        ReadStateResponse response = cluster.awaitValue(cluster.call(
+                node, FingerprintEditor.READ_COPY, ReadStateRequest.getDefaultInstance(), Duration.ofSeconds(5)));
+        header = response.getHeader();
+        summarizedBatches = response.getEntriesList().stream()
+                .flatMap(summary -> EventEntryCodec.decodeEntry(summary.getEntry()).stream())
+                .toList();
+        var editor = new FingerprintEditor(header);
+        editor.addChunk(response.getChunk());
+        assertThat(editor.hasAllSegments()).isTrue();
+        return editor;
+    }
+
+    private void restartFromCheckpoint(FingerprintEditor editor) {
+        var store = new CheckpointStore(StoredNames.getFingerprintCheckpointName(0), cluster.client.getStorage(), loop);
+        CheckpointWriter writer = runOnLoop(store::begin);
+        for (ByteString chunk : editor.encodeCheckpoint(header)) {
+            runOnLoop(() -> writer.append(chunk));
+        }
+        long offset = header.getPositionsList().getLast().getOffset();
+        runOnLoop(() -> writer.commit(offset, offset));
+        runOnLoop(() -> log.setLocked(false));
+        cluster.failOver(node);
+    }
+
+    private boolean isDuplicate(SendEventsRequest batch) {
+        return cluster.awaitValue(node.ingest.sendEvents(batch)).getDuplicate();
+    }
+
+    private void assertRefused(SendEventsRequest batch) {
+        TuvaluException error = cluster.awaitFailure(node.ingest.sendEvents(batch));
+        assertThat(error.getCode()).isEqualTo(ErrorCode.INVALID_ARGUMENT);
+        assertThat(error).hasMessageContaining("tuvalu recover");
+    }
+
+    private <T> T runOnLoop(Supplier<CompletableFuture<T>> operation) {
+        return cluster.awaitValue(CompletableFuture.completedFuture(operation).thenComposeAsync(Supplier::get, loop));
+    }
+}

@@ -1,0 +1,227 @@
+package dev.tuvalu.node.recovery;
+
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import com.google.protobuf.ByteString;
+import dev.tuvalu.core.proto.StoredBatch;
+import dev.tuvalu.core.storage.EventEntryCodec;
+import dev.tuvalu.ingest.FingerprintEditor;
+import dev.tuvalu.ingest.FingerprintEditor.Outcome;
+import dev.tuvalu.ingest.proto.EventPosition;
+import dev.tuvalu.ingest.proto.FingerprintChunk;
+import dev.tuvalu.ingest.proto.PartitionHeader;
+import dev.tuvalu.log.CheckpointStore;
+import dev.tuvalu.log.CheckpointWriter;
+import dev.tuvalu.log.Log;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * Makes a partition's fingerprint checkpoint agree with what remains of its events: it lists the trained batches that the log
+ * has lost, as far as an ingest node remembers them, and it lets no retry pass for a duplicate of a batch that is gone.
+ */
+final class FingerprintRepair {
+    private final RecoveryContext context;
+    private final CheckpointStore store;
+    private final CheckpointScan checkpoint;
+    private final LogScan log;
+    private final boolean isCheckpointLost;
+    /** Present only if it is newer than the checkpoint. */
+    private final Optional<IngestCopy> memory;
+
+    /** {@code startOffset} and {@code newestCopy} were read before {@code checkpoint}, and that before {@code log}. */
+    FingerprintRepair(
+            RecoveryContext context,
+            CheckpointStore store,
+            CheckpointScan checkpoint,
+            LogScan log,
+            long startOffset,
+            Optional<IngestCopy> newestCopy) {
+        this.context = context;
+        this.store = store;
+        this.checkpoint = checkpoint;
+        this.log = log;
+        isCheckpointLost = checkpoint.getLostFragmentCount() > 0 || checkpoint.getOldestVersion() < startOffset;
+        // A copy from before the padding of an earlier repair lacks that repair's changes.
+        long supersededOffset = Math.max(checkpoint.getOldestVersion(), log.getEndOffset() - Log.PADDING_ENTRY_COUNT);
+        memory = newestCopy.filter(copy -> isCheckpointLost || copy.getEndOffset() > supersededOffset);
+    }
+
+    /** Returns an offset below which entries are known to have existed. */
+    long getKnownEndOffset() {
+        return Math.max(
+                checkpoint.getOldestVersion(),
+                memory.map(IngestCopy::getEndOffset).orElse(0L));
+    }
+
+    /** See {@link #replaceCheckpoint} for the parameters. */
+    List<Finding> listFindings(RangeSet<Long> lostOffsets, long trainedOffset) {
+        List<Finding> findings = new ArrayList<>();
+        if (isCheckpointLost) {
+            findings.add(new Finding("Its fingerprint checkpoint has no intact copy."));
+        }
+        RangeSet<Long> missing = addTruncatedOffsets(lostOffsets);
+        long storedOffset = isCheckpointLost ? 0 : checkpoint.getOldestVersion();
+        long recordedOffset = memory.map(IngestCopy::getEndOffset).orElse(storedOffset);
+        RangeSet<Long> remembered = missing.subRangeSet(Range.closedOpen(storedOffset, recordedOffset));
+        if (!remembered.isEmpty()) {
+            findings.add(new Finding("The memory of %s has the fingerprints of the batches at offsets %s."
+                    .formatted(memory.orElseThrow().node().getName(), LogScan.formatOffsets(remembered, 0))));
+            if (findSourceCopy(missing, trainedOffset).isEmpty()) {
+                findings.add(new Finding("LOST: their source offsets.", Loss.FINGERPRINTS, Loss.ROW_OPERATIONS));
+            }
+        }
+        RangeSet<Long> unrecorded = missing.subRangeSet(Range.atLeast(recordedOffset));
+        if (!unrecorded.isEmpty()) {
+            findings.add(new Finding(
+                    "LOST: the fingerprints and source offsets of the batches at offsets %s, so a retry of one trains again."
+                            .formatted(LogScan.formatOffsets(unrecorded, 0)),
+                    Loss.FINGERPRINTS,
+                    Loss.ROW_OPERATIONS));
+        }
+        return findings;
+    }
+
+    /**
+     * Requires that the log is locked, and still lacks the entries at {@code lostOffsets}. Every shard keeps the effect of the
+     * entries below {@code trainedOffset}, and none has any effect of those from {@code untrainedOffset} on.
+     */
+    void replaceCheckpoint(RangeSet<Long> lostOffsets, long trainedOffset, long untrainedOffset) throws Exception {
+        if (isCheckpointLost) {
+            context.runOnLoop(() -> store.resetCheckpoint(log.getStartOffset()));
+        } else if (lostOffsets.isEmpty() && trainedOffset >= log.getStartOffset() && log.isEndCertain()) {
+            return;
+        }
+        List<ByteString> storedChunks = readStoredChunks();
+        Optional<PartitionHeader> storedHeader =
+                storedChunks.stream().findFirst().map(FingerprintEditor::decodeHeader);
+        FingerprintEditor editor;
+        if (memory.isPresent()) {
+            editor = memory.get().fetchFingerprints();
+        } else if (storedHeader.isPresent()) {
+            editor = new FingerprintEditor(storedHeader.get());
+            for (ByteString chunk : storedChunks.subList(1, storedChunks.size())) {
+                editor.addChunk(FingerprintChunk.parseFrom(chunk));
+            }
+        } else {
+            return;
+        }
+        RangeSet<Long> missing = addTruncatedOffsets(lostOffsets);
+        addKnownBatches(editor, missing, trainedOffset, untrainedOffset);
+        addUnknownEntries(editor, missing.subRangeSet(Range.atLeast(trainedOffset)));
+        PartitionHeader position = selectPosition(missing, trainedOffset, storedChunks);
+        long offset = getOffset(position);
+        CheckpointWriter writer = context.runOnLoop(store::begin);
+        for (ByteString chunk : editor.encodeCheckpoint(position)) {
+            context.runOnLoop(() -> writer.append(chunk));
+        }
+        context.runOnLoop(() -> writer.commit(offset, offset));
+    }
+
+    /**
+     * Returns, by offset, the entries that replace lost ones; call it before {@link #replaceCheckpoint}. Lost entries that were
+     * trained may have advanced any source, whose consumer would train their records again. The sources are removed instead,
+     * which stops a consumer that has committed an offset.
+     */
+    Map<Long, ByteString> createSourceRemovals(RangeSet<Long> lostOffsets, long trainedOffset, long untrainedOffset)
+            throws Exception {
+        RangeSet<Long> trained = lostOffsets.subRangeSet(Range.lessThan(untrainedOffset));
+        if (trained.isEmpty()) {
+            return Map.of();
+        }
+        long lastOffset = trained.span().upperEndpoint() - 1;
+        PartitionHeader position = selectPosition(addTruncatedOffsets(lostOffsets), trainedOffset, readStoredChunks());
+        if (lastOffset < getOffset(position)) {
+            return Map.of();
+        }
+        List<StoredBatch> laterBatches = new ArrayList<>();
+        readBatches(
+                getOffset(position),
+                lastOffset,
+                batch -> laterBatches.add(batch.toBuilder()
+                        .clearIds()
+                        .clearIdCounts()
+                        .clearOperation()
+                        .build()));
+        return FingerprintEditor.encodeSourceRemoval(position, laterBatches)
+                .map(entry -> Map.of(lastOffset, entry))
+                .orElse(Map.of());
+    }
+
+    private List<ByteString> readStoredChunks() throws Exception {
+        List<ByteString> chunks = new ArrayList<>();
+        if (!isCheckpointLost) {
+            checkpoint.readChunks(chunks::add);
+        }
+        return chunks;
+    }
+
+    /** Returns the header from which the repaired partition continues, apart from its fingerprints. */
+    private PartitionHeader selectPosition(RangeSet<Long> missing, long trainedOffset, List<ByteString> storedChunks) {
+        return findSourceCopy(missing, trainedOffset)
+                .map(IngestCopy::getHeader)
+                .or(() -> storedChunks.stream().findFirst().map(FingerprintEditor::decodeHeader))
+                .orElseGet(this::createStartPosition);
+    }
+
+    private static long getOffset(PartitionHeader header) {
+        return header.getPositionsList().getLast().getOffset();
+    }
+
+    /** A copy's source offsets would skip lost records, unless it knows the batches that some shard has not trained. */
+    private Optional<IngestCopy> findSourceCopy(RangeSet<Long> missing, long trainedOffset) {
+        return memory.filter(copy -> copy.getEndOffset() >= log.getStartOffset()
+                && !missing.intersects(Range.closedOpen(
+                        Math.min(trainedOffset, copy.getSummarizedOffset()), copy.getSummarizedOffset())));
+    }
+
+    private void addKnownBatches(
+            FingerprintEditor editor, RangeSet<Long> missing, long trainedOffset, long untrainedOffset)
+            throws Exception {
+        long summarizedOffset = memory.map(IngestCopy::getSummarizedOffset).orElse(log.getEndOffset());
+        long memoryEndOffset = memory.map(IngestCopy::getEndOffset).orElse(log.getEndOffset());
+        Consumer<StoredBatch> addIntactBatch = batch -> editor.addBatch(batch, Outcome.INTACT);
+        readBatches(0, summarizedOffset, addIntactBatch);
+        for (long offset = summarizedOffset; offset < memoryEndOffset; offset++) {
+            Outcome outcome = offset < trainedOffset || !missing.contains(offset)
+                    ? Outcome.INTACT
+                    : offset < untrainedOffset ? Outcome.UNCERTAIN : Outcome.UNTRAINED;
+            memory.orElseThrow().listBatches(offset).forEach(batch -> editor.addBatch(batch, outcome));
+        }
+        readBatches(memoryEndOffset, log.getEndOffset(), addIntactBatch);
+    }
+
+    private void readBatches(long fromOffset, long toOffset, Consumer<StoredBatch> consumer) throws Exception {
+        log.readEntries(
+                fromOffset,
+                toOffset,
+                (_, entry) -> entry.map(EventEntryCodec::decodeEntry).ifPresent(batches -> batches.forEach(consumer)));
+    }
+
+    /** A checkpoint's segments are copied after its header, so they can list batches beyond its offset. */
+    private void addUnknownEntries(FingerprintEditor editor, RangeSet<Long> untrainedOffsets) {
+        long unknownEndOffset = memory.map(IngestCopy::getSummarizedOffset).orElse(checkpoint.getOldestVersion());
+        if (untrainedOffsets.intersects(Range.lessThan(unknownEndOffset))) {
+            editor.addUnknownEntry(/* followsHeader= */ false);
+        } else if (memory.isEmpty() && (!untrainedOffsets.isEmpty() || !log.isEndCertain())) {
+            editor.addUnknownEntry(/* followsHeader= */ true);
+        }
+    }
+
+    private PartitionHeader createStartPosition() {
+        long offset = isCheckpointLost ? log.getStartOffset() : checkpoint.getOldestVersion();
+        return PartitionHeader.newBuilder()
+                .addPositions(EventPosition.newBuilder().setOffset(offset))
+                .build();
+    }
+
+    private RangeSet<Long> addTruncatedOffsets(RangeSet<Long> lostOffsets) {
+        RangeSet<Long> missing = TreeRangeSet.create(lostOffsets);
+        missing.add(Range.closedOpen(0L, log.getStartOffset()));
+        return missing;
+    }
+}
