@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tuvalu.api.v1.StorageStatus;
 import dev.tuvalu.core.storage.LedgerStore.LedgerWriter;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -17,8 +18,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** At the first healthy status after a node's return, every ledger has three complete copies on different machines. */
 class ReplicationAuditIT extends StorageNodeFixture {
     ReplicationAuditIT() {
-        // A new auditor marks a ledger at once, and an open one then keeps its mark for this long.
-        super(/* repairDelay= */ "20s");
+        super(/* repairDelay= */ "1h");
+    }
+
+    @BeforeEach
+    void disableAutoRecovery() throws Exception {
+        cluster.disableAutoRecovery();
     }
 
     @Test

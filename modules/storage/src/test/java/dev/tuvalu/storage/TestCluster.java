@@ -183,6 +183,15 @@ final class TestCluster implements AutoCloseable {
         return inspector;
     }
 
+    /** A new auditor ignores {@code storage.repair_delay}, so a long delay does not keep auto-recovery from acting. */
+    void disableAutoRecovery() throws Exception {
+        try (var marks = getInspector().getLedgerManagerFactory().newLedgerUnderreplicationManager()) {
+            if (marks.isLedgerReplicationEnabled()) {
+                marks.disableLedgerReplication();
+            }
+        }
+    }
+
     List<BookieId> readEnsembleIds(long ledgerId) throws Exception {
         BookKeeper client = getInspector();
         // The inspector's ZooKeeper server may not have applied the ledger's creation yet.

@@ -71,7 +71,12 @@ public final class BookieMaintenance {
         // Auto-recovery fences the open ledgers of a missing node, although their writers could not create others.
         boolean canPlaceLedger = placement.canPlaceLedger();
         if (!canPlaceLedger && autoRecovery != null) {
-            autoRecovery.shutdown();
+            // The worker fences, so it stops first. The auditor can take 30 s, for which no audit may wait.
+            AutoRecoveryMain stopped = autoRecovery;
+            Thread.ofPlatform().name("auto-recovery-stop").daemon().start(() -> {
+                stopped.getReplicationWorker().shutdown();
+                stopped.shutdown();
+            });
             autoRecovery = null;
         }
         if (sinceFullRound.elapsed().compareTo(INTERVAL) >= 0) {
