@@ -39,6 +39,9 @@ public final class LogWriter {
     /** Bounds the metadata of a log that receives only heartbeats and is not truncated. */
     private static final int MAX_LEDGERS_FOR_AGE_ROLLOVER = 1000;
 
+    /** The same for a log whose every ledger is degraded. It is higher, so that a log at the first limit can still be repaired. */
+    static final int MAX_LEDGERS_FOR_REPAIR_ROLLOVER = 2 * MAX_LEDGERS_FOR_AGE_ROLLOVER;
+
     private final MetadataCell<LogMetadata> cell;
     private final LedgerStore ledgers;
     private final LoopFutures futures;
@@ -149,8 +152,9 @@ public final class LogWriter {
         long ageNanos = nowNanos - ledger.getCreatedAtNanos();
         boolean isOld =
                 ageNanos >= ledgerMaxAgeNanos && stored.value().getLedgersCount() < MAX_LEDGERS_FOR_AGE_ROLLOVER;
-        boolean needsRepair =
-                ageNanos >= REPAIR_INTERVAL.toNanos() && ledger.getWriter().isDegraded();
+        boolean needsRepair = ageNanos >= REPAIR_INTERVAL.toNanos()
+                && ledger.getWriter().isDegraded()
+                && stored.value().getLedgersCount() < MAX_LEDGERS_FOR_REPAIR_ROLLOVER;
         return nowNanos - rolloverAllowedAtNanos >= 0
                 && (ledger.getByteCount() >= ledgerMaxBytes || isOld || needsRepair);
     }

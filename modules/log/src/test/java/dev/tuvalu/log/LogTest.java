@@ -101,6 +101,17 @@ final class LogTest {
     }
 
     @Test
+    void boundsItsMetadataWhileEveryLedgerIsDegraded() {
+        for (int index = 0; index < LogWriter.MAX_LEDGERS_FOR_REPAIR_ROLLOVER + 10; index++) {
+            fixture.simulator.runFor(Duration.ofSeconds(3));
+            fixture.simulator.getLedgerStore().degradeLedgers();
+            fixture.awaitValue(writer.append(ByteString.EMPTY));
+        }
+
+        assertThat(fixture.getMetadata().getLedgersCount()).isEqualTo(LogWriter.MAX_LEDGERS_FOR_REPAIR_ROLLOVER);
+    }
+
+    @Test
     void continuesOnItsLedgerWhenCreationFails() {
         first.storage().failRequest("create");
         fixture.appendEntries(writer, 20);
