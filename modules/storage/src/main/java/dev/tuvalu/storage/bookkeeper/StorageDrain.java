@@ -116,6 +116,9 @@ public final class StorageDrain {
                     await(ledgers.recover(ledgerId));
                 } catch (TuvaluException e) {
                     obstacle = "ledger %d cannot be closed: %s".formatted(ledgerId, e.getMessage());
+                    if (getRemainingNanos(timeout) <= 0) {
+                        break;
+                    }
                     continue;
                 }
             }
