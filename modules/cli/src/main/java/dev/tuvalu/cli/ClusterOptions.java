@@ -55,6 +55,7 @@ public final class ClusterOptions {
     public ClusterEndpoint resolveEndpoint() throws IOException {
         Optional<LocalCluster> localCluster = findLocalCluster();
         if (localCluster.isPresent()) {
+            localCluster.get().checkIsRunning();
             return localCluster.get().getEndpoint();
         }
         if (apiTokenFile == null) {

@@ -63,6 +63,7 @@ final class DrainCommand extends Subcommand {
 
     private void drainLocalNode(LocalCluster cluster) throws Exception {
         LocalNode node = cluster.getNode(name);
+        cluster.checkIsRunning();
         if (node.hasRole(NodeRole.STORAGE)) {
             drainStorageNode(cluster.loadConfig(), node.toAddress());
         } else {

@@ -36,6 +36,7 @@ final class RecoverCommand extends Subcommand {
             recovery = new ClusterRecovery(configOptions.loadConfig(), acceptsLoss, () -> {}, getOutput()::println);
         } else {
             LocalCluster cluster = LocalCluster.openCluster(directory);
+            cluster.checkIsRunning();
             recovery = new ClusterRecovery(
                     cluster.loadConfig(), acceptsLoss, () -> startStorageNodes(cluster), getOutput()::println);
         }

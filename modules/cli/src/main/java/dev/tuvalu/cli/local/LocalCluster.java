@@ -63,6 +63,17 @@ public final class LocalCluster {
         return new LocalCluster(path.toRealPath());
     }
 
+    /**
+     * Must precede a command's use of the ports. A copy of a directory has the same ports and credentials, so another
+     * cluster would respond in place of a stopped one.
+     */
+    public void checkIsRunning() throws IOException {
+        if (listNodes().stream().noneMatch(LocalNode::isRunning)) {
+            throw new IOException(
+                    "No node of %s is running; start that cluster with \"tuvalu up\"".formatted(directory.root()));
+        }
+    }
+
     public Path getDirectory() {
         return directory.root();
     }

@@ -5,13 +5,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.google.common.collect.ObjectArrays;
+import dev.tuvalu.cli.TuvaluCommand;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterFileTest {
     private ClusterDirectory directory;
@@ -51,6 +57,20 @@ class ClusterFileTest {
 
         assertThat(ClusterFile.readFile(directory).nodes()).allMatch(LocalNode::isRunning);
         assertThat(ClusterFile.readFile(copy).nodes()).noneMatch(LocalNode::isRunning);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"sources", "verify", "drain replica-0", "recover --accept-loss"})
+    void commandRefusesACopyThatWasNotStarted(String command, @TempDir Path copyRoot) throws IOException {
+        Files.copy(directory.getClusterFile(), new ClusterDirectory(copyRoot).getClusterFile());
+        var errorOutput = new StringWriter();
+
+        int exitStatus = TuvaluCommand.createCommandLine()
+                .setErr(new PrintWriter(errorOutput, true))
+                .execute(ObjectArrays.concat(command.split(" ", -1), "--dir=" + copyRoot));
+
+        assertThat(exitStatus).isOne();
+        assertThat(errorOutput.toString()).contains("No node of " + copyRoot.toRealPath() + " is running");
     }
 
     @Test
