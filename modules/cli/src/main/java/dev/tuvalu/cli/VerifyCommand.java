@@ -11,6 +11,7 @@ import dev.tuvalu.monitoring.NodeState;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -31,7 +32,7 @@ final class VerifyCommand extends Subcommand {
             result = new DigestVerifier(connection).verifyCopies(timeout.getTimeout(), List.of());
         }
         var omissions = new TreeMap<>(result.omissions());
-        addInactiveNodes(omissions);
+        addInactiveNodes(result.checkedNodes(), omissions);
         omissions.forEach((node, reason) -> getOutput().printf("Not verified: %s (%s)%n", node, reason));
         result.differences().forEach(getOutput()::println);
         if (!result.differences().isEmpty()) {
@@ -46,13 +47,20 @@ final class VerifyCommand extends Subcommand {
     }
 
     /** The topology lists live nodes only. The verdict also lists the missing ones, except those that were drained or removed. */
-    private void addInactiveNodes(Map<String, String> omissions) throws IOException {
+    private void addInactiveNodes(Set<String> checkedNodes, Map<String, String> omissions) throws IOException {
         ClusterEndpoint endpoint = cluster.resolveEndpoint();
         for (ClusterHealth.Node node : NodeProbe.fetchHealth(endpoint.seedUrls(), endpoint.createCommandSettings())
                 .getNodesList()) {
-            if (ShardCopies.ROLES_WITH_SHARDS.contains(node.getRole())
-                    && EnumNames.parseName(NodeState.class, node.getState()) == NodeState.MISSING) {
+            NodeState state = EnumNames.parseName(NodeState.class, node.getState());
+            if (!ShardCopies.ROLES_WITH_SHARDS.contains(node.getRole())
+                    || state == NodeState.DRAINING
+                    || state == NodeState.STOPPING) {
+                continue;
+            }
+            if (state == NodeState.MISSING) {
                 omissions.putIfAbsent(node.getName(), "missing");
+            } else if (!checkedNodes.contains(node.getName())) {
+                omissions.putIfAbsent(node.getName(), "absent or starting during the comparison");
             }
         }
     }

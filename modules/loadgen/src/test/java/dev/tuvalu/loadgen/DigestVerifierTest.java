@@ -2,11 +2,20 @@ package dev.tuvalu.loadgen;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.reflect.Reflection;
+import dev.tuvalu.api.v1.DigestResponse;
+import dev.tuvalu.api.v1.StatusResponse;
 import dev.tuvalu.loadgen.audit.DigestVerifier;
+import dev.tuvalu.loadgen.connection.ClusterConnection;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class DigestVerifierTest {
@@ -36,7 +45,9 @@ class DigestVerifierTest {
     @Test
     void comparesTheActiveRowsOfAScorerWithThoseOfTheFullCopies() {
         cluster.scorers.add("replica-1");
-        assertThat(verifier.verifyCopies()).isEqualTo(new DigestVerifier.Result(2, 6, List.of(), new TreeMap<>()));
+        assertThat(verifier.verifyCopies())
+                .isEqualTo(new DigestVerifier.Result(
+                        2, 6, List.of(), new TreeMap<>(), Set.of("trainer-0", "replica-0", "replica-1")));
 
         cluster.divergentNodes.add("replica-1");
         assertThat(verifier.verifyCopies().differences())
@@ -62,6 +73,46 @@ class DigestVerifierTest {
 
         assertThat(verifier.verifyCopies(Duration.ofMillis(1), List.of()).omissions())
                 .containsExactly(Map.entry("replica-1", "still loading shard 0"));
+    }
+
+    @Test
+    void comparesANodeThatReturnsDuringTheComparison() {
+        cluster.divergentNodes.add("replica-1");
+        var hasReturned = new AtomicBoolean();
+        ClusterConnection connection = Reflection.newProxy(ClusterConnection.class, (_, method, arguments) -> {
+            hasReturned.compareAndSet(false, method.getName().equals("getDigest"));
+            return method.getName().equals("getTopology") && !hasReturned.get()
+                    ? cluster.getTopology().toBuilder().removeNodes(2).build()
+                    : method.invoke(cluster, arguments);
+        });
+
+        DigestVerifier.Result result = new DigestVerifier(connection).verifyCopies();
+
+        assertThat(result.copyCount()).isEqualTo(6);
+        assertThat(result.differences()).hasSize(2);
+    }
+
+    @Test
+    void comparesMoreShardsThanANodeAcceptsAtOnce() {
+        var status = StatusResponse.newBuilder();
+        IntStream.rangeClosed(0, 1024)
+                .forEach(shard -> status.addShardsBuilder().setShard(shard));
+        var pendingCounts = HashMultiset.create();
+        ClusterConnection connection =
+                Reflection.newProxy(ClusterConnection.class, (_, method, arguments) -> switch (method.getName()) {
+                    case "getTopology" ->
+                        cluster.getTopology().toBuilder().setShardCount(1024).build();
+                    case "getStatus" -> {
+                        pendingCounts.clear();
+                        yield CompletableFuture.completedFuture(status.build());
+                    }
+                    default -> {
+                        assertThat(pendingCounts.add(arguments[0], 1)).isLessThan(400);
+                        yield CompletableFuture.completedFuture(DigestResponse.getDefaultInstance());
+                    }
+                });
+
+        assertThat(new DigestVerifier(connection).verifyCopies().copyCount()).isEqualTo(3 * 1025);
     }
 
     @Test

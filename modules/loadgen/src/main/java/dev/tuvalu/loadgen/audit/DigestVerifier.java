@@ -5,7 +5,11 @@ import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.DigestRequest;
 import dev.tuvalu.api.v1.DigestResponse;
@@ -29,15 +33,18 @@ import java.util.stream.Stream;
  * Compares the digests of all copies of each shard at equal versions, while training continues.
  *
  * <p>All copies must receive their request before they reach its start version. A shard for which one did not is
- * requested again with a larger lead over its newest copy.
+ * requested again with a larger lead over its newest copy, and so is one that has gained a copy meanwhile.
  *
  * <p>A scorer stores only the active rows. A second pass therefore compares those rows on all copies.
  */
 public final class DigestVerifier {
-    /** An idle shard advances 5 versions a second and a busy one up to 100. */
+    /** An idle shard advances 2 to 5 versions a second and a busy one up to 100. */
     private static final int[] LEADS_IN_VERSIONS = {3, 15, 60, 240};
 
     private static final int ALL_ROWS = 0;
+
+    /** Each pending digest reserves a part of its node's memory for administrative calls, which fits about 400. */
+    private static final int MAX_CONCURRENT_SHARDS = 128;
 
     private final ClusterConnection connection;
 
@@ -46,15 +53,55 @@ public final class DigestVerifier {
      *
      * @param differences describes each shard whose copies differ, or that has no copy to read
      * @param omissions the reason for each node with a copy that was not compared
+     * @param checkedNodes the nodes that were running at the end; all their copies were compared unless they have an omission
      */
     public record Result(
-            int shardCount, int copyCount, List<String> differences, SortedMap<String, String> omissions) {}
+            int shardCount,
+            int copyCount,
+            List<String> differences,
+            SortedMap<String, String> omissions,
+            Set<String> checkedNodes) {}
 
     /** The digests of one shard, and the errors of the copies without one, by node name. */
     private record ShardDigests(
             long startVersion, SortedMap<String, DigestResponse> digests, SortedMap<String, String> errors) {}
 
     private record PendingDigests(long startVersion, Map<Copy, CompletableFuture<DigestResponse>> calls) {}
+
+    /** The latest copies that can take part in one comparison, and the nodes whose copies were unknown at some time. */
+    private final class CopyFinder {
+        final Map<String, String> omissions = new TreeMap<>();
+        Set<String> startedNodes = Set.of();
+
+        private final List<String> ignoredNodes;
+        private final int activeRowLimit;
+        private final Set<Integer> seenLimits;
+        private Duration remainingTimeout;
+        private ListMultimap<Integer, Copy> copiesByShard = ImmutableListMultimap.of();
+
+        CopyFinder(Duration loadingTimeout, List<String> ignoredNodes, int activeRowLimit, Set<Integer> seenLimits) {
+            this.remainingTimeout = loadingTimeout;
+            this.ignoredNodes = ignoredNodes;
+            this.activeRowLimit = activeRowLimit;
+            this.seenLimits = seenLimits;
+        }
+
+        void refreshCopies() {
+            Stopwatch stopwatch = Stopwatch.createStarted();
+            ShardCopies copies = ShardCopies.waitForLoadedCopies(connection, remainingTimeout, ignoredNodes);
+            remainingTimeout = remainingTimeout.minus(stopwatch.elapsed());
+            omissions.putAll(copies.omissions());
+            startedNodes = copies.startedNodes();
+            copiesByShard = copies.byShard();
+            copiesByShard.values().forEach(copy -> seenLimits.add(copy.status().getActiveRowLimit()));
+        }
+
+        List<Copy> listCopies(int shard) {
+            return copiesByShard.get(shard).stream()
+                    .filter(copy -> activeRowLimit != ALL_ROWS || copy.status().getActiveRowLimit() == ALL_ROWS)
+                    .toList();
+        }
+    }
 
     public DigestVerifier(ClusterConnection connection) {
         this.connection = connection;
@@ -82,39 +129,36 @@ public final class DigestVerifier {
                 Stream.concat(full.differences().stream(), active.differences().stream())
                         .distinct()
                         .toList(),
-                omissions);
+                omissions,
+                Sets.intersection(full.checkedNodes(), active.checkedNodes()));
     }
 
     /** Compares the first {@code activeRowLimit} rows of each segment, and adds the copies' own limits to {@code seenLimits}. */
     private Result compareCopies(
             Duration loadingTimeout, List<String> ignoredNodes, int activeRowLimit, Set<Integer> seenLimits) {
-        Duration remainingTimeout = loadingTimeout;
+        var finder = new CopyFinder(loadingTimeout, ignoredNodes, activeRowLimit, seenLimits);
         int shardCount = connection.getTopology().getShardCount() + 1;
         List<Integer> remainingShards = IntStream.range(0, shardCount).boxed().toList();
         var results = new TreeMap<Integer, ShardDigests>();
-        var omissions = new TreeMap<String, String>();
         var differences = new ArrayList<String>();
+        finder.refreshCopies();
         for (int attempt = 0; attempt < LEADS_IN_VERSIONS.length && !remainingShards.isEmpty(); attempt++) {
             int lead = LEADS_IN_VERSIONS[attempt];
-            Stopwatch stopwatch = Stopwatch.createStarted();
-            ShardCopies copies = ShardCopies.waitForLoadedCopies(connection, remainingTimeout, ignoredNodes);
-            remainingTimeout = remainingTimeout.minus(stopwatch.elapsed());
-            omissions.putAll(copies.omissions());
-            copies.byShard()
-                    .values()
-                    .forEach(copy -> seenLimits.add(copy.status().getActiveRowLimit()));
-            Maps.toMap(
-                            remainingShards,
-                            shard -> requestDigests(shard, copies.byShard().get(shard), lead, activeRowLimit))
-                    .forEach((shard, pending) -> {
-                        ShardDigests result = collectDigests(pending);
-                        results.put(shard, result);
-                        differences.addAll(listDifferences(shard, result));
-                    });
+            for (List<Integer> shards : Lists.partition(remainingShards, MAX_CONCURRENT_SHARDS)) {
+                Maps.toMap(shards, shard -> requestDigests(shard, finder.listCopies(shard), lead, activeRowLimit))
+                        .forEach((shard, pending) -> {
+                            ShardDigests result = collectDigests(pending);
+                            results.put(shard, result);
+                            differences.addAll(listDifferences(shard, result));
+                        });
+                finder.refreshCopies();
+            }
+            results.forEach((shard, result) -> addUncomparedCopies(result, finder.listCopies(shard)));
             remainingShards = List.copyOf(
                     Maps.filterValues(results, result -> !result.errors().isEmpty())
                             .keySet());
         }
+        var omissions = new TreeMap<>(finder.omissions);
         results.forEach((shard, result) -> {
             omissions.putAll(result.errors());
             if (result.digests().isEmpty()) {
@@ -124,13 +168,22 @@ public final class DigestVerifier {
         int copyCount = results.values().stream()
                 .mapToInt(result -> result.digests().size())
                 .sum();
-        return new Result(shardCount, copyCount, differences, omissions);
+        return new Result(shardCount, copyCount, differences, omissions, finder.startedNodes);
     }
 
-    private PendingDigests requestDigests(int shard, List<Copy> allCopies, int lead, int activeRowLimit) {
-        List<Copy> copies = allCopies.stream()
-                .filter(copy -> activeRowLimit != ALL_ROWS || copy.status().getActiveRowLimit() == ALL_ROWS)
-                .toList();
+    private static void addUncomparedCopies(ShardDigests result, List<Copy> currentCopies) {
+        for (Copy copy : currentCopies) {
+            if (!result.digests().containsKey(copy.node().getName())) {
+                result.errors()
+                        .putIfAbsent(
+                                copy.node().getName(),
+                                "its copy of shard %d appeared after the comparison"
+                                        .formatted(copy.status().getShard()));
+            }
+        }
+    }
+
+    private PendingDigests requestDigests(int shard, List<Copy> copies, int lead, int activeRowLimit) {
         long newestVersion = copies.stream()
                 .mapToLong(copy -> copy.status().getVersion())
                 .max()

@@ -21,11 +21,13 @@ import java.util.Set;
  *
  * @param omissions the reason for each node that is unreachable or has a copy that is still loading
  * @param loadingNodes the names of the latter
+ * @param startedNodes the names of the nodes that are ready or have a copy
  */
 public record ShardCopies(
         ImmutableListMultimap<Integer, Copy> byShard,
         ImmutableMap<String, String> omissions,
-        ImmutableSet<String> loadingNodes) {
+        ImmutableSet<String> loadingNodes,
+        ImmutableSet<String> startedNodes) {
     public static final ImmutableSet<String> ROLES_WITH_SHARDS = ImmutableSet.of("trainer", "replica");
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
@@ -42,9 +44,14 @@ public record ShardCopies(
         var copies = ImmutableListMultimap.<Integer, Copy>builder();
         var omissions = ImmutableMap.<String, String>builder();
         var loadingNodes = ImmutableSet.<String>builder();
+        var startedNodes = ImmutableSet.<String>builder();
         Maps.toMap(nodes, connection::getStatus).forEach((node, call) -> {
             try {
-                for (ShardStatus shard : listShards(Calls.waitForResult(call))) {
+                List<ShardStatus> shards = listShards(Calls.waitForResult(call));
+                if (node.getReady() || !shards.isEmpty()) {
+                    startedNodes.add(node.getName());
+                }
+                for (ShardStatus shard : shards) {
                     if (shard.getState().equals("loading")) {
                         omissions.put(node.getName(), "still loading shard " + shard.getShard());
                         loadingNodes.add(node.getName());
@@ -56,7 +63,8 @@ public record ShardCopies(
                 omissions.put(node.getName(), "unreachable: " + error.getMessage());
             }
         });
-        return new ShardCopies(copies.build(), omissions.buildKeepingLast(), loadingNodes.build());
+        return new ShardCopies(
+                copies.build(), omissions.buildKeepingLast(), loadingNodes.build(), startedNodes.build());
     }
 
     /** Waits until only {@code ignoredNodes} are loading a shard, or until the timeout, and returns the copies then. */
