@@ -50,6 +50,9 @@ public final class ConsumerMetrics {
 
     void recordLag(long offsetCount) {
         lagOffsets = offsetCount;
+    }
+
+    void recordResponses() {
         synchronizedAtNanos = System.nanoTime();
     }
 

@@ -35,6 +35,7 @@ final class PollLoop implements ConsumerRebalanceListener {
     private final Consumer<byte[], byte[]> consumer;
     private final PollBudget budget;
     private final ConsumedRanges ranges;
+    private final EpochMonitor epochs;
     private final TuvaluClient client;
     private final ConsumerMetrics metrics;
     private final Map<TopicPartition, PartitionPipeline> pipelines = new HashMap<>();
@@ -54,6 +55,7 @@ final class PollLoop implements ConsumerRebalanceListener {
         this.consumer = topic.consumer();
         this.budget = budget;
         this.ranges = ranges;
+        this.epochs = new EpochMonitor(topic.admin()::requestLeaderEpochs, topic::formatSourceName);
         this.client = client;
         this.metrics = metrics;
     }
@@ -140,6 +142,10 @@ final class PollLoop implements ConsumerRebalanceListener {
         var moved =
                 Map.copyOf(Maps.filterEntries(pipelines, entry -> hasMoved(entry.getKey(), entry.getValue(), offsets)));
         startPipelines(moved.keySet(), offsets);
+        if (epochs.checkEpochs(Maps.transformValues(
+                pipelines, pipeline -> pipeline.getReadPosition().leaderEpoch().orElse(0)))) {
+            metrics.recordResponses();
+        }
         isFinished = ranges.isFinished(offsets);
         consumer.commitAsync(listSavedOffsets(), (_, _) -> {});
         metrics.recordLag(pipelines.entrySet().stream()

@@ -7,10 +7,13 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.ListOffsetsResult;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -24,7 +27,7 @@ import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
-/** Looks topics up and creates them. Every call blocks. */
+/** Looks topics up and creates them. Calls block. */
 final class TopicAdmin implements AutoCloseable {
     private final Admin admin;
     private final String bootstrapServers;
@@ -62,6 +65,17 @@ final class TopicAdmin implements AutoCloseable {
                         "list the offsets of",
                         topic)
                 .orElseThrow();
+    }
+
+    /** The only call that does not block. */
+    Map<TopicPartition, CompletableFuture<Optional<Integer>>> requestLeaderEpochs(Set<TopicPartition> partitions) {
+        ListOffsetsResult result = admin.listOffsets(Maps.toMap(partitions, _ -> OffsetSpec.latest()));
+        return Maps.toMap(
+                partitions,
+                partition -> result.partitionResult(partition)
+                        .toCompletionStage()
+                        .toCompletableFuture()
+                        .thenApply(ListOffsetsResultInfo::leaderEpoch));
     }
 
     /**

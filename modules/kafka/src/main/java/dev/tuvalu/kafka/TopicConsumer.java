@@ -36,7 +36,7 @@ public final class TopicConsumer {
             BooleanSupplier isStopRequested,
             Runnable onProgress)
             throws IOException {
-
+        var cluster = new ClusterIdCheck(() -> client.getTopology().getClusterId());
         try (var admin = new TopicAdmin(Admin.create(settings.createClientConfig()), settings.bootstrapServers())) {
             // A misspelled topic must fail before it gets a dead-letter topic.
             Uuid topicId = admin.fetchTopicId(settings.topic());
@@ -49,7 +49,10 @@ public final class TopicConsumer {
                             settings.createConsumerConfig(client.getTopology().getClusterId()), budget, budget)) {
                 var topic = new ConsumedTopic(settings, topicId, consumer, admin);
                 var sink = new RecordSink(
-                        client::sendEvents,
+                        request -> {
+                            cluster.checkId();
+                            return client.sendEvents(request);
+                        },
                         () -> ClusterOffsets.fetchOffsets(client),
                         new DeadLetterWriter(producer, settings),
                         settings,
@@ -75,6 +78,7 @@ public final class TopicConsumer {
                 consumer.subscribe(List.of(settings.topic()), loop);
                 while (!loop.isFinished() && !isStopRequested.getAsBoolean()) {
                     loop.pollRecords();
+                    cluster.checkId();
                     onProgress.run();
                 }
                 consumer.unsubscribe();
