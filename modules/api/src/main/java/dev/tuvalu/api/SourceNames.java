@@ -1,6 +1,7 @@
 package dev.tuvalu.api;
 
 import dev.tuvalu.api.v1.Source;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.Comparator;
@@ -14,11 +15,25 @@ import java.util.stream.Collectors;
 
 /** Older stored formats have only the fingerprint of a source, which stands for its name until its next batch. */
 public final class SourceNames {
+    /** A hold ends this long after its latest update, or after the latest takeover of the partition. */
+    public static final Duration HOLD_TIMEOUT = Duration.ofSeconds(20);
+
     private static final Pattern PLACEHOLDER = Pattern.compile("#[0-9a-f]{32}");
 
     private static final Pattern UNKNOWN_OFFSETS_MARKER = Pattern.compile("#offsets-unknown-before/(\\d{1,12})");
 
+    private static final String HOLD_PREFIX = "#hold/";
+
     private SourceNames() {}
+
+    /** Returns a pseudo-source whose update makes every partition refuse the batches of all sources, until its removal or timeout. */
+    public static String formatHold(String id) {
+        return HOLD_PREFIX + id;
+    }
+
+    public static boolean isHold(String name) {
+        return name.startsWith(HOLD_PREFIX);
+    }
 
     /** Returns the pseudo-source that records the restore of a snapshot without offsets. */
     public static Source createUnknownOffsetsMarker(Instant snapshotTime) {

@@ -21,6 +21,7 @@ import dev.tuvalu.loadgen.connection.Calls;
 import dev.tuvalu.loadgen.connection.GrpcConnection;
 import dev.tuvalu.monitoring.HealthCause;
 import dev.tuvalu.monitoring.OverviewCollector;
+import java.io.Closeable;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -82,6 +83,11 @@ final class RemoteModel implements ClusterModel, AutoCloseable {
     @Override
     public TokenResponse updateSources(UpdateSourcesRequest request) {
         return Calls.retryUntilSuccess(timeout, () -> Calls.waitForResult(connection.updateSources(request)));
+    }
+
+    @Override
+    public Closeable holdSources() {
+        return SourceHold.acquireHold(connection::updateSources, this::createBarrier);
     }
 
     @Override

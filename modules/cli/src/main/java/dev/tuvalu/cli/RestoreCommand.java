@@ -4,6 +4,7 @@ import dev.tuvalu.dataset.snapshot.ModelLifecycle;
 import dev.tuvalu.dataset.snapshot.ModelRestorer;
 import dev.tuvalu.dataset.snapshot.Snapshot;
 import dev.tuvalu.dataset.snapshot.SnapshotFiles;
+import dev.tuvalu.dataset.snapshot.SnapshotSources;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -55,13 +56,11 @@ final class RestoreCommand extends Subcommand {
     @Override
     public Integer call() throws IOException {
         Snapshot snapshot = Snapshot.openSnapshot(directory);
-        var otherClusters = new ArrayList<ModelLifecycle>();
-        for (Path deletionDirectory : deletionDirectories) {
-            otherClusters.add(new SnapshotFiles(deletionDirectory).readLifecycle());
-        }
+        List<ModelLifecycle> otherClusters = SnapshotFiles.readLaterLifecycles(snapshot, deletionDirectories);
         var options = new ModelRestorer.Options(allowEviction, allowUnrecordedDeletions, rewindSources, otherClusters);
         try (var model = new RemoteModel(cluster.resolveEndpoint(), timeout.getTimeout(), WINDOW_SIZE)) {
             printResult(new ModelRestorer(model, snapshot, options, new SecureRandom()).restoreModel());
+            snapshot.getSources().ifPresent(this::printOverlap);
             snapshot.getSources()
                     .ifPresentOrElse(
                             sources -> printUndoneOffsets(sources.countLaterOffsets(model.listSources())),
@@ -70,6 +69,16 @@ final class RestoreCommand extends Subcommand {
                                             "The snapshot has format version 1, whose release recorded no deletions. Repeat those between the snapshot and the upgrade."));
         }
         return ExitCode.OK;
+    }
+
+    private void printOverlap(SnapshotSources sources) {
+        long offsetCount = sources.countLaterOffsets(sources.after());
+        if (offsetCount > 0) {
+            getOutput()
+                    .printf(
+                            "The sources advanced by %d offsets while this snapshot was written. A replay trains those records twice in some rows.%n",
+                            offsetCount);
+        }
     }
 
     private void printUndoneOffsets(long offsetCount) {

@@ -1,7 +1,5 @@
 package dev.tuvalu.cli;
 
-import dev.tuvalu.dataset.snapshot.SnapshotFiles;
-import dev.tuvalu.dataset.snapshot.SnapshotSources;
 import dev.tuvalu.dataset.snapshot.SnapshotWriter;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -35,19 +33,8 @@ final class SnapshotCommand extends Subcommand {
                 getOutput().printf("The record of deletions is in %s.%n", directory);
             } else {
                 getOutput().printf("%d rows and the dense network are in %s.%n", rowCount, directory);
-                SnapshotSources.readSources(new SnapshotFiles(directory)).ifPresent(this::printOverlap);
             }
         }
         return ExitCode.OK;
-    }
-
-    private void printOverlap(SnapshotSources sources) {
-        long offsetCount = sources.countLaterOffsets(sources.after());
-        if (offsetCount > 0) {
-            getOutput()
-                    .printf(
-                            "The sources advanced by %d offsets meanwhile, which a replay may train a second time.%n",
-                            offsetCount);
-        }
     }
 }

@@ -7,6 +7,7 @@ import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.ErrorMessages;
 import dev.tuvalu.api.Fingerprint;
 import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.api.v1.UpdateSourcesRequest;
 import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.core.runtime.Scope;
 import dev.tuvalu.core.runtime.Timing;
@@ -34,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>A batch is appended only if it is neither committed within the retry horizon nor waiting for its commit.
  *   <li>A batch is accepted only before its {@link RequestDeadlines deadline}.
  *   <li>A batch of a source is appended only if it starts at that source's committed offset, which no pending batch changes.
+ *   <li>No batch of a source is appended during a {@link SourceHolds hold}.
  *   <li>A batch with an observed offset is appended only if that offset covers every fence that applies to it.
  *   <li>A batch and its duplicates are acknowledged only after its commit.
  *   <li>A head, or the source offset in a refusal, is returned only after the commit of an append that began after the request.
@@ -56,6 +58,7 @@ final class PartitionLeader {
     private final LogWriter writer;
     private final CommittedState state;
     private final SourceFences fences;
+    private final SourceHolds holds;
     private final FingerprintCheckpointer checkpointer;
     private final DeletionCompleter deletionCompleter;
     private final EventServer eventServer;
@@ -85,6 +88,7 @@ final class PartitionLeader {
         this.writer = recovered.writer();
         this.state = recovered.state();
         this.fences = new SourceFences(state.getEndOffset());
+        this.holds = new SourceHolds(state.sources().listSources(), scope.getNanos());
         this.checkpointer = new FingerprintCheckpointer(context, scope, state, recovered.checkpointOffset());
         this.deletionCompleter = new DeletionCompleter(context, scope, state, this::appendBatch);
         this.eventServer = eventServer;
@@ -143,6 +147,7 @@ final class PartitionLeader {
         uncommittedBatches.put(fingerprint, new UncommittedBatch(response, scope.getNanos()));
         if (batch.hasSourceUpdate()) {
             latestSourceUpdate = response;
+            holds.applyUpdate(batch.getSourceUpdate(), scope.getNanos());
         }
         if (batch.hasSourceFence()) {
             fences.addFence(batch.getSourceFence(), response.thenApply(AppendBatchResponse::getOffset));
@@ -203,6 +208,11 @@ final class PartitionLeader {
         long fingerprintCount = state.fingerprints().getSize() + uncommittedBatches.size();
         long maxFingerprints = settings.getMaxFingerprints(batch.getLabels().size());
         if (SourceOffsets.hasSource(batch)) {
+            if (holds.isHeld()) {
+                return new TuvaluException(
+                        ErrorCode.OVERLOADED,
+                        "Batch refused because a snapshot holds the sources: partition=" + context.partition());
+            }
             if (!state.sources().tryRegisterSource(BatchEncoder.getFingerprint(batch))) {
                 return ErrorMessages.createTooLarge(
                         "source.name",
@@ -225,7 +235,19 @@ final class PartitionLeader {
         return null;
     }
 
+    private void removeExpiredHolds() {
+        List<String> names = holds.removeExpiredHolds(scope.getNanos());
+        if (!names.isEmpty()) {
+            var removal = UpdateSourcesRequest.newBuilder()
+                    .setBatchId("expiry-" + state.getEndOffset())
+                    .addAllRemovedNames(names);
+            // If this fails, the next leader repeats it. A removal is independent of the partition count.
+            var _ = appendBatch(SourceRequests.encodeUpdate(removal.build(), context.partition(), 1));
+        }
+    }
+
     private void sendHeartbeats() {
+        removeExpiredHolds();
         Duration interval = context.settings().heartbeatInterval();
         long nowNanos = scope.getNanos();
         if (nowNanos - lastAppendNanos > interval.toNanos() / 2 && appendsInFlight < MAX_APPENDS_IN_FLIGHT) {

@@ -18,8 +18,10 @@ final class SourceRequests {
     private SourceRequests() {}
 
     static SourceList mergeLists(List<SourceList> lists) {
-        List<Source> sources =
-                lists.stream().flatMap(list -> list.getSourcesList().stream()).toList();
+        List<Source> sources = lists.stream()
+                .flatMap(list -> list.getSourcesList().stream())
+                .filter(source -> !SourceNames.isHold(source.getName()))
+                .toList();
         return SourceList.newBuilder()
                 .addAllSources(SourceNames.indexSources(sources).values().stream()
                         .sorted(Comparator.comparing(Source::getName))
@@ -27,11 +29,12 @@ final class SourceRequests {
                 .build();
     }
 
-    /** The partition of a placeholder is unknown, so every partition stores it, and applies every removal. */
+    /** The partition of a placeholder is unknown, so every partition stores it. Each also stores every hold, and applies every removal. */
     static StoredBatch encodeUpdate(UpdateSourcesRequest request, int partition, int partitionCount) {
         var update = UpdateSourcesRequest.newBuilder()
                 .addAllSources(request.getSourcesList().stream()
                         .filter(source -> SourceNames.isPlaceholder(source.getName())
+                                || SourceNames.isHold(source.getName())
                                 || computeRoutingHash(source).selectPartition(partitionCount) == partition)
                         .toList())
                 .addAllRemovedNames(request.getRemovedNamesList())

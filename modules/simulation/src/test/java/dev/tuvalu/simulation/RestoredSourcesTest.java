@@ -3,6 +3,7 @@ package dev.tuvalu.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tuvalu.api.SourceNames;
 import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.dataset.snapshot.ModelRestorer;
 import java.io.IOException;
@@ -42,6 +43,36 @@ class RestoredSourcesTest {
 
         assertThat(fixture.scenario.cluster.getHistory().getDenseEventCount()).isEqualTo(20);
         assertThat(fixture.readRows().values()).hasSize(80).allMatch(row -> row.eventCount() == 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recordsThatArriveDuringASnapshotAreTrainedOnceAfterItsRestore(boolean restartsIngest) throws IOException {
+        snapshot = fixture.takeSnapshot(
+                createModelThatRunsBeforeRows(() -> {
+                    if (restartsIngest) {
+                        restartIngest();
+                    }
+                    assertThatThrownBy(() -> sendRecords(20, 30)).hasMessageContaining("snapshot");
+                }),
+                false);
+        sendRecords(20, 30);
+
+        fixture.restoreSnapshot(snapshot, fixture.createModel(), REWIND);
+        sendRecords(20, 30);
+
+        assertThat(fixture.readRows().values()).hasSize(120).allMatch(row -> row.eventCount() == 1);
+    }
+
+    @Test
+    void snapshotFailsIfASourceAdvancesAfterTheHoldHasExpired() {
+        SimulatedModel model = createModelThatRunsBeforeRows(() -> {
+            fixture.scenario.simulator.runFor(SourceNames.HOLD_TIMEOUT.plusSeconds(2));
+            sendRecords(20, 30);
+        });
+
+        assertThatThrownBy(() -> fixture.takeSnapshot(model, false))
+                .hasMessageContaining("the snapshot is inconsistent");
     }
 
     @Test
@@ -94,6 +125,17 @@ class RestoredSourcesTest {
 
         assertThatThrownBy(() -> fixture.restoreSnapshot(snapshot, model, LifecycleFixture.DEFAULT_OPTIONS))
                 .hasMessageContaining("Stop its consumers");
+    }
+
+    private SimulatedModel createModelThatRunsBeforeRows(Runnable action) {
+        SimulatedModel model = fixture.createModel();
+        model.beforeRead = request -> {
+            if (!request.getLifecycleOnly()) {
+                model.beforeRead = _ -> {};
+                action.run();
+            }
+        };
+        return model;
     }
 
     private void restartIngest() {

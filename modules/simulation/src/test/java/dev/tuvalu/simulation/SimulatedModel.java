@@ -1,5 +1,6 @@
 package dev.tuvalu.simulation;
 
+import dev.tuvalu.api.SourceNames;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.RowOperation;
@@ -7,12 +8,14 @@ import dev.tuvalu.api.v1.RowsRequest;
 import dev.tuvalu.api.v1.RowsResponse;
 import dev.tuvalu.api.v1.SnapshotPart;
 import dev.tuvalu.api.v1.SnapshotPartRequest;
+import dev.tuvalu.api.v1.Source;
 import dev.tuvalu.api.v1.SourceList;
 import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.api.v1.UpdateSourcesRequest;
 import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.dataset.snapshot.ClusterModel;
+import java.io.Closeable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -71,6 +74,15 @@ final class SimulatedModel implements ClusterModel {
         return TokenResponse.newBuilder().setFenced(isFenced).build();
     }
 
+    /** It is never renewed, like that of a paused command. */
+    @Override
+    public Closeable holdSources() {
+        String name = SourceNames.formatHold(Long.toString(scenario.simulator.getNanos()));
+        var update = UpdateSourcesRequest.newBuilder().setBatchId(name);
+        sendUpdate(update.clone().addSources(Source.newBuilder().setName(name)));
+        return () -> sendUpdate(update.addRemovedNames(name));
+    }
+
     @Override
     public RowsResponse getRows(RowsRequest request) {
         return retryCall(() -> cluster.getClient()
@@ -103,6 +115,10 @@ final class SimulatedModel implements ClusterModel {
     @Override
     public void waitForVerdict(String description, BooleanSupplier condition) {
         cluster.runUntil(description, condition, Scenario.TIMEOUT);
+    }
+
+    private void sendUpdate(UpdateSourcesRequest.Builder update) {
+        var _ = retryCall(() -> cluster.getClient().updateSources(cluster.drawNode(Role.INGEST), update.build()));
     }
 
     private <T> T retryCall(Supplier<CompletableFuture<T>> call) {

@@ -12,6 +12,7 @@ import dev.tuvalu.api.v1.SourceList;
 import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.api.v1.UpdateSourcesRequest;
+import java.io.Closeable;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
@@ -29,6 +30,9 @@ public interface ClusterModel {
     SourceList listSources();
 
     TokenResponse updateSources(UpdateSourcesRequest request);
+
+    /** Makes the cluster refuse the batches of all sources until the result is closed. A long fault can end the hold earlier. */
+    Closeable holdSources();
 
     /** May return before the acknowledgement. */
     void sendOperation(RowOperation operation);

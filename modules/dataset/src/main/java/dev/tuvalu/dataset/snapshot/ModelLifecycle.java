@@ -16,6 +16,17 @@ public record ModelLifecycle(List<ShardLifecycle> shards) {
         return DeletionSet.fromRecords(Lists.transform(shards, ShardLifecycle::getDeletions));
     }
 
+    /** Keeps each shard's latest and truncated timestamps. */
+    ModelLifecycle selectDeletionsMissingFrom(DeletionSet known) {
+        return new ModelLifecycle(shards.stream()
+                .map(shard -> shard.toBuilder()
+                        .setDeletions(DeletionSet.fromRecord(shard.getDeletions())
+                                .selectMissingFrom(known)
+                                .toRecord())
+                        .build())
+                .toList());
+    }
+
     /** Returns whether the records may lack a deletion that followed {@code earlier}. */
     boolean isTruncatedAfter(ModelLifecycle earlier) {
         long commonTimestamp = earlier.getCommonTimestamp();

@@ -1,5 +1,6 @@
 package dev.tuvalu.dataset.snapshot;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.hash.HashCode;
@@ -8,12 +9,14 @@ import com.google.protobuf.ByteString;
 import com.typesafe.config.Config;
 import com.typesafe.config.ConfigFactory;
 import dev.tuvalu.api.v1.ShardLifecycle;
+import dev.tuvalu.core.data.DeletionSet;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 
 /** Reads the files of a complete snapshot directory, and verifies their checksums. */
@@ -39,6 +42,26 @@ public final class SnapshotFiles {
             throw new IOException("The snapshot in %s has format version %d; this release reads versions 1 to %d"
                     .formatted(directory, manifest.getInt("format_version"), SnapshotFormat.VERSION));
         }
+    }
+
+    /**
+     * Reads the lifecycles in {@code directories}, each without the deletions of {@code snapshot} and of the earlier ones.
+     * Successive records are mostly equal, and a full one takes 32 MB.
+     */
+    public static List<ModelLifecycle> readLaterLifecycles(Snapshot snapshot, List<Path> directories)
+            throws IOException {
+        var lifecycles = new ArrayList<ModelLifecycle>();
+        DeletionSet known = snapshot.getLifecycle().collectDeletions();
+        for (Path directory : directories) {
+            ModelLifecycle lifecycle = new SnapshotFiles(directory).readLifecycle();
+            checkArgument(
+                    !lifecycle.shards().isEmpty(),
+                    "--deletions-from is %s, whose format version 1 has no record of deletions",
+                    directory);
+            lifecycles.add(lifecycle.selectDeletionsMissingFrom(known));
+            known = known.mergeWith(lifecycles.getLast().collectDeletions());
+        }
+        return lifecycles;
     }
 
     public ModelLifecycle readLifecycle() throws IOException {

@@ -2,6 +2,7 @@ package dev.tuvalu.dataset.snapshot;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Maps;
 import com.google.common.math.LongMath;
 import com.google.protobuf.TextFormat;
 import dev.tuvalu.api.Fingerprint;
@@ -15,7 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * The offsets of the sources around a snapshot.
+ * The offsets of the sources around a snapshot. They differ only in one that was written without a hold, up to release 0.2.0.
  *
  * @param before every row reflects the records below these offsets
  * @param after no row reflects a record from these offsets on
@@ -42,6 +43,15 @@ public record SnapshotSources(SourceList before, SourceList after) {
                                                 Source.getDefaultInstance())
                                         .getOffset()))
                 .reduce(0, LongMath::saturatedAdd);
+    }
+
+    /** A source that has moved has records that are in only some rows, so no offset would train each record once. */
+    void checkNoSourceMoved() throws IOException {
+        if (!indexNonzeroOffsets(before).equals(indexNonzeroOffsets(after))) {
+            throw new IOException(
+                    "The offsets of the sources changed while the rows were read, so the snapshot is inconsistent. Either they were set, or the hold on them failed, as after a pause of %d s or with an older ingest node; run the command again"
+                            .formatted(SourceNames.HOLD_TIMEOUT.toSeconds()));
+        }
     }
 
     /** Returns the offsets that a restore sets. A rewind moves a source that began after the snapshot to 0. */
@@ -76,6 +86,12 @@ public record SnapshotSources(SourceList before, SourceList after) {
                     source.getOffset());
         });
         return listChanges(current, rewinds);
+    }
+
+    private static Map<Fingerprint, Long> indexNonzeroOffsets(SourceList sources) {
+        return Maps.filterValues(
+                Maps.transformValues(SourceNames.indexSources(sources.getSourcesList()), Source::getOffset),
+                offset -> offset != 0);
     }
 
     private static SourceList readList(SnapshotFiles files, String name) throws IOException {

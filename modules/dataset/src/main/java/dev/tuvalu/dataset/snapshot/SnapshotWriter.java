@@ -12,6 +12,7 @@ import com.typesafe.config.ConfigValueFactory;
 import dev.tuvalu.api.v1.ShardLifecycle;
 import dev.tuvalu.api.v1.SnapshotPart;
 import dev.tuvalu.api.v1.SnapshotPartRequest;
+import dev.tuvalu.api.v1.SourceList;
 import dev.tuvalu.core.data.RowOperations;
 import dev.tuvalu.dataset.Progress;
 import java.io.BufferedOutputStream;
@@ -94,10 +95,16 @@ public final class SnapshotWriter {
         });
         var manifest = new LinkedHashMap<String, Object>();
         if (!deletionsOnly) {
-            writeSources(SnapshotFormat.SOURCES_FILE);
-            writeModel();
-            writeSources(SnapshotFormat.LATER_SOURCES_FILE);
+            SnapshotSources sources;
+            try (var _ = cluster.holdSources()) {
+                SourceList before = cluster.listSources();
+                writeModel();
+                sources = new SnapshotSources(before, cluster.listSources());
+            }
             cluster.readLifecycle().checkNoRestoreSince(lifecycle);
+            sources.checkNoSourceMoved();
+            writeSources(SnapshotFormat.SOURCES_FILE, sources.before());
+            writeSources(SnapshotFormat.LATER_SOURCES_FILE, sources.after());
             manifest.put("row_count", rowCount.get());
         }
         manifest.put("format_version", SnapshotFormat.VERSION);
@@ -107,8 +114,8 @@ public final class SnapshotWriter {
         writeFile(SnapshotFormat.MANIFEST_FILE, output -> output.write(json.getBytes(UTF_8)));
     }
 
-    private void writeSources(String name) throws IOException {
-        String text = TextFormat.printer().printToString(cluster.listSources());
+    private void writeSources(String name, SourceList sources) throws IOException {
+        String text = TextFormat.printer().printToString(sources);
         writeFile(name, output -> output.write(text.getBytes(UTF_8)));
     }
 

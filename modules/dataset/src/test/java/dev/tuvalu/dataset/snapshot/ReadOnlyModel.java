@@ -10,6 +10,7 @@ import dev.tuvalu.api.v1.SourceList;
 import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.api.v1.UpdateSourcesRequest;
+import java.io.Closeable;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
@@ -40,6 +41,11 @@ record ReadOnlyModel(int shardCount, Function<SnapshotPartRequest, SnapshotPart>
     @Override
     public TokenResponse updateSources(UpdateSourcesRequest request) {
         throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Closeable holdSources() {
+        return () -> {};
     }
 
     @Override
