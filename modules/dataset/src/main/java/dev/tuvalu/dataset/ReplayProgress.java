@@ -27,6 +27,8 @@ public final class ReplayProgress implements Closeable {
     private static final double USABLE_HORIZON_FRACTION = 0.9;
 
     /**
+     * Where the progress is stored, and for how long the cluster recognizes a retry.
+     *
      * @param directory holds the files of one cluster
      * @param retryHorizon zero if it is unknown
      * @param printNote receives the reason for which no file can be kept
