@@ -39,7 +39,12 @@ final class SourceHold implements Closeable {
         // No renewal waits for the previous one, because a partition without a leader must not end the hold of the
         // others.
         var _ = hold.timer.scheduleWithFixedDelay(
-                hold::renewHold, RENEWAL_INTERVAL_MILLIS, RENEWAL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+                () -> {
+                    var _ = hold.renewHold();
+                },
+                RENEWAL_INTERVAL_MILLIS,
+                RENEWAL_INTERVAL_MILLIS,
+                TimeUnit.MILLISECONDS);
         return hold;
     }
 

@@ -60,7 +60,7 @@ class ClusterFileTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"sources", "verify", "drain replica-0", "recover --accept-loss"})
+    @ValueSource(strings = {"sources", "verify", "drain replica-0", "recover"})
     void commandRefusesACopyThatWasNotStarted(String command, @TempDir Path copyRoot) throws IOException {
         Files.copy(directory.getClusterFile(), new ClusterDirectory(copyRoot).getClusterFile());
         var errorOutput = new StringWriter();
