@@ -64,14 +64,15 @@ final class FingerprintRepair {
         if (isCheckpointLost) {
             findings.add(new Finding("Its fingerprint checkpoint has no intact copy."));
         }
-        RangeSet<Long> missing = addTruncatedOffsets(lostOffsets);
+        // A running leader may have truncated the log beyond an intact checkpoint since that was read.
+        RangeSet<Long> missing = isCheckpointLost ? addTruncatedOffsets(lostOffsets) : lostOffsets;
         long storedOffset = isCheckpointLost ? 0 : checkpoint.getOldestVersion();
         long recordedOffset = memory.map(IngestCopy::getEndOffset).orElse(storedOffset);
         RangeSet<Long> remembered = missing.subRangeSet(Range.closedOpen(storedOffset, recordedOffset));
         if (!remembered.isEmpty()) {
             findings.add(new Finding("The memory of %s has the fingerprints of the batches at offsets %s."
                     .formatted(memory.orElseThrow().node().getName(), LogScan.formatOffsets(remembered, 0))));
-            if (findSourceCopy(missing, trainedOffset).isEmpty()) {
+            if (findSourceCopy(addTruncatedOffsets(lostOffsets), trainedOffset).isEmpty()) {
                 findings.add(new Finding("LOST: their source offsets.", Loss.FINGERPRINTS, Loss.ROW_OPERATIONS));
             }
         }
