@@ -127,7 +127,8 @@ final class PartitionLeader {
         if (context.deadlines().isExpired(batch)) {
             return CompletableFuture.completedFuture(EXPIRED_RESPONSE);
         }
-        if (fences.isFenced(batch)) {
+        // No barrier of this cluster exceeds the log's end, so such an offset says nothing about this log's fences.
+        if (batch.getObservedOffset() > state.getEndOffset() || fences.isFenced(batch)) {
             return CompletableFuture.completedFuture(
                     AppendBatchResponse.newBuilder().setFenced(true).build());
         }
