@@ -4,6 +4,9 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static dev.tuvalu.core.storage.LedgerStore.COPY_COUNT;
 import static dev.tuvalu.storage.common.BlockingCalls.await;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Maps;
+import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import com.google.common.net.HostAndPort;
 import dev.tuvalu.api.ErrorCode;
@@ -12,7 +15,6 @@ import dev.tuvalu.core.storage.LedgerStore;
 import dev.tuvalu.core.storage.MetadataStore.VersionedValue;
 import java.time.Duration;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -46,7 +48,9 @@ public final class StorageDrain {
     private final DrainRequests requests;
     private final HostAndPort address;
     private final BookieId bookie;
-    private final Set<Long> movedLedgerIds = new HashSet<>();
+    /** By ledger, the first entry IDs of the ensembles that included the node. A ledger's other ensembles may be lost. */
+    private final SetMultimap<Long, Long> movedFragments = HashMultimap.create();
+
     private final long startNanos = System.nanoTime();
 
     public StorageDrain(
@@ -107,7 +111,12 @@ public final class StorageDrain {
         if (ledgerIds.isEmpty()) {
             return checkRemainingCopies(writable);
         }
-        movedLedgerIds.addAll(ledgerIds);
+        for (LedgerMetadata metadata : bookKeeper.readExistingMetadata(List.copyOf(ledgerIds))) {
+            movedFragments.putAll(
+                    metadata.getLedgerId(),
+                    Maps.filterValues(metadata.getAllEnsembles(), ensemble -> ensemble.contains(bookie))
+                            .keySet());
+        }
         String obstacle = "%d ledgers had a copy on it".formatted(ledgerIds.size());
         for (long ledgerId : ledgerIds) {
             if (getRemainingNanos(OPEN_LEDGER_GRACE) <= 0) {
@@ -133,8 +142,9 @@ public final class StorageDrain {
     /** Another node may be missing or lack entries, and a concurrent repair may have chosen the same machine. */
     private String checkRemainingCopies(Set<BookieId> writable) throws Exception {
         StorageTopology topology = StorageTopology.readTopology(bookKeeper, membership);
-        for (LedgerMetadata metadata : bookKeeper.readExistingMetadata(List.copyOf(movedLedgerIds))) {
-            for (List<BookieId> ensemble : metadata.getAllEnsembles().values()) {
+        for (LedgerMetadata metadata : bookKeeper.readExistingMetadata(List.copyOf(movedFragments.keySet()))) {
+            for (long firstEntryId : movedFragments.get(metadata.getLedgerId())) {
+                List<BookieId> ensemble = metadata.getEnsembleAt(firstEntryId);
                 if (topology.isMisplaced(ensemble)
                         || !topology.machines().keySet().containsAll(ensemble)) {
                     return "the nodes %s of ledger %d are not all running on different machines"
@@ -145,7 +155,7 @@ public final class StorageDrain {
         return membership.listMembers().stream()
                 .filter(member -> writable.contains(BookieId.parse(member.getBookieId())))
                 .filter(member -> !member.hasUnderReplicatedLedgerCount()
-                        || !Collections.disjoint(movedLedgerIds, member.getIncompleteLedgerIdsList()))
+                        || !Collections.disjoint(movedFragments.keySet(), member.getIncompleteLedgerIdsList()))
                 .map(member -> "%s has yet to check or repair its copies".formatted(member.getName()))
                 .findFirst()
                 .orElse("");

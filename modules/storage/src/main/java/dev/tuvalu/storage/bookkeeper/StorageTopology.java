@@ -60,6 +60,10 @@ record StorageTopology(
     Optional<Relocation> planRelocation(long ledgerId, List<BookieId> ensemble) {
         Set<String> usedMachines =
                 new HashSet<>(Maps.filterKeys(machines, ensemble::contains).values());
+        if (usedMachines.isEmpty()) {
+            // No bookie could supply the entries.
+            return Optional.empty();
+        }
         Optional<BookieId> target = writable.stream()
                 .filter(bookie -> machines.containsKey(bookie) && !usedMachines.contains(machines.get(bookie)))
                 .min(Comparator.comparingLong(bookie -> Hashing.murmur3_128()
