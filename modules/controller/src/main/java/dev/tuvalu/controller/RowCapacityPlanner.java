@@ -24,6 +24,9 @@ final class RowCapacityPlanner {
     /** The summaries of files take at most this fraction of a node's memory, which can leave a part of its disk unused. */
     private static final int MEMORY_PER_SUMMARIES = 3;
 
+    /** Tables may exceed the capacity by this fraction without reaching the level at which a node discards a copy. */
+    private static final double SPARE_MEMORY_FRACTION = 0.05;
+
     private final MemoryRegistry registry = new MemoryRegistry();
     private final int shardCount;
     private final IntSupplier servingCopiesSupplier;
@@ -46,12 +49,10 @@ final class RowCapacityPlanner {
                 .ifPresent(capacity -> placement
                         .setShardRowCapacity(capacity.shardRowCount())
                         .setRowCapacityReason(capacity.reason()));
-        // A node without a disk cannot hold rows that are dormant already, so it must not cause their eviction.
-        if (nodes.stream().allMatch(node -> node.getMaxDiskBytes() > 0)
-                || liveNodes.stream().anyMatch(node -> node.getReport().getHasDormantRows())) {
-            Optional<Capacity> resident = memory.computeCapacity(
-                    replaceLimits(nodes, node -> node.getMaxTableBytes() - computeSummaryBytes(node)),
-                    next.placement());
+        Optional<Capacity> resident = memory.computeCapacity(
+                replaceLimits(nodes, node -> node.getMaxTableBytes() - computeSummaryBytes(node)), next.placement());
+        if (resident.isPresent() && shouldUseDisks(previous.placement(), nodes, liveNodes, resident.get())) {
+            double excessFraction = computeExcessFraction(liveNodes, resident.get(), placement.getShardRowCapacity());
             Optional<Capacity> dormant = createCalculator(
                             "usable table.max_disk",
                             (layout, bytes) ->
@@ -61,13 +62,59 @@ final class RowCapacityPlanner {
                                     nodes.stream()
                                             .filter(node -> node.getMaxDiskBytes() > 0)
                                             .toList(),
-                                    this::computeUsableDiskBytes),
+                                    node -> computeUsableDiskBytes(node, excessFraction)),
                             next.placement());
-            if (resident.isPresent() && dormant.isPresent()) {
-                addDisks(placement, resident.get(), dormant.get());
-            }
+            dormant.ifPresent(capacity -> addDisks(placement, resident.get(), capacity));
         }
         return new Plan(placement.build(), next.assignments(), nodes);
+    }
+
+    /**
+     * A node without a disk cannot hold a shard that has dormant rows. It must not cause their eviction, so the disks stay in use while
+     * the other nodes can do its work.
+     */
+    private boolean shouldUseDisks(
+            Placement previous, List<NodeMemory> nodes, List<LiveNode> liveNodes, Capacity resident) {
+        if (nodes.stream().allMatch(node -> node.getMaxDiskBytes() > 0)
+                || liveNodes.stream().anyMatch(node -> node.getReport().getHasDormantRows())) {
+            return true;
+        }
+        boolean hasEnoughDisks = hasDisksOnHalf(nodes, Role.TRAINER) && hasDisksOnHalf(nodes, Role.REPLICA);
+        boolean isModelLoaded = liveNodes.stream()
+                        .filter(node -> node.getMember().getRole() == Role.TRAINER)
+                        .flatMap(node -> node.getReport().getLoadedShardsList().stream())
+                        .distinct()
+                        .count()
+                > shardCount;
+        if (previous.getShardMemoryCapacity() > 0) {
+            // A shard that no trainer has loaded may have dormant rows.
+            return hasEnoughDisks || !isModelLoaded;
+        }
+        // While the nodes of a full model get disks one after another, its rows must stay in memory for the remaining
+        // ones.
+        return hasEnoughDisks && isModelLoaded && countAllocatedRows(liveNodes) <= resident.shardRowCount();
+    }
+
+    private static boolean hasDisksOnHalf(List<NodeMemory> nodes, Role role) {
+        return nodes.stream()
+                        .filter(node -> node.getRole() == role)
+                        .mapToInt(node -> node.getMaxDiskBytes() > 0 ? 1 : -1)
+                        .sum()
+                >= 0;
+    }
+
+    /** Returns the rows for which the largest shard has allocated memory. A table reuses that memory, but never frees it. */
+    private long countAllocatedRows(List<LiveNode> liveNodes) {
+        return trainerLayout.computeRowCapacity(liveNodes.stream()
+                .mapToLong(node -> node.getReport().getTrainerRowBytes())
+                .max()
+                .orElse(0));
+    }
+
+    /** Returns the fraction of a node's memory that is meant for summaries, but that rows took before the shards had disks. */
+    private double computeExcessFraction(List<LiveNode> liveNodes, Capacity resident, long memoryRowCount) {
+        long excessCount = countAllocatedRows(liveNodes) - resident.shardRowCount();
+        return Math.max(0, (double) excessCount / Math.max(1, memoryRowCount) - SPARE_MEMORY_FRACTION);
     }
 
     private static void addDisks(Placement.Builder placement, Capacity resident, Capacity dormant) {
@@ -81,12 +128,14 @@ final class RowCapacityPlanner {
         }
     }
 
-    private long computeUsableDiskBytes(NodeMemory node) {
-        return node.getMaxTableBytes() == 0
-                ? node.getMaxDiskBytes()
-                : (long) Math.min(
-                        (double) node.getMaxDiskBytes(),
-                        (computeSummaryBytes(node) + 1) * getFileBytesPerSummaryByte(node));
+    private long computeUsableDiskBytes(NodeMemory node, double excessFraction) {
+        if (node.getMaxTableBytes() == 0) {
+            return node.getMaxDiskBytes();
+        }
+        double summaryBytes = Math.max(
+                computeSummaryBytes(node) - excessFraction * node.getMaxTableBytes(),
+                SPARE_MEMORY_FRACTION * node.getMaxTableBytes());
+        return (long) Math.min((double) node.getMaxDiskBytes(), (summaryBytes + 1) * getFileBytesPerSummaryByte(node));
     }
 
     /** Returns the part of a node's memory that is kept for the summaries of its files. */

@@ -104,6 +104,7 @@ final class PlannerFixture {
                                         .setMaxDiskBytes(node.maxDiskBytes)
                                         .addAllRemovedMembers(node.removedMembers)
                                         .setReplicaShardBytes(shardBytes)
+                                        .setTrainerRowBytes(shardBytes)
                                         .setTrainerShardBytes(shardBytes))
                                 .build(),
                         node.uptime,

@@ -131,6 +131,8 @@ public final class ShardStore {
                         budget.memory().getDisk().map(DormantDisk::getMaxBytes).orElse(0L))
                 .setHasDormantRows(countDormantRows() > 0)
                 .setReplicaShardBytes(findMaxShardBytes(ShardTable::getReplicaSizeBytes))
+                .setTrainerRowBytes(
+                        stateFactory.hasOptimizerState() ? findMaxShardBytes(ShardTable::getRowMemoryBytes) : 0)
                 .setTrainerShardBytes(
                         stateFactory.hasOptimizerState() ? findMaxShardBytes(ShardTable::getSizeBytes) : 0)
                 .build();

@@ -185,7 +185,7 @@ class DormantRowsTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void nodeWithoutADiskDisablesDemotionOnlyWhileNoRowIsDormant(boolean hasDormantRows) {
+    void nodeWithoutADiskDoesNotLowerTheRowCapacity(boolean hasDormantRows) {
         Scenario scenario =
                 hasDormantRows ? startScenario() : Scenario.startIdle(ClusterSpec.DEFAULT.withDormantRows());
         long rowCapacity = scenario.cluster.getView().getPlacement().getShardRowCapacity();
@@ -194,8 +194,8 @@ class DormantRowsTest {
         scenario.simulator.runFor(ofSeconds(10));
 
         var placement = scenario.cluster.getView().getPlacement();
-        assertThat(placement.getShardMemoryCapacity() > 0).isEqualTo(hasDormantRows);
-        assertThat(placement.getShardRowCapacity() == rowCapacity).isEqualTo(hasDormantRows);
+        assertThat(placement.getShardMemoryCapacity()).isPositive();
+        assertThat(placement.getShardRowCapacity()).isEqualTo(rowCapacity);
     }
 
     @Test

@@ -245,6 +245,11 @@ public final class ShardTable implements AutoCloseable {
         return store.getSizeBytes() + estimateSummaryBytes();
     }
 
+    /** Returns the same without the summaries of files. Safe on any thread. */
+    public long getRowMemoryBytes() {
+        return store.getSizeBytes();
+    }
+
     /** Returns the memory that a copy without optimizer state takes, or slightly more. Safe on any thread. */
     public long getReplicaSizeBytes() {
         return store.computeMaxPageBytes(store.getFormat().replicaRowBytes())

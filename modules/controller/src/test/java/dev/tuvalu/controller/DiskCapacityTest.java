@@ -1,0 +1,76 @@
+package dev.tuvalu.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tuvalu.core.proto.Placement;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class DiskCapacityTest {
+    private static final int SHARD_COUNT = 4;
+    private static final long MEMORY_BYTES = 16L << 30;
+    private static final long DISK_BYTES = 1L << 40;
+    private static final long FULL_SHARD_BYTES = MEMORY_BYTES / SHARD_COUNT * 88 / 100;
+
+    private final PlannerFixture fixture = new PlannerFixture(SHARD_COUNT, 1, 0);
+
+    @BeforeEach
+    void addNodesWithDisks() {
+        for (String name : List.of("trainer-0", "trainer-1", "replica-0", "replica-1")) {
+            fixture.addNode(name).maxTableBytes = MEMORY_BYTES;
+            fixture.addNode(name).maxDiskBytes = DISK_BYTES;
+        }
+    }
+
+    @Test
+    void newClusterUsesItsDisksAlthoughOneNodeHasNone() {
+        fixture.addNode("replica-1").maxDiskBytes = 0;
+        Placement mixed = planPlacement();
+        fixture.addNode("replica-1").maxDiskBytes = DISK_BYTES;
+
+        assertThat(mixed.getShardMemoryCapacity()).isPositive();
+        assertThat(mixed.getShardRowCapacity()).isEqualTo(planPlacement().getShardRowCapacity());
+    }
+
+    @Test
+    void rowsStayInMemoryIfNoReplicaHasADiskAndTheLoadedModelHasNoDormantRow() {
+        long capacity = planPlacement().getShardRowCapacity();
+        fixture.addNode("replica-0").maxDiskBytes = 0;
+        fixture.addNode("replica-1").maxDiskBytes = 0;
+        fixture.nodes.values().forEach(node -> node.loadedShards = List.of());
+
+        assertThat(fixture.planOnce().getShardRowCapacity()).isEqualTo(capacity);
+        assertThat(planPlacement().getShardMemoryCapacity()).isZero();
+    }
+
+    @Test
+    void fullModelStaysInMemoryUntilTheLastNodeHasADisk() {
+        fixture.shardBytes = FULL_SHARD_BYTES;
+        fixture.addNode("replica-1").maxDiskBytes = 0;
+        assertThat(planPlacement().getShardMemoryCapacity()).isZero();
+
+        fixture.addNode("replica-1").maxDiskBytes = DISK_BYTES;
+
+        assertThat(planPlacement().getShardMemoryCapacity()).isPositive();
+    }
+
+    @Test
+    void summariesFitBesideTheMemoryThatRowsTookBeforeTheDisks() {
+        long capacity = planPlacement().getShardRowCapacity();
+        fixture.shardBytes = MEMORY_BYTES / SHARD_COUNT * 60 / 100;
+        assertThat(planPlacement().getShardRowCapacity()).isEqualTo(capacity);
+
+        fixture.shardBytes = FULL_SHARD_BYTES;
+        Placement placement = planPlacement();
+
+        double summaryBytes = 1.4 * (placement.getShardRowCapacity() - placement.getShardMemoryCapacity() * 0.75);
+        assertThat(SHARD_COUNT * (FULL_SHARD_BYTES + summaryBytes) / MEMORY_BYTES)
+                .isBetween(0.92, 0.98);
+    }
+
+    private Placement planPlacement() {
+        fixture.converge();
+        return fixture.getPlacement();
+    }
+}
