@@ -4,6 +4,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.typesafe.config.Config;
 import dev.tuvalu.core.security.SecuritySettings;
+import dev.tuvalu.node.disk.DiskLimits;
 import dev.tuvalu.node.disk.LocalDisk;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -106,9 +107,11 @@ final class NodeLauncher {
             command.add("--set=table.max_memory=" + memory.getTableBytes(slot.role()));
         }
         if (!hasDiskLimit && dataDirectory != null && !slot.role().isStateful()) {
-            long totalBytes = LocalDisk.computeDefaultLimit(MoreFiles.listFiles(directory.getDataDirectory()));
-            command.add("--set=%s=%d"
-                    .formatted(LocalDisk.MAX_DISK_KEY, totalBytes / (memory.trainerCount() + memory.replicaCount())));
+            long limitBytes = DiskLimits.selectAutomaticLimit(
+                    Path.of(dataDirectory),
+                    MoreFiles.listFiles(directory.getDataDirectory()),
+                    memory.trainerCount() + memory.replicaCount());
+            command.add("--set=%s=%d".formatted(LocalDisk.MAX_DISK_KEY, limitBytes));
         }
         if (dataDirectory != null) {
             command.add("--data-directory=" + dataDirectory);

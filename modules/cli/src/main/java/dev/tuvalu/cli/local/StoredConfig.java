@@ -13,6 +13,9 @@ import com.typesafe.config.ConfigValueFactory;
 import dev.tuvalu.core.security.SecretFiles;
 import dev.tuvalu.node.Configuration;
 import dev.tuvalu.node.StoredSchema;
+import dev.tuvalu.node.disk.DiskLimits;
+import dev.tuvalu.node.disk.LocalDisk;
+import java.io.File;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -67,6 +70,7 @@ final class StoredConfig {
         Config updated = completeConfig(directory, merged);
         if (existing) {
             checkChanges(completeConfig(directory, stored), updated, running);
+            checkDiskLimit(directory, updated);
         }
         for (String key : StoredSchema.listFixedValues(updated).keySet()) {
             if (updated.hasPath(key)) {
@@ -96,6 +100,15 @@ final class StoredConfig {
                 !running || changedKeys.isEmpty(),
                 "%s cannot be changed while nodes are running; run \"tuvalu down\" first",
                 String.join(", ", changedKeys));
+    }
+
+    private static void checkDiskLimit(ClusterDirectory directory, Config config) {
+        if (!config.getString(LocalDisk.MAX_DISK_KEY).equals(LocalDisk.AUTOMATIC)) {
+            File[] dataDirectories = directory.getDataDirectory().toFile().listFiles();
+            for (File dataDirectory : dataDirectories == null ? new File[0] : dataDirectories) {
+                DiskLimits.checkLimit(dataDirectory.toPath(), config.getBytes(LocalDisk.MAX_DISK_KEY));
+            }
+        }
     }
 
     private static Map<String, String> renderValues(Config config) {

@@ -9,7 +9,6 @@ import com.typesafe.config.Config;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.storage.RowFiles;
 import dev.tuvalu.table.dormant.DormantDisk;
-import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -19,7 +18,6 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -75,16 +73,23 @@ public final class LocalDisk implements AutoCloseable {
             Path lockFile = directory.resolve("lock");
             lockChannel = FileChannel.open(lockFile, CREATE, WRITE);
             checkArgument(lockChannel.tryLock() != null, "Another node uses node.data_directory = %s", dataDirectory);
+            maxBytes.ifPresent(bytes -> DiskLimits.checkLimit(dataDirectory, bytes));
             if (!isEnabled) {
                 deleteRowFiles(directory);
             } else if (isDirectDisk(lockFile)) {
                 files = new DirectRowFiles(directory);
-                limitBytes = maxBytes.isPresent() ? maxBytes.getAsLong() : computeDefaultLimit(List.of(dataDirectory));
+                limitBytes = maxBytes.isPresent()
+                        ? maxBytes.getAsLong()
+                        : DiskLimits.selectAutomaticLimit(dataDirectory, List.of(dataDirectory), 1);
             } else {
                 checkArgument(
                         maxBytes.isEmpty(),
                         "%s is set, but %s is not on a disk with direct, asynchronous I/O",
                         MAX_DISK_KEY,
+                        directory);
+                checkArgument(
+                        DiskLimits.sumRowFileBytes(dataDirectory) == 0,
+                        "%s has dormant rows, but is not on a disk with direct, asynchronous I/O",
                         directory);
                 LOGGER.warn(
                         "{} is not on a disk with direct, asynchronous I/O, so all rows must fit in table.max_memory",
@@ -108,19 +113,6 @@ public final class LocalDisk implements AutoCloseable {
         } catch (IOException error) {
             throw new UncheckedIOException("Cannot open node.data_directory = " + directory, error);
         }
-    }
-
-    /** Returns half of the space that is free or holds the nodes' dormant rows, so that a restart does not lower it. The first directory exists. */
-    public static long computeDefaultLimit(List<Path> dataDirectories) throws IOException {
-        long availableBytes = Files.getFileStore(dataDirectories.getFirst()).getUsableSpace();
-        for (Path dataDirectory : dataDirectories) {
-            // These calls tolerate an absent directory, and the deletions of a running node.
-            File[] files = dataDirectory.resolve(DIRECTORY_NAME).toFile().listFiles();
-            availableBytes += files == null
-                    ? 0
-                    : Arrays.stream(files).mapToLong(File::length).sum();
-        }
-        return availableBytes / 2;
     }
 
     public DormantDisk getDisk() {

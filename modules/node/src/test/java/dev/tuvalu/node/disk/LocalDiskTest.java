@@ -1,16 +1,20 @@
 package dev.tuvalu.node.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import dev.tuvalu.transport.ThreadEventLoop;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LocalDiskTest {
     @AutoClose
@@ -37,6 +41,26 @@ class LocalDiskTest {
 
         assertThat(rowFile).doesNotExist();
         assertThat(otherFile).exists();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 4095})
+    void refusesALimitBelowTheStoredRowsAndKeepsThem(long limitBytes) throws IOException {
+        Path rowDirectory = Files.createDirectory(directory.resolve("dormant-rows"));
+        Path rowFile = Files.write(rowDirectory.resolve("0-0-0000000000000001-0.rows"), new byte[4096]);
+
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> new LocalDisk(directory, OptionalLong.of(limitBytes), timers))
+                .withMessageContainingAll("table.max_disk is " + limitBytes, "4096 bytes of dormant rows");
+        assertThat(rowFile).exists();
+    }
+
+    @Test
+    void automaticLimitDoesNotFallWhenTheNodeHasLessSpaceAtItsNextStart() throws IOException {
+        long limitBytes = DiskLimits.selectAutomaticLimit(directory, List.of(directory), 1);
+
+        assertThat(DiskLimits.selectAutomaticLimit(directory, List.of(directory), 4))
+                .isEqualTo(limitBytes);
     }
 
     @Test

@@ -1,0 +1,78 @@
+package dev.tuvalu.node.disk;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import com.google.common.primitives.Longs;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Chooses and validates a node's {@code table.max_disk}, given the files that earlier processes have left in its data directory. */
+public final class DiskLimits {
+    private static final Logger LOGGER = LoggerFactory.getLogger(DiskLimits.class);
+
+    /** Holds the automatic limit in bytes, as a decimal number. */
+    private static final String LIMIT_FILE_NAME = "automatic-disk-limit";
+
+    private DiskLimits() {}
+
+    /**
+     * Returns the automatic limit of the node of {@code dataDirectory}: one of {@code nodeCount} parts of half of the space that is free or
+     * holds the dormant rows of {@code sharingDirectories}. A lower limit than at the last start would evict rows, so that one is kept.
+     */
+    public static long selectAutomaticLimit(Path dataDirectory, List<Path> sharingDirectories, int nodeCount)
+            throws IOException {
+        FileStore store = Files.getFileStore(dataDirectory);
+        long freeBytes = store.getUsableSpace();
+        long sharedBytes = sharingDirectories.stream()
+                .mapToLong(DiskLimits::sumRowFileBytes)
+                .sum();
+        long fileBytes = sumRowFileBytes(dataDirectory);
+        Path limitFile = dataDirectory.resolve(LIMIT_FILE_NAME);
+        Long storedBytes = Files.exists(limitFile)
+                ? Longs.tryParse(new String(Files.readAllBytes(limitFile), US_ASCII).strip())
+                : null;
+        // Without a stored limit, the files may be those of a full model, which take over two thirds of it.
+        long previousBytes = storedBytes != null ? storedBytes : fileBytes + Math.min(fileBytes / 2, freeBytes);
+        long limitBytes = Longs.max(
+                (freeBytes + sharedBytes) / 2 / nodeCount,
+                // The directory may have moved to a smaller volume.
+                Math.min(previousBytes, Math.max(store.getTotalSpace() / 2, fileBytes + freeBytes / 2)),
+                fileBytes);
+        if (storedBytes == null || storedBytes != limitBytes) {
+            try {
+                Files.writeString(limitFile, limitBytes + "\n");
+            } catch (IOException error) {
+                LOGGER.warn("Cannot write {}: {}", limitFile, error.toString());
+            }
+        }
+        return limitBytes;
+    }
+
+    /** Refuses a limit under which the node could neither load nor change the dormant rows that it has. */
+    public static void checkLimit(Path dataDirectory, long limitBytes) {
+        long fileBytes = sumRowFileBytes(dataDirectory);
+        checkArgument(
+                fileBytes <= limitBytes,
+                "%s is %s, but %s has %s bytes of dormant rows. Keep the previous value, and lower table.max_rows until they fit."
+                        + " If this node will not store those rows again, delete that directory",
+                LocalDisk.MAX_DISK_KEY,
+                limitBytes,
+                dataDirectory.resolve(LocalDisk.DIRECTORY_NAME),
+                fileBytes);
+    }
+
+    /** Tolerates an absent directory, and the deletions of a running node. */
+    static long sumRowFileBytes(Path dataDirectory) {
+        File[] files =
+                dataDirectory.resolve(LocalDisk.DIRECTORY_NAME).toFile().listFiles((_, name) -> name.endsWith(".rows"));
+        return files == null ? 0 : Arrays.stream(files).mapToLong(File::length).sum();
+    }
+}
