@@ -145,6 +145,10 @@ public final class ReplicaNode {
 
     /** A replica that was dropped for a pause keeps its copies, because it is about to rejoin. */
     private boolean isShardNeeded(int shard) {
+        // The placement may date from a process with another serving.active_rows.
+        if (scorerSettings.activeRowLimit() == 0 && shard != context.schema().getDenseShard()) {
+            return false;
+        }
         ClusterView view = cluster.getView();
         return view.getShard(shard).getReplicasList().contains(context.name())
                 || (view.findMember(context.name()) == null && heldShards.containsKey(shard));

@@ -43,6 +43,21 @@ class ActiveSetTest {
     private static final long NEW_ID = 2;
 
     @Test
+    void scorerRestartsWithoutActiveRowsUnderThePlacementThatGaveItShards() {
+        Scenario scenario = startWithDormantRow(ONE_SEGMENT.withOverrides("controller.startup_grace=10s"));
+        scenario.crashNodes(Role.COORDINATOR);
+        scenario.cluster.getNode("ingest-1").getProcess().crash();
+        getScorer(scenario).getProcess().crash();
+        scenario.simulator.runFor(ofSeconds(2));
+
+        scenario.restartNodes(Role.COORDINATOR);
+        getScorer(scenario).restartWithOverrides("serving.active_rows=0");
+        scenario.simulator.runFor(ofSeconds(20));
+
+        assertThat(isPresent(scenario, ACTIVE_ID, scenario.sendBatch(NEW_ID))).isTrue();
+    }
+
+    @Test
     void trainingActivatesADormantRow() {
         Scenario scenario = startWithDormantRow(ONE_SEGMENT.withOverrides("serving.active_rows=16"));
         scenario.trainRange(10, 20);
