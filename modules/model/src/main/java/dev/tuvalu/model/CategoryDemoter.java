@@ -8,7 +8,7 @@ import java.util.Arrays;
 /**
  * Changes a user's embedding so that one category ranks lower, with little change of similar categories.
  *
- * <p>Other shards own the categories' rows, so this class caches the latest record of each category hash. The cache is
+ * <p>Other shards own the categories' rows, so this class caches the latest record of up to 512 categories. The cache is
  * not stored; after a restart, events fill it again.
  */
 final class CategoryDemoter {
@@ -24,42 +24,50 @@ final class CategoryDemoter {
     /** Below 1, so that a category with a parallel Jacobian leaves a direction. */
     private static final float PROJECTED_FRACTION = 0.5f;
 
+    private static final int MAX_CATEGORY_COUNT = 512;
     private static final int PROJECTION_COUNT = 6;
     private static final int PAIRWISE_PASS_COUNT = 3;
 
     private final SkipRecords categories = new SkipRecords();
+    private final LastRankSolver solver = new LastRankSolver(MAX_CATEGORY_COUNT);
 
     /** By category hash, an index into {@code categories} or -1. */
-    private final int[] categoryIndexes = new int[HASH_COUNT];
+    private final short[] categoryIndexes = new short[HASH_COUNT];
 
     private final float[] direction = new float[JACOBIAN_LENGTH];
 
     /** Each category's logit before the change. */
-    private final float[] logits = new float[HASH_COUNT];
+    private final float[] logits = new float[MAX_CATEGORY_COUNT];
 
     /** The decrease of each category's logit per unit of {@code direction} that is subtracted from the embedding. */
-    private final float[] slopes = new float[HASH_COUNT];
+    private final float[] slopes = new float[MAX_CATEGORY_COUNT];
 
     private float[] jacobians = new float[0];
+    private int nextIndex;
 
     CategoryDemoter() {
-        Arrays.fill(categoryIndexes, -1);
+        Arrays.fill(categoryIndexes, (short) -1);
     }
 
     void cacheCategory(SkipRecords records, int record) {
         int hash = records.getCategoryHash(record);
         if (categoryIndexes[hash] < 0) {
-            categoryIndexes[hash] = categories.getSize();
+            if (nextIndex < categories.getSize()) {
+                categoryIndexes[categories.getCategoryHash(nextIndex)] = -1;
+            }
+            categoryIndexes[hash] = (short) nextIndex;
+            nextIndex = (nextIndex + 1) % MAX_CATEGORY_COUNT;
         }
         categories.setRecord(categoryIndexes[hash], records, record);
     }
 
     /**
-     * Moves a record's category toward the mean of all categories, and below the next lower one.
+     * Moves a record's category toward the mean of all categories, and then to the last rank. If that is impossible or not
+     * requested, it moves below the next lower one.
      *
      * @param embedding the user's leading {@code JACOBIAN_LENGTH} values, which are changed in place
      */
-    void demoteCategory(SkipRecords records, int record, float[] embedding) {
+    void demoteCategory(SkipRecords records, int record, boolean toLastRank, float[] embedding) {
         cacheCategory(records, record);
         int skipped = categoryIndexes[records.getCategoryHash(record)];
         int count = categories.getSize();
@@ -71,7 +79,11 @@ final class CategoryDemoter {
             logits[category] = computeLogit(category, embedding);
         }
         removeAdvantage(skipped, embedding);
-        moveBelowNeighbors(skipped, embedding);
+        if (!toLastRank
+                || !solver.moveToLastRank(
+                        jacobians, count, skipped, category -> computeLogit(category, embedding), embedding)) {
+            moveBelowNeighbors(skipped, embedding);
+        }
     }
 
     /** Lowers the skipped category toward the mean logit of all categories, less the margin. */

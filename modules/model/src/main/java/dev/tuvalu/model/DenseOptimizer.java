@@ -118,12 +118,15 @@ public final class DenseOptimizer {
             VectorMath.scaleAndClip(-rate, limit, changes, offset, changes, offset, length);
         }
         float[] parameters = network.getParameters();
-        VectorMath.addScaled(1, changes, 0, parameters, 0, parameters.length);
         int scaleOffset = groupOffsets[firstScaleGroup];
+        VectorMath.addScaled(1, changes, 0, parameters, 0, scaleOffset);
         VectorMath.scaleAndClip(1, MAX_WEIGHT, parameters, 0, parameters, 0, scaleOffset);
         for (int index = 0; index < scalePriors.length; index++) {
+            float scale = parameters[scaleOffset + index];
+            // A restored or stored scale can be below its minimum. A jump to the minimum would change every score.
+            float minimum = Math.min(scale, scalePriors[index].minimum());
             parameters[scaleOffset + index] =
-                    Math.clamp(parameters[scaleOffset + index], scalePriors[index].minimum(), ScalePriors.MAX_SCALE);
+                    Math.clamp(scale + changes[scaleOffset + index], minimum, ScalePriors.MAX_SCALE);
         }
     }
 

@@ -151,7 +151,7 @@ public final class RowOptimizer {
     }
 
     /** A push does not carry the pulled embedding, but unchanged biases show that no update was in flight. */
-    static boolean isDelayed(float[] biasDrifts) {
+    private static boolean isDelayed(float[] biasDrifts) {
         float drift = 0;
         for (int objective = 0; objective != biasDrifts.length; objective++) {
             drift += Math.abs(biasDrifts[objective]);

@@ -51,7 +51,12 @@ final class ScalePriors {
                 // agree.
                 int period = Math.min(shape.objectiveCount(), shape.dimension());
                 float initialValue = column % period == objective % period ? 1 : 0;
-                priors[index++] = new Prior(initialValue, DIMENSION_SCALE_VARIANCE, -MAX_SCALE);
+                // The noise of runs would lower the scales of the first objective, on which the reaction to them
+                // depends.
+                boolean isResponsive =
+                        objective == 0 && initialValue > 0 && SkipRuns.findUserTable(schema, settings) >= 0;
+                priors[index++] = new Prior(
+                        initialValue, DIMENSION_SCALE_VARIANCE, isResponsive ? MIN_RESPONSIVE_PAIR_SCALE : -MAX_SCALE);
             }
         }
         return priors;

@@ -7,22 +7,25 @@ import java.util.Arrays;
 /**
  * A growable list of what {@link SkipRuns} needs of each event, in the order of the events.
  *
- * <p>A record is two int64 values. The first has, from its lowest bit: the float16 unit of the second, the float16 scaled
- * bias of the category, 9 bits of the category's hash, a bit that marks a skip, and the index of the user's row in the
- * push. The second is the category's <i>Jacobian</i>, the derivative of its logit by the user's embedding, as int4 values.
+ * <p>A record is three int64 values. The first has, from its lowest bit: the unit of the others as a float16 without its
+ * sign and its 4 lowest bits, the float16 scaled bias of the category, 14 bits of the category's hash, a bit that marks a
+ * skip, and the index of the user's row in the push. The others are the category's <i>Jacobian</i>, the derivative of its
+ * logit by the user's embedding, as int8 values.
  */
 public final class SkipRecords {
-    public static final int RECORD_BYTES = 2 * Long.BYTES;
-    static final int HASH_COUNT = 1 << 9;
+    private static final int RECORD_WORDS = 3;
+    public static final int RECORD_BYTES = RECORD_WORDS * Long.BYTES;
+    static final int HASH_COUNT = 1 << 14;
 
     /** A Jacobian covers this many leading values of the embedding, which bounds the cost at any dimension. */
     static final int JACOBIAN_LENGTH = 16;
 
-    private static final int HASH_SHIFT = 32;
+    private static final int DROPPED_UNIT_BITS = 4;
+    private static final int BIAS_SHIFT = Short.SIZE - 1 - DROPPED_UNIT_BITS;
+    private static final long UNIT_MASK = (1 << BIAS_SHIFT) - 1;
+    private static final int HASH_SHIFT = BIAS_SHIFT + Short.SIZE;
     private static final long SKIP_BIT = 1L << 41;
     private static final int ROW_SHIFT = 42;
-    private static final int VALUE_BITS = 4;
-    private static final int MAX_VALUE = 7;
 
     private long[] words = new long[0];
     private int size;
@@ -37,81 +40,88 @@ public final class SkipRecords {
 
     /** Adds a record without an event, and returns its index. */
     int addCategory(long keyHash, float bias, float[] jacobian) {
-        float unit = 0;
+        float maxMagnitude = 0;
         for (float value : jacobian) {
-            unit = Math.max(unit, Math.abs(value) / MAX_VALUE);
+            maxMagnitude = Math.max(maxMagnitude, Math.abs(value));
         }
-        long packed = 0;
-        for (float value : jacobian) {
-            packed = packed << VALUE_BITS | (Math.round(value / unit) & 0xF);
+        // Rounded up, so that no value exceeds its range.
+        long unitCode = ((encodeFloat(maxMagnitude / Byte.MAX_VALUE) >>> DROPPED_UNIT_BITS) + 1) & UNIT_MASK;
+        int index = size;
+        growTo(index + 1);
+        words[RECORD_WORDS * index] =
+                (keyHash & (HASH_COUNT - 1)) << HASH_SHIFT | encodeFloat(bias) << BIAS_SHIFT | unitCode;
+        float unit = getUnit(index);
+        for (int column = 0; column < JACOBIAN_LENGTH; column++) {
+            int word = RECORD_WORDS * index + 1 + column / Long.BYTES;
+            words[word] = words[word] << Byte.SIZE | (Math.round(jacobian[column] / unit) & 0xFF);
         }
-        long header = (keyHash & (HASH_COUNT - 1)) << HASH_SHIFT | encodeFloat(bias) << Short.SIZE | encodeFloat(unit);
-        return addRecord(header, packed);
+        return index;
     }
 
     /** Adds an event of the category that {@code categories.addCategory} returned as {@code category}. */
     void addEvent(int userRow, boolean isSkip, SkipRecords categories, int category) {
-        long header = (long) userRow << ROW_SHIFT | (isSkip ? SKIP_BIT : 0) | categories.words[2 * category];
-        addRecord(header, categories.words[2 * category + 1]);
+        int index = size;
+        setRecord(index, categories, category);
+        words[RECORD_WORDS * index] |= (long) userRow << ROW_SHIFT | (isSkip ? SKIP_BIT : 0);
     }
 
     /** Overwrites the record at {@code index}, or appends one if that is the size. */
     void setRecord(int index, SkipRecords source, int sourceIndex) {
         growTo(index + 1);
-        words[2 * index] = source.words[2 * sourceIndex];
-        words[2 * index + 1] = source.words[2 * sourceIndex + 1];
+        for (int word = 0; word < RECORD_WORDS; word++) {
+            words[RECORD_WORDS * index + word] = source.words[RECORD_WORDS * sourceIndex + word];
+        }
     }
 
     public void encodeTo(ByteBuffer target) {
-        target.order(ByteOrder.LITTLE_ENDIAN).asLongBuffer().put(words, 0, 2 * size);
+        target.order(ByteOrder.LITTLE_ENDIAN).asLongBuffer().put(words, 0, RECORD_WORDS * size);
     }
 
     void addEncoded(ByteBuffer source) {
         int start = size;
         growTo(size + source.remaining() / RECORD_BYTES);
-        source.order(ByteOrder.LITTLE_ENDIAN).asLongBuffer().get(words, 2 * start, 2 * (size - start));
+        source.order(ByteOrder.LITTLE_ENDIAN)
+                .asLongBuffer()
+                .get(words, RECORD_WORDS * start, RECORD_WORDS * (size - start));
     }
 
     int getUserRow(int index) {
-        return (int) (words[2 * index] >>> ROW_SHIFT);
+        return (int) (words[RECORD_WORDS * index] >>> ROW_SHIFT);
     }
 
     boolean isSkip(int index) {
-        return (words[2 * index] & SKIP_BIT) != 0;
+        return (words[RECORD_WORDS * index] & SKIP_BIT) != 0;
     }
 
     int getCategoryHash(int index) {
-        return (int) (words[2 * index] >>> HASH_SHIFT) & (HASH_COUNT - 1);
+        return (int) (words[RECORD_WORDS * index] >>> HASH_SHIFT) & (HASH_COUNT - 1);
     }
 
     float getBias(int index) {
-        return Float.float16ToFloat((short) (words[2 * index] >>> Short.SIZE));
+        return Float.float16ToFloat((short) (words[RECORD_WORDS * index] >>> BIAS_SHIFT));
     }
 
     void readJacobian(int index, float[] target, int offset) {
-        float unit = Float.float16ToFloat((short) words[2 * index]);
-        long packed = words[2 * index + 1];
-        for (int column = 0; column < JACOBIAN_LENGTH; column++, packed <<= VALUE_BITS) {
-            target[offset + column] = unit * (int) (packed >> (Long.SIZE - VALUE_BITS));
+        float unit = getUnit(index);
+        for (int column = 0; column < JACOBIAN_LENGTH; column++) {
+            long word = words[RECORD_WORDS * index + 1 + column / Long.BYTES];
+            target[offset + column] =
+                    unit * (int) (word << (column % Long.BYTES * Byte.SIZE) >> (Long.SIZE - Byte.SIZE));
         }
+    }
+
+    private float getUnit(int index) {
+        return Float.float16ToFloat((short) ((words[RECORD_WORDS * index] & UNIT_MASK) << DROPPED_UNIT_BITS));
     }
 
     private static long encodeFloat(float value) {
         return Short.toUnsignedLong(Float.floatToFloat16(value));
     }
 
-    private int addRecord(long header, long jacobian) {
-        int index = size;
-        growTo(index + 1);
-        words[2 * index] = header;
-        words[2 * index + 1] = jacobian;
-        return index;
-    }
-
     private void growTo(int count) {
         size = Math.max(size, count);
-        if (2 * size > words.length) {
-            words = Arrays.copyOf(words, 4 * size);
+        if (RECORD_WORDS * size > words.length) {
+            words = Arrays.copyOf(words, 2 * RECORD_WORDS * size);
         }
     }
 }

@@ -7,30 +7,28 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
- * Detects <i>runs</i>, three consecutive events of a user that are skips of one category, and lowers that category for
- * the user. A learning rate that reacted as strongly would add noise at every event; see journal/skip-runs.md.
+ * Detects <i>runs</i>, three successive skips of a user that have one category, and lowers that category for the user. A learning
+ * rate that reacted as strongly would add noise at every event; see journal/skip-runs.md.
  *
  * <p>The shard's owner does this, because only it sees all events of a user, whatever their batches and workers. It keeps
- * 12 bits per user in place of the 6 lowest mantissa bits of each half of the optimizer state: a hash of the last
- * category, the number of its skips, and the number of recent runs.
+ * a {@link SkipCounter} in place of the 6 lowest mantissa bits of each half of the optimizer state.
  */
 public final class SkipRuns {
-    private static final int RUN_LENGTH = 3;
-
     /**
-     * Runs have no effect once a user has this many recent ones. They are frequent by chance in a feed with few
-     * categories, and their changes would then outweigh the gradients.
+     * A longer pause ends a user's session. A run that ends right after the pause has a smaller effect, because skips on
+     * different days say little about her next swipe.
      */
-    private static final int MAX_EFFECTIVE_RUNS = 2;
+    private static final long MAX_SESSION_PAUSE_MILLIS = 5 * 60_000;
 
-    /** The number of recent runs falls by 1 after this many events of the user. */
-    private static final int EVENTS_PER_RUN = 32;
+    // More events than these, so soon after earlier ones, come from a replay or a shared ID. Their gradient is so
+    // damped
+    // that runs would outweigh it.
+    private static final int MAX_BURST_EVENTS = 10;
+    private static final long BURST_MILLIS = 100;
 
-    private static final int HASH_MASK = 0x7F;
-    private static final int SKIP_COUNT_SHIFT = 7;
-    private static final int SKIP_COUNT_MASK = 3;
-    private static final int RUN_COUNT_SHIFT = 9;
-    private static final int MAX_RUN_COUNT = 7;
+    /** Bounds the work for one user in one step. */
+    private static final int MAX_RUNS_PER_STEP = 4;
+
     private static final int HALF_BITS = 6;
     private static final int HALF_MASK = (1 << HALF_BITS) - 1;
     private static final int STATE_MASK = HALF_MASK << Short.SIZE | HALF_MASK;
@@ -47,7 +45,7 @@ public final class SkipRuns {
     private int[] nextRecords = new int[0];
     private int rowCount;
 
-    /** The records that complete the effective runs of the latest {@link #detectRuns}. */
+    /** The records that complete the runs of the latest {@link #detectRuns}. */
     private final SkipRecords runEnds = new SkipRecords();
 
     public SkipRuns(Schema schema, ModelSettings settings) {
@@ -110,62 +108,60 @@ public final class SkipRuns {
      *
      * @param nextEvidence the optimizer's result for {@code getEvidence(state)}
      */
-    public int detectRuns(int row, long keyHash, long previousEventCount, int state, int nextEvidence) {
-        int bits = (state >>> Short.SIZE & HALF_MASK) << HALF_BITS | (state & HALF_MASK);
+    public int detectRuns(
+            int row, long keyHash, long previousEventCount, long idleMillis, int state, int nextEvidence) {
+        int counter = (state >>> Short.SIZE & HALF_MASK) << HALF_BITS | (state & HALF_MASK);
+        if (idleMillis > MAX_SESSION_PAUSE_MILLIS) {
+            counter = SkipCounter.endSession(counter);
+        }
         runEnds.clear();
         if (lastRecords[row] != NO_RECORD) {
-            bits = scanRecords(lastRecords[row], previousEventCount, bits);
+            counter = scanRecords(lastRecords[row], counter);
         }
         // Stochastic rounding, because one event changes the evidence by less than its remaining precision.
         int dither = (int) KeyBatch.hashKey(0, keyHash + previousEventCount) & STATE_MASK;
-        return getEvidence(nextEvidence + dither) | (bits >>> HALF_BITS) << Short.SIZE | (bits & HALF_MASK);
+        return getEvidence(nextEvidence + dither) | (counter >>> HALF_BITS) << Short.SIZE | (counter & HALF_MASK);
     }
 
     /**
-     * Adds the changes for the runs that {@link #detectRuns} has just found to {@code update}.
+     * Adds the changes for the runs that {@link #detectRuns} has just found to {@code update}, and returns whether there
+     * were any.
      *
      * @param weights holds the user's committed weights at {@code offset}
      */
-    public void applyRuns(int eventCount, float[] biasDrifts, short[] weights, int offset, float[] update) {
-        // Many delayed events, as in a replay, have so damped a gradient that runs would outweigh it.
-        if (runEnds.getSize() == 0 || (eventCount > RUN_LENGTH && RowOptimizer.isDelayed(biasDrifts))) {
-            return;
+    public boolean applyRuns(int eventCount, long idleMillis, short[] weights, int offset, float[] update) {
+        if (runEnds.getSize() == 0 || (eventCount > MAX_BURST_EVENTS && idleMillis < BURST_MILLIS)) {
+            return false;
         }
         for (int column = 0; column < changedLength; column++) {
             embedding[column] = weights[offset + column] * RowBatch.WEIGHT_UNIT + update[column];
         }
+        boolean isWithinSession = idleMillis <= MAX_SESSION_PAUSE_MILLIS || eventCount > 1;
         for (int run = 0; run < runEnds.getSize(); run++) {
-            demoter.demoteCategory(runEnds, run, embedding);
+            demoter.demoteCategory(runEnds, run, isWithinSession, embedding);
         }
         for (int column = 0; column < changedLength; column++) {
             float change = embedding[column] - weights[offset + column] * RowBatch.WEIGHT_UNIT;
             update[column] = VectorMath.clipValue(change, LearningRate.MAX_UPDATE);
         }
+        return true;
     }
 
-    private int scanRecords(int lastRecord, long previousEventCount, int bits) {
-        int categoryHash = bits & HASH_MASK;
-        int skipCount = bits >>> SKIP_COUNT_SHIFT & SKIP_COUNT_MASK;
-        int runCount = bits >>> RUN_COUNT_SHIFT;
-        long eventCount = previousEventCount;
+    private int scanRecords(int lastRecord, int counter) {
         int record = lastRecord;
         do {
             record = nextRecords[record];
-            if (++eventCount % EVENTS_PER_RUN == 0 && runCount > 0) {
-                runCount--;
+            int hash = records.getCategoryHash(record);
+            if (records.isSkip(record) && SkipCounter.completesRun(counter, hash)) {
+                int last = runEnds.getSize() - 1;
+                boolean replacesLast =
+                        last >= 0 && (runEnds.getCategoryHash(last) == hash || last + 1 == MAX_RUNS_PER_STEP);
+                runEnds.setRecord(replacesLast ? last : last + 1, records, record);
             }
-            int hash = records.getCategoryHash(record) & HASH_MASK;
-            int previousSkipCount = hash == categoryHash ? skipCount : 0;
-            skipCount = records.isSkip(record) ? previousSkipCount + 1 : 0;
-            categoryHash = hash;
-            if (skipCount >= RUN_LENGTH) {
-                if (runCount < MAX_EFFECTIVE_RUNS) {
-                    runEnds.setRecord(runEnds.getSize(), records, record);
-                }
-                skipCount = 0;
-                runCount = Math.min(runCount + 1, MAX_RUN_COUNT);
-            }
+            counter = records.isSkip(record)
+                    ? SkipCounter.addSkip(counter, hash)
+                    : SkipCounter.addPositiveEvent(counter, hash);
         } while (record != lastRecord);
-        return runCount << RUN_COUNT_SHIFT | skipCount << SKIP_COUNT_SHIFT | categoryHash;
+        return counter;
     }
 }

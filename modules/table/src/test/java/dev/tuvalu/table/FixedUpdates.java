@@ -25,7 +25,13 @@ class FixedUpdates extends SyntheticUpdates {
 
     @Override
     public int computeUpdate(
-            int index, short[] weights, int offset, long previousEventCount, int optimizerState, float[] update) {
+            int index,
+            short[] weights,
+            int offset,
+            long previousEventCount,
+            long idleMillis,
+            int optimizerState,
+            float[] update) {
         if (optimizerState != previousEventCount) {
             throw new AssertionError("optimizerState is %d; expected %d".formatted(optimizerState, previousEventCount));
         }

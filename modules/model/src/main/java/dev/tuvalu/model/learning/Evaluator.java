@@ -20,6 +20,9 @@ public final class Evaluator implements AutoCloseable {
     /** Twice the planned peak rate. Further events of the same tick form another step, as a cluster's backlog does. */
     private static final int MAX_EVENTS_PER_MILLI = 4_000;
 
+    /** Training treats all longer pauses alike. */
+    private static final long MAX_PAUSE_MILLIS = Duration.ofDays(1).toMillis();
+
     private final int objectiveCount;
     private final long stepMillis;
     private final DelayedTrainer trainer;
@@ -58,6 +61,7 @@ public final class Evaluator implements AutoCloseable {
         if (eventStep > step || stepEventCount == MAX_EVENTS_PER_MILLI * stepMillis) {
             flushEvents();
             trainer.advanceSteps(Math.max(1, eventStep - step));
+            trainer.getModel().advanceClock(Math.min(eventStep - step, MAX_PAUSE_MILLIS / stepMillis) * stepMillis);
             step = eventStep;
             stepEventCount = 0;
         } else if (events.getSize() == BATCH_EVENTS) {

@@ -9,6 +9,7 @@ import dev.tuvalu.model.ModelSettings;
 import dev.tuvalu.model.RowGradients;
 import dev.tuvalu.model.RowOptimizer;
 import dev.tuvalu.model.SkipRuns;
+import java.util.BitSet;
 
 /** The shard owner's side of training: sums the pushes of one step per row, and runs the optimizer once per row. */
 public final class GradientAccumulator implements RowUpdates {
@@ -18,6 +19,7 @@ public final class GradientAccumulator implements RowUpdates {
     private final RowGradients sums;
     private final RowOptimizer optimizer;
     private final SkipRuns skipRuns;
+    private final BitSet rowsWithRuns = new BitSet();
     private final float[] embedding;
     private final float[] biasDrifts;
 
@@ -48,6 +50,7 @@ public final class GradientAccumulator implements RowUpdates {
         keyIndex.clear();
         sums.clear();
         skipRuns.clear();
+        rowsWithRuns.clear();
     }
 
     @Override
@@ -67,7 +70,13 @@ public final class GradientAccumulator implements RowUpdates {
 
     @Override
     public int computeUpdate(
-            int index, short[] weights, int offset, long previousEventCount, int optimizerState, float[] update) {
+            int index,
+            short[] weights,
+            int offset,
+            long previousEventCount,
+            long idleMillis,
+            int optimizerState,
+            float[] update) {
         for (int objective = 0; objective != biasDrifts.length; objective++) {
             biasDrifts[objective] = sums.getBiasDrift(index, objective, weights[offset + dimension + objective]);
         }
@@ -85,9 +94,16 @@ public final class GradientAccumulator implements RowUpdates {
         if (!isUser) {
             return nextEvidence;
         }
-        int nextState =
-                skipRuns.detectRuns(index, getKeys().getHash(index), previousEventCount, optimizerState, nextEvidence);
-        skipRuns.applyRuns(getEventCount(index), biasDrifts, weights, offset, update);
+        int nextState = skipRuns.detectRuns(
+                index, getKeys().getHash(index), previousEventCount, idleMillis, optimizerState, nextEvidence);
+        if (skipRuns.applyRuns(getEventCount(index), idleMillis, weights, offset, update)) {
+            rowsWithRuns.set(index);
+        }
         return nextState;
+    }
+
+    @Override
+    public boolean needsExactUpdate(int index) {
+        return rowsWithRuns.get(index);
     }
 }

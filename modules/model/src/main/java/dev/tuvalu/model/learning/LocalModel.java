@@ -1,5 +1,6 @@
 package dev.tuvalu.model.learning;
 
+import com.google.common.collect.ImmutableList;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowBatch;
@@ -14,6 +15,7 @@ import dev.tuvalu.table.StepEncoder;
 import dev.tuvalu.table.TableLayout;
 import dev.tuvalu.table.TableMemory;
 import dev.tuvalu.table.TableSettings;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -23,8 +25,8 @@ import java.util.SplittableRandom;
  * because the sums and the rows of one shard's step stay in the L2 cache from the first push until the commit.
  */
 public final class LocalModel implements AutoCloseable {
-    /** The shard clock stands still, so no row expires. */
-    private static final long CLOCK_MILLIS = 0;
+    /** Exceeds every span of event times, so that no row expires. */
+    private static final Duration TTL = Duration.ofMillis(Long.MAX_VALUE / 2);
 
     private final TableMemory memory;
     private final ShardTable[] tables;
@@ -34,6 +36,7 @@ public final class LocalModel implements AutoCloseable {
     private final RowReader reader = new RowReader();
     private final long[] versions;
     private final SplittableRandom roundingRandom = new SplittableRandom(0);
+    private long clockMillis;
     private DenseNetwork network;
     private ByteString denseState = ByteString.EMPTY;
 
@@ -46,7 +49,7 @@ public final class LocalModel implements AutoCloseable {
         tables = new ShardTable[shardCount];
         Arrays.setAll(tables, _ -> ShardTable.createEmpty(layout, memory));
         encoders = new StepEncoder[shardCount];
-        Arrays.setAll(encoders, _ -> new StepEncoder(schema, tableSettings));
+        Arrays.setAll(encoders, _ -> new StepEncoder(withoutExpiry(schema), tableSettings));
         versions = new long[shardCount];
         accumulator = new GradientAccumulator(schema, settings);
         denseOptimizer = new DenseOptimizer(schema, settings);
@@ -55,6 +58,10 @@ public final class LocalModel implements AutoCloseable {
 
     public DenseNetwork getNetwork() {
         return network;
+    }
+
+    void advanceClock(long elapsedMillis) {
+        clockMillis += elapsedMillis;
     }
 
     void readRows(KeyBatch keys, RowBatch rows) {
@@ -75,8 +82,8 @@ public final class LocalModel implements AutoCloseable {
         accumulator.clear();
         rowGradients.forEach(accumulator::addGradients);
         ShardTable table = tables[shard];
-        EncodedStep step = encoders[shard].encodeStep(table, accumulator, CLOCK_MILLIS, roundingRandom);
-        table.applyStep(table.getMinVersion() + 1, CLOCK_MILLIS, step.rows(), step.optimizer());
+        EncodedStep step = encoders[shard].encodeStep(table, accumulator, clockMillis, roundingRandom);
+        table.applyStep(table.getMinVersion() + 1, clockMillis, step.rows(), step.optimizer());
     }
 
     public void commitDenseStep(List<ByteString> denseGradients) {
@@ -88,5 +95,24 @@ public final class LocalModel implements AutoCloseable {
     @Override
     public void close() {
         memory.close();
+    }
+
+    private static Schema withoutExpiry(Schema schema) {
+        return new Schema(
+                schema.features().stream()
+                        .map(feature -> new Schema.Feature(
+                                feature.name(),
+                                feature.side(),
+                                TTL,
+                                feature.table(),
+                                feature.idType(),
+                                feature.optional(),
+                                feature.maxIds()))
+                        .collect(ImmutableList.toImmutableList()),
+                schema.objectives(),
+                schema.actionLabels(),
+                schema.dimension(),
+                schema.shardCount(),
+                schema.partitionCount());
     }
 }

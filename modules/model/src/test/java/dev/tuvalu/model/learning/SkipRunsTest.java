@@ -12,10 +12,11 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * In a sequence of one user's events, a lowercase letter is a skip of that category and an uppercase letter a positive
- * event. A plus sign separates the pushes of a step, and a space separates steps.
+ * event. A plus sign separates the pushes of a step, and a space separates steps. A period before a step is a pause of an hour.
  */
 class SkipRunsTest {
     /** Leaves runs as the only cause of a noticeable change of the user's embedding. */
@@ -28,18 +29,32 @@ class SkipRunsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"B aa", "B aaAa", "B a a b a", "B aa+B+a", "B AAA", "B aaa a", "aaa"})
-    void ignoresOtherSequencesAndTheOnlyCategory(String sequence) {
+    @ValueSource(strings = {"B A a A a A a", "B a B a B a", "B aa+B+a", "B a AAA a a", "B aAA A a A a A a", "B BaBaBa"})
+    void detectsARunAmongPositiveEventsInAnyOrder(String sequence) {
+        assertThat(hasRunInLastStep("", sequence)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"B aa", "B AAA", "B a b c", "B AAAa", "B a AAA a AAA a", "B aaa AAAA a", "aaa"})
+    void ignoresFewerSkipsSkipsAmongManyPositiveEventsAndTheOnlyCategory(String sequence) {
         assertThat(hasRunInLastStep("", sequence)).isFalse();
     }
 
     @Test
-    void ignoresFrequentRunsUntilOtherEventsHavePassed() {
-        String frequentRuns = "aaabbb".repeat(10);
+    @ExpectedToFail(value = "A skip of another category ends a run", withExceptions = AssertionError.class)
+    void detectsARunAmongSkipsOfOtherCategories() {
+        assertThat(hasRunInLastStep("", "B a b a c d a")).isTrue();
+    }
 
-        assertThat(hasRunInLastStep("", frequentRuns + " aaa")).isFalse();
-        assertThat(hasRunInLastStep("", frequentRuns + "B".repeat(200) + " aaa"))
-                .isTrue();
+    @Test
+    void detectsARunAfterAnyNumberOfEarlierOnes() {
+        assertThat(hasRunInLastStep("", "aaabbb ".repeat(10) + "ccc")).isTrue();
+    }
+
+    @Test
+    void countsOnlyUninterruptedSkipsAcrossSessions() {
+        assertThat(hasRunInLastStep("", "B a .a .a")).isTrue();
+        assertThat(hasRunInLastStep("", "B a A a .a")).isFalse();
     }
 
     @ParameterizedTest
@@ -70,7 +85,7 @@ class SkipRunsTest {
         long eventCount = 0;
         for (String step : Splitter.on(' ').split(sequence)) {
             accumulator.clear();
-            for (String push : Splitter.on('+').split(step)) {
+            for (String push : Splitter.on('+').split(step.replace(".", ""))) {
                 var events = new EventBatch(schema);
                 push.chars()
                         .forEach(letter -> events.add(
@@ -83,7 +98,8 @@ class SkipRunsTest {
                     .filter(row -> accumulator.getKeys().getFeature(row) == 0)
                     .findFirst()
                     .orElseThrow();
-            state = accumulator.computeUpdate(user, new short[update.length], 0, eventCount, state, update);
+            long idleMillis = step.startsWith(".") ? 3_600_000 : 1_000;
+            state = accumulator.computeUpdate(user, new short[update.length], 0, eventCount, idleMillis, state, update);
             eventCount += accumulator.getEventCount(user);
         }
         return IntStream.range(0, schema.dimension()).anyMatch(column -> Math.abs(update[column]) > 0.01);

@@ -141,6 +141,41 @@ class ThreeSkipsTest {
         assertThat(failureCount).isLessThanOrEqualTo(2);
     }
 
+    /** A request may hold any of the categories, and a feed sends a view before each skip and shows other clips. */
+    @ParameterizedTest
+    @ValueSource(longs = {FIRST_SEED, FIRST_SEED + 1})
+    void viewedAndSkippedClipsLowerTheRankAmongAnySixCategoriesUntilTheUserLikesThemAgain(long seed) {
+        var traffic = new TrafficGenerator(population, TrafficMix.PEAK, seed);
+        trainer.trainSteps(1000, events -> traffic.addEvents(events, 500));
+
+        int failureCount = 0;
+        int unrecoveredCount = 0;
+        for (int index = 0; index < 200; index++) {
+            trainer.trainSteps(1, events -> traffic.addEvents(events, 500));
+            trainer.commitAllSteps();
+            long user = population.getId(USER, index);
+            long[] feed = random.ints(0, CATEGORY_COUNT)
+                    .distinct()
+                    .limit(6)
+                    .mapToLong(category -> categories[category])
+                    .toArray();
+            int initialRank = index % 5;
+            int skipped = new CategoryRanking(trainer, user, feed).findCategory(initialRank);
+            for (int skip = 0; skip < 3; skip++) {
+                trainSwipe(traffic, user, categories[(skip + index) % CATEGORY_COUNT], true);
+                trainSwipe(traffic, user, feed[skipped], true);
+                trainSwipe(traffic, user, feed[skipped], false);
+            }
+            failureCount += new CategoryRanking(trainer, user, feed).computeRank(skipped) > initialRank ? 0 : 1;
+            for (int like = 0; like < 20; like++) {
+                trainSwipe(traffic, user, feed[skipped], true);
+            }
+            unrecoveredCount += new CategoryRanking(trainer, user, feed).computeRank(skipped) < 5 ? 0 : 1;
+        }
+        assertThat(failureCount).isLessThanOrEqualTo(2);
+        assertThat(unrecoveredCount).isLessThanOrEqualTo(2);
+    }
+
     @ParameterizedTest(name = "{0} categories, {1} events a step, skips in {2} steps")
     @CsvSource({"2, 3000, 1", "3, 3000, 3", "4, 500, 1", "5, 500, 3", "6, 20, 1", "8, 1, 3"})
     void threeSkipsLowerRankAfterOnlyPositiveEvents(int categoryCount, int stepEvents, int skipSteps) {
@@ -173,6 +208,20 @@ class ThreeSkipsTest {
                 .mapToDouble(trial -> trial.computeDrop(trial.before().findCategory(initialRank)))
                 .average()
                 .orElseThrow();
+    }
+
+    /** The step's other events belong to other users. */
+    private void trainSwipe(TrafficGenerator traffic, long user, long category, boolean positive) {
+        trainer.trainSteps(1, events -> {
+            traffic.addEvents(events, 20);
+            for (int event = 0; event < events.getSize(); event++) {
+                if (events.getColumn(USER)[event] == user) {
+                    assignUser(events, event, CONTROL_USER);
+                }
+            }
+            addEvent(events, user, category, positive);
+        });
+        trainer.commitAllSteps();
     }
 
     private void assignUser(EventBatch events, int event, long user) {
