@@ -37,7 +37,7 @@ class RestoredSourcesTest {
     @Test
     void recordsThatAreReadImmediatelyAfterTheRewindTrainTheRestoredNetwork() throws IOException {
         SimulatedModel model = fixture.createModel();
-        model.afterSourceUpdate = () -> sendRecords(10, 20);
+        model.afterSourceHold = () -> sendRecords(10, 20);
 
         fixture.restoreSnapshot(snapshot, model, REWIND);
 
@@ -60,6 +60,32 @@ class RestoredSourcesTest {
 
         fixture.restoreSnapshot(snapshot, fixture.createModel(), REWIND);
         sendRecords(20, 30);
+
+        assertThat(fixture.readRows().values()).hasSize(120).allMatch(row -> row.eventCount() == 1);
+    }
+
+    @Test
+    void restoreKeepsARowThatARecordRecreatedBeforeTheSnapshotsHold() throws IOException {
+        SimulatedModel model = fixture.createModel();
+        model.beforeSourceHold = () -> {
+            fixture.deleteUsers(20, 21);
+            sendRecords(20, 21);
+        };
+        snapshot = fixture.takeSnapshot(model, false);
+
+        fixture.restoreSnapshot(snapshot, fixture.createModel(), REWIND);
+
+        assertThat(fixture.listUsers()).contains(20L);
+    }
+
+    @Test
+    void noSourceAdvancesBetweenTheComparisonOfItsOffsetAndTheRewind() throws IOException {
+        SimulatedModel model = fixture.createModel();
+        model.beforeSourceUpdate =
+                () -> assertThatThrownBy(() -> sendRecords(20, 30)).hasMessageContaining("snapshot");
+
+        fixture.restoreSnapshot(snapshot, model, REWIND);
+        sendRecords(10, 30);
 
         assertThat(fixture.readRows().values()).hasSize(120).allMatch(row -> row.eventCount() == 1);
     }

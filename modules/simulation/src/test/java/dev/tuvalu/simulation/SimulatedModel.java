@@ -34,7 +34,8 @@ final class SimulatedModel implements ClusterModel {
     Consumer<SnapshotPartRequest> beforeRead = _ -> {};
     Predicate<RowOperation> isLost = _ -> false;
     Runnable beforeSourceUpdate = () -> {};
-    Runnable afterSourceUpdate = () -> {};
+    Runnable beforeSourceHold = () -> {};
+    Runnable afterSourceHold = () -> {};
 
     SimulatedModel(Scenario scenario) {
         this.scenario = scenario;
@@ -70,17 +71,20 @@ final class SimulatedModel implements ClusterModel {
         // Only a fenced response has no token.
         boolean isFenced = cluster.awaitResult(scenario.traffic.updateSources(request), Scenario.TIMEOUT)
                 .isEmpty();
-        afterSourceUpdate.run();
         return TokenResponse.newBuilder().setFenced(isFenced).build();
     }
 
     /** It is never renewed, like that of a paused command. */
     @Override
     public Closeable holdSources() {
+        beforeSourceHold.run();
         String name = SourceNames.formatHold(Long.toString(scenario.simulator.getNanos()));
         var update = UpdateSourcesRequest.newBuilder().setBatchId(name);
         sendUpdate(update.clone().addSources(Source.newBuilder().setName(name)));
-        return () -> sendUpdate(update.addRemovedNames(name));
+        return () -> {
+            sendUpdate(update.addRemovedNames(name));
+            afterSourceHold.run();
+        };
     }
 
     @Override

@@ -104,7 +104,10 @@ public final class ModelRestorer {
             setDenseModel(denseOperation);
             Result result = restoreRows();
             setDenseModel(denseOperation);
-            restoreSources(initialSources);
+            // Without a hold, a batch between the comparison of an offset and its update would be trained twice.
+            try (var _ = cluster.holdSources()) {
+                restoreSources(initialSources);
+            }
             finishRestore();
             return result;
         } catch (TuvaluException | IllegalArgumentException | IOException error) {

@@ -88,16 +88,15 @@ public final class SnapshotWriter {
     }
 
     private void writeFiles(ModelLifecycle lifecycle, boolean deletionsOnly) throws IOException {
-        writeFile(SnapshotFormat.LIFECYCLE_FILE, output -> {
-            for (ShardLifecycle shard : lifecycle.shards()) {
-                shard.writeDelimitedTo(output);
-            }
-        });
         var manifest = new LinkedHashMap<String, Object>();
-        if (!deletionsOnly) {
+        if (deletionsOnly) {
+            writeLifecycle(lifecycle);
+        } else {
             SnapshotSources sources;
             try (var _ = cluster.holdSources()) {
                 SourceList before = cluster.listSources();
+                // Read after the offsets, so that no record below them follows a deletion that this lifecycle lacks.
+                writeLifecycle(cluster.readLifecycle());
                 writeModel();
                 sources = new SnapshotSources(before, cluster.listSources());
             }
@@ -112,6 +111,14 @@ public final class SnapshotWriter {
         String json = ConfigValueFactory.fromMap(manifest)
                 .render(ConfigRenderOptions.concise().setFormatted(true));
         writeFile(SnapshotFormat.MANIFEST_FILE, output -> output.write(json.getBytes(UTF_8)));
+    }
+
+    private void writeLifecycle(ModelLifecycle lifecycle) throws IOException {
+        writeFile(SnapshotFormat.LIFECYCLE_FILE, output -> {
+            for (ShardLifecycle shard : lifecycle.shards()) {
+                shard.writeDelimitedTo(output);
+            }
+        });
     }
 
     private void writeSources(String name, SourceList sources) throws IOException {
