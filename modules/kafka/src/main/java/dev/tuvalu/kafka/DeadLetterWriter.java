@@ -2,8 +2,10 @@ package dev.tuvalu.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -12,10 +14,14 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 
 /** Copies invalid records to the dead-letter topic, with headers that name their origin and their error. Thread-safe. */
 final class DeadLetterWriter {
+    /** The copy's own timestamp is new, because retention would delete a copy with an old one early. */
+    private static final String TIMESTAMP_HEADER = "tuvalu.timestamp";
+
     record InvalidRecord(ConsumerRecord<byte[], byte[]> original, String error) {
         String describeError() {
             return "partition %d, offset %d: %s".formatted(original.partition(), original.offset(), error);
@@ -28,6 +34,13 @@ final class DeadLetterWriter {
     DeadLetterWriter(Producer<byte[], byte[]> producer, ConsumerSettings settings) {
         this.producer = producer;
         this.settings = settings;
+    }
+
+    /** Returns nothing unless {@code record} has the timestamp header of a dead letter. */
+    static Optional<Long> findOriginalTimestamp(ConsumerRecord<byte[], byte[]> record) {
+        return Optional.ofNullable(record.headers().lastHeader(TIMESTAMP_HEADER))
+                .map(Header::value)
+                .map(value -> Longs.tryParse(new String(value, UTF_8)));
     }
 
     /** Returns when the brokers have acknowledged every record, after any outage. One that is too large is written without its content. */
@@ -69,6 +82,7 @@ final class DeadLetterWriter {
                 .add("tuvalu.topic", encodeText(invalid.original().topic()))
                 .add("tuvalu.partition", encodeText(invalid.original().partition()))
                 .add("tuvalu.offset", encodeText(invalid.original().offset()))
+                .add(TIMESTAMP_HEADER, encodeText(DeletionFilter.getTimestamp(invalid.original())))
                 .add("tuvalu.group", encodeText(settings.group()))
                 .add("tuvalu.error", encodeText(invalid.error()));
         return producer.send(deadLetter);

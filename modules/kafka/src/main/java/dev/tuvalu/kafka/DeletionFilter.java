@@ -14,9 +14,13 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /** Finds the IDs that were deleted after their records, whose rows those would create again. Each event has the record at its index. */
 record DeletionFilter(Schema schema, DeletionSet deletions) {
-    /** A record may have no timestamp, and 0 stands for no deletion. */
+    /** A dead letter has the timestamp of its original. A record may have no timestamp, and 0 stands for no deletion. */
     static long getTimestamp(ConsumerRecord<byte[], byte[]> record) {
-        return Math.max(1, record.timestamp());
+        return Math.max(
+                1,
+                Math.min(
+                        record.timestamp(),
+                        DeadLetterWriter.findOriginalTimestamp(record).orElse(Long.MAX_VALUE)));
     }
 
     /** Omits each record with a deleted ID outside a list. */

@@ -14,8 +14,10 @@ import dev.tuvalu.core.data.Schema;
 import java.util.List;
 import java.util.Optional;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.MockProducer;
 import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.Test;
 
 /** The clip "gone" was deleted at time 100. */
@@ -70,12 +72,40 @@ class DecodedRecordsTest {
                 .isEqualTo(decodeRecords(false, List.of(createRecord(51, "[]", "a"))));
     }
 
+    @Test
+    void dropsADeadLetterWhoseOriginalPrecedesTheDeletion() {
+        var producer = new MockProducer<>(true, null, new ByteArraySerializer(), new ByteArraySerializer());
+        new DeadLetterWriter(producer, createSettings(false))
+                .writeRecords(List.of(new DeadLetterWriter.InvalidRecord(createRecord(99, "[]", "gone"), "error")));
+        ConsumerRecord<byte[], byte[]> deadLetter = createRecord(101, "[]", "gone");
+        producer.history().getFirst().headers().forEach(deadLetter.headers()::add);
+
+        assertThat(decodeRecords(false, List.of(deadLetter)))
+                .isEqualTo(decodeRecords(false, List.of(createRecord(99, "[]", "gone"))));
+    }
+
+    @Test
+    void ignoresATimestampHeaderThatIsNotANumber() {
+        ConsumerRecord<byte[], byte[]> record = createRecord(101, "[]", "gone");
+        record.headers().add("tuvalu.timestamp", "text".getBytes(UTF_8));
+
+        assertThat(decodeRecords(false, List.of(record)))
+                .isEqualTo(decodeRecords(false, List.of(createRecord(101, "[]", "gone"))));
+    }
+
     private DecodedRecords decodeRecords(
             boolean allowsUnrecordedDeletions, List<ConsumerRecord<byte[], byte[]>> records) {
-        var settings = new ConsumerSettings(
-                "", "events", "feed", "invalid", ImmutableMap.of(), null, null, false, allowsUnrecordedDeletions);
         return DecodedRecords.decodeRecords(
-                schema.buildTopology().build(), deletions, settings, SourceRange.getDefaultInstance(), records);
+                schema.buildTopology().build(),
+                deletions,
+                createSettings(allowsUnrecordedDeletions),
+                SourceRange.getDefaultInstance(),
+                records);
+    }
+
+    private static ConsumerSettings createSettings(boolean allowsUnrecordedDeletions) {
+        return new ConsumerSettings(
+                "", "events", "feed", "invalid", ImmutableMap.of(), null, null, false, allowsUnrecordedDeletions);
     }
 
     private static Schema createSchema(int maxHistoryIdCount) {
