@@ -87,7 +87,10 @@ final class RemoteModel implements ClusterModel, AutoCloseable {
 
     @Override
     public Closeable holdSources() {
-        return SourceHold.acquireHold(connection::updateSources, this::createBarrier);
+        var hold = SourceHold.acquireHold(connection::updateSources, this::createBarrier, SourceHold.RENEWAL_INTERVAL);
+        // After SIGINT or SIGTERM, consumers would otherwise wait for the hold's timeout.
+        Runtime.getRuntime().addShutdownHook(new Thread(hold::close, "shutdown"));
+        return hold;
     }
 
     @Override

@@ -5,6 +5,7 @@ import dev.tuvalu.api.v1.Source;
 import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.api.v1.UpdateSourcesRequest;
 import java.io.Closeable;
+import java.time.Duration;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -17,22 +18,28 @@ import java.util.function.Function;
  * full disk or backlog must still allow a snapshot, and the snapshot compares the offsets around its rows in any case.
  */
 final class SourceHold implements Closeable {
-    private static final long RENEWAL_INTERVAL_MILLIS = SourceNames.HOLD_TIMEOUT.toMillis() / 5;
+    static final Duration RENEWAL_INTERVAL = SourceNames.HOLD_TIMEOUT.dividedBy(5);
+
     private static final int MAX_ACQUISITION_ATTEMPTS = 5;
 
     private final Function<UpdateSourcesRequest, CompletableFuture<TokenResponse>> updateSources;
+    private final long renewalIntervalMillis;
     private final String name = SourceNames.formatHold(UUID.randomUUID().toString());
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("source-hold").factory());
 
-    private SourceHold(Function<UpdateSourcesRequest, CompletableFuture<TokenResponse>> updateSources) {
+    private SourceHold(
+            Function<UpdateSourcesRequest, CompletableFuture<TokenResponse>> updateSources, Duration renewalInterval) {
         this.updateSources = updateSources;
+        this.renewalIntervalMillis = renewalInterval.toMillis();
     }
 
     /** {@code waitForLeaders} returns once every partition has a leader. */
     static SourceHold acquireHold(
-            Function<UpdateSourcesRequest, CompletableFuture<TokenResponse>> updateSources, Runnable waitForLeaders) {
-        var hold = new SourceHold(updateSources);
+            Function<UpdateSourcesRequest, CompletableFuture<TokenResponse>> updateSources,
+            Runnable waitForLeaders,
+            Duration renewalInterval) {
+        var hold = new SourceHold(updateSources, renewalInterval);
         for (int attempt = 1; !hold.renewHold().join() && attempt < MAX_ACQUISITION_ATTEMPTS; attempt++) {
             waitForLeaders.run();
         }
@@ -42,14 +49,18 @@ final class SourceHold implements Closeable {
                 () -> {
                     var _ = hold.renewHold();
                 },
-                RENEWAL_INTERVAL_MILLIS,
-                RENEWAL_INTERVAL_MILLIS,
+                hold.renewalIntervalMillis,
+                hold.renewalIntervalMillis,
                 TimeUnit.MILLISECONDS);
         return hold;
     }
 
+    /** Idempotent and thread-safe, for a shutdown hook. */
     @Override
-    public void close() {
+    public synchronized void close() {
+        if (timer.isShutdown()) {
+            return;
+        }
         timer.close();
         sendUpdate(UpdateSourcesRequest.newBuilder().addRemovedNames(name)).join();
     }
@@ -64,6 +75,6 @@ final class SourceHold implements Closeable {
         return updateSources
                 .apply(update.setBatchId(UUID.randomUUID().toString()).build())
                 .handle((_, error) -> error == null)
-                .completeOnTimeout(false, RENEWAL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+                .completeOnTimeout(false, renewalIntervalMillis, TimeUnit.MILLISECONDS);
     }
 }
