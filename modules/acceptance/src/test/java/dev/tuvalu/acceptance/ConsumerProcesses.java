@@ -33,7 +33,7 @@ final class ConsumerProcesses implements AutoCloseable {
         this.cluster = cluster;
         this.broker = broker;
         this.directory = directory;
-        Runtime.getRuntime().addShutdownHook(new Thread(this::close));
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> processes.forEach(Process::destroyForcibly)));
         SecretFiles.writePrivateFile(directory.resolve("write-token"), WRITE_TOKEN);
         grantWriteToken(cluster.getLocalCluster());
     }
@@ -86,7 +86,10 @@ final class ConsumerProcesses implements AutoCloseable {
 
     @Override
     public void close() {
-        processes.forEach(process -> process.destroyForcibly().onExit().join());
+        // For an exited process, onExit() waits for any process or thread that has reused its PID.
+        processes.stream()
+                .filter(Process::isAlive)
+                .forEach(process -> process.destroyForcibly().onExit().join());
     }
 
     private static void grantWriteToken(LocalCluster cluster) throws IOException {
