@@ -67,3 +67,16 @@ pq.write_table(
     pa.table({"user": ["ann"], "tags": [["surf", None, "jazz"]], "labels": [{"finish": 1, "unknown": 0}]}),
     Path(__file__).with_name("nested.parquet"),
 )
+
+LABELED_EVENT = {"user": ["ann"], "tags": [["surf", "jazz"]], "action": ["view"]}
+for name, labels in {
+    "labels-upper-case": {"LABELS": [{"FINISH": 1}]},
+    "labels-map": {"labels": pa.array([[("finish", 1.0), ("like", None)]], pa.map_(pa.string(), pa.float64()))},
+}.items():
+    pq.write_table(pa.table(LABELED_EVENT | labels), Path(__file__).with_name(f"{name}.parquet"), store_schema=False)
+
+TABLE = pa.table({"user": ["ann"], "tags": [["surf", "jazz"]], "finish": [1]})
+for name, row_counts in {"empty-row-groups": [0, 1, 0, 1, 0], "only-empty-row-group": [0]}.items():
+    with pq.ParquetWriter(Path(__file__).with_name(f"{name}.parquet"), TABLE.schema, store_schema=False) as writer:
+        for row_count in row_counts:
+            writer.write_table(TABLE.slice(0, row_count))

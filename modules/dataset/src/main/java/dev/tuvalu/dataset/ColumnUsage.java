@@ -13,14 +13,23 @@ import java.util.stream.Stream;
 
 /** Compares the columns that the files of one input have, because an optional column can be absent by mistake. */
 final class ColumnUsage {
-    private record FileColumns(String fileName, Set<String> usedNames, Set<String> unusedNames) {}
+    /** The files with equal used columns. Each file name is that of the first such file. */
+    private record FileColumns(String fileName, Set<String> usedNames, Map<String, String> fileNamesByUnusedName) {
+        Set<String> unusedNames() {
+            return fileNamesByUnusedName.keySet();
+        }
+    }
+
+    /** Bounds the memory for JSON whose keys are data. */
+    private static final int MAX_UNUSED_NAMES = 4096;
 
     private final Columns columns;
     private final Notices notices;
     private final BitSet currentColumns = new BitSet();
     private final Set<String> currentUnusedNames = new LinkedHashSet<>();
 
-    /** The first file with each set of used columns. */
+    private List<String> previousNames = List.of();
+
     private final Map<Set<String>, FileColumns> files = new LinkedHashMap<>();
 
     ColumnUsage(Columns columns, Notices notices) {
@@ -29,10 +38,14 @@ final class ColumnUsage {
     }
 
     void addRecord(RecordReader record) {
-        if (currentColumns.isEmpty()) {
-            record.getColumnNames().stream()
-                    .filter(name -> !name.isBlank() && columns.findColumn(name) < 0 && !name.equals(Columns.LABELS))
-                    .forEach(currentUnusedNames::add);
+        // JSON omits null fields, so any record can have further names.
+        if (!previousNames.equals(record.getColumnNames())) {
+            previousNames = List.copyOf(record.getColumnNames());
+            for (String name : previousNames) {
+                if (!name.isBlank() && currentUnusedNames.size() < MAX_UNUSED_NAMES && columns.findColumn(name) < 0) {
+                    currentUnusedNames.add(Columns.normalizeName(name));
+                }
+            }
         }
         for (int column = currentColumns.nextClearBit(0);
                 column < columns.getCount();
@@ -41,24 +54,26 @@ final class ColumnUsage {
         }
     }
 
-    void finishFile(String fileName) throws IOException {
-        var file = new FileColumns(
-                fileName,
-                currentColumns.stream().mapToObj(columns::getName).collect(ImmutableSet.toImmutableSet()),
-                ImmutableSet.copyOf(currentUnusedNames));
+    void finishFile(String fileName) {
+        Set<String> usedNames =
+                currentColumns.stream().mapToObj(columns::getName).collect(ImmutableSet.toImmutableSet());
+        if (!usedNames.isEmpty()) {
+            FileColumns file =
+                    files.computeIfAbsent(usedNames, _ -> new FileColumns(fileName, usedNames, new LinkedHashMap<>()));
+            currentUnusedNames.forEach(name -> file.fileNamesByUnusedName().putIfAbsent(name, fileName));
+        }
         currentColumns.clear();
         currentUnusedNames.clear();
-        if (!file.usedNames().isEmpty()) {
-            for (FileColumns other : files.values()) {
-                compareFiles(file, other);
-                compareFiles(other, file);
-            }
-            files.putIfAbsent(file.usedNames(), file);
-        }
+        previousNames = List.of();
     }
 
     /** JSON has no header, so only the end of the input shows that a named column is absent. */
     void finishInput() throws IOException {
+        for (FileColumns file : files.values()) {
+            for (FileColumns other : files.values()) {
+                compareFiles(file, other);
+            }
+        }
         List<String> names = files.values().stream()
                 .flatMap(file -> Stream.concat(file.usedNames().stream(), file.unusedNames().stream()))
                 .distinct()
@@ -70,17 +85,32 @@ final class ColumnUsage {
     }
 
     private void compareFiles(FileColumns file, FileColumns other) throws IOException {
-        List<String> absentNames = List.copyOf(Sets.difference(other.usedNames(), file.usedNames()));
+        List<String> absentNames = Sets.difference(other.usedNames(), file.usedNames()).stream()
+                .filter(name -> columns.findColumn(name) != columns.getLabelsObjectColumn())
+                .toList();
         if (absentNames.isEmpty()) {
             return;
         }
-        String difference = "%s lacks the columns %s of %s".formatted(file.fileName(), absentNames, other.fileName());
-        List<String> replacements = List.copyOf(Sets.difference(file.unusedNames(), other.unusedNames()));
+        String difference = " lacks the columns %s of %s".formatted(absentNames, other.fileName());
+        List<String> replacements = file.unusedNames().stream()
+                .filter(name -> absentNames.stream().anyMatch(absentName -> !occurTogether(absentName, name)))
+                .toList();
         if (!replacements.isEmpty()) {
             throw new IOException(
-                    "%s, and has %s instead; rename them, or read the files in separate commands with --column"
-                            .formatted(difference, Columns.formatNames(replacements)));
+                    "%s%s, and has %s instead; rename them, or read the files in separate commands with --column"
+                            .formatted(
+                                    file.fileNamesByUnusedName().get(replacements.getFirst()),
+                                    difference,
+                                    Columns.formatNames(replacements)));
         }
-        notices.recordOccurrence("differences between the files' columns", () -> "that " + difference);
+        notices.recordOccurrence(
+                "differences between the files' columns", () -> "that " + file.fileName() + difference);
+    }
+
+    /** An unused column that a file has beside a used one is not that column under another name. */
+    private boolean occurTogether(String usedName, String unusedName) {
+        return files.values().stream()
+                .anyMatch(file -> file.usedNames().contains(usedName)
+                        && file.unusedNames().contains(unusedName));
     }
 }

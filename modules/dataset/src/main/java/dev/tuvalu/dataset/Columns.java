@@ -36,6 +36,9 @@ final class Columns {
 
     private int weightColumn = -1;
 
+    /** -1 unless {@link #LABELS} is read. */
+    private int labelsObjectColumn = -1;
+
     /** Column and action names match in any letter case, and with spaces in place of underscores. */
     static String normalizeName(String name) {
         return name.strip().toLowerCase(Locale.ROOT).replace(' ', '_');
@@ -75,6 +78,20 @@ final class Columns {
 
     void addLabelColumn(String objective, int column) {
         labelColumns.put(objective, column);
+    }
+
+    /** Returns the column of the objective that a field of {@link #LABELS} names, or -1. */
+    int findLabelColumn(String fieldName) {
+        int column = labelColumns.getOrDefault(normalizeName(fieldName), findColumn(fieldName));
+        return labelColumns.containsValue(column) ? column : -1;
+    }
+
+    void setLabelsObjectColumn(int column) {
+        labelsObjectColumn = column;
+    }
+
+    int getLabelsObjectColumn() {
+        return labelsObjectColumn;
     }
 
     Map<String, Integer> getLabelColumns() {
@@ -136,12 +153,21 @@ final class Columns {
 
     /** Returns the index of the named column, or -1 when it is not read. */
     int findColumn(String name) {
-        return names.indexOf(normalizeName(name));
+        return names.indexOf(resolveName(name));
+    }
+
+    /** A flattened object has the column labels.NAME for the objective NAME. */
+    private String resolveName(String name) {
+        String normalizedName = normalizeName(name);
+        if (labelsObjectColumn < 0 || !normalizedName.startsWith(LABELS + ".") || names.contains(normalizedName)) {
+            return normalizedName;
+        }
+        Integer column = labelColumns.get(normalizedName.substring(LABELS.length() + 1));
+        return column == null ? normalizedName : names.get(column);
     }
 
     List<String> findMissingNames(List<String> header) {
-        List<String> normalizedHeader = Stream.concat(
-                        header.stream().map(Columns::normalizeName), partitionNames.stream())
+        List<String> normalizedHeader = Stream.concat(header.stream().map(this::resolveName), partitionNames.stream())
                 .toList();
         return requiredNamesByField.values().stream()
                 .filter(name -> alternativeNames.contains(name)
@@ -155,8 +181,7 @@ final class Columns {
         if (!findMissingNames(header).isEmpty()) {
             throw new IOException(headerLocation + " " + describeMissingColumns(header));
         }
-        List<String> normalizedHeader =
-                header.stream().map(Columns::normalizeName).toList();
+        List<String> normalizedHeader = header.stream().map(this::resolveName).toList();
         for (String name : names) {
             if (normalizedHeader.indexOf(name) != normalizedHeader.lastIndexOf(name)) {
                 throw new IOException("%s has the column \"%s\" more than once".formatted(headerLocation, name));

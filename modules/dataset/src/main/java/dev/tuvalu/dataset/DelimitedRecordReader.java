@@ -9,14 +9,18 @@ import de.siegmar.fastcsv.reader.FieldModifier;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads delimited text. Two kinds of line are not records of their own: a line above the header, and a line inside a
- * quoted value. Each is an error if it has the values of a record, and otherwise a notice.
+ * quoted value. Each is an error if it has the values of a record, and otherwise a notice. Concatenated files have
+ * further headers, each of which applies to the lines below it.
  */
 final class DelimitedRecordReader implements RecordReader {
     private static final String QUOTE_REMEDY = "write a quote inside a quoted value as \"\", not as \\\""
@@ -27,8 +31,16 @@ final class DelimitedRecordReader implements RecordReader {
     private final DelimitedHeader header;
     private final RecordType type;
     private final Notices notices;
-    private final int[] positions;
     private final Iterator<CsvRecord> records;
+    private List<String> columnNames;
+    private int[] positions;
+
+    /** The fewest fields of a record since the latest header, among the records that have all of its columns. */
+    private int minFieldCount = Integer.MAX_VALUE;
+
+    /** The first record with {@link #minFieldCount} fields, if it may be shifted; otherwise 0. */
+    private long paddedLineNumber;
+
     private List<String> values = List.of();
     private long lineNumber;
     private boolean hasLineBreak;
@@ -43,6 +55,7 @@ final class DelimitedRecordReader implements RecordReader {
         this.type = type;
         this.notices = notices;
         lineNumber = header.lineNumber();
+        columnNames = header.names();
         positions = type.getColumns()
                 .findPositions(header.names(), lineNumber == 0 ? "--header" : describeLine() + ": the header");
         for (lineNumber = 1; lineNumber < header.lineNumber(); lineNumber++) {
@@ -64,8 +77,7 @@ final class DelimitedRecordReader implements RecordReader {
                 lineNumber = header.lineNumber() + record.getStartingLineNumber();
                 values = record.getFields();
                 int valueCount = countValues(values);
-                // Concatenated files repeat the header.
-                if (valueCount > 0 && !values.equals(header.names())) {
+                if (valueCount > 0 && !readRepeatedHeader()) {
                     checkLineBreaks();
                     checkValueCount(valueCount);
                     return true;
@@ -96,7 +108,7 @@ final class DelimitedRecordReader implements RecordReader {
 
     @Override
     public List<String> getColumnNames() {
-        return header.names();
+        return columnNames;
     }
 
     @Override
@@ -114,6 +126,71 @@ final class DelimitedRecordReader implements RecordReader {
         }
     }
 
+    /** Returns false if the current values are not a header. */
+    private boolean readRepeatedHeader() throws IOException {
+        if (!values.equals(columnNames)) {
+            List<String> absentNames = findAbsentNames();
+            if (absentNames == null) {
+                return false;
+            }
+            if (!absentNames.isEmpty()) {
+                throw new IOException(
+                        "%s is a header that lacks the columns %s of the lines above it; pass the parts as separate files"
+                                .formatted(describeLine(), absentNames));
+            }
+            // Without a line break between two files, the last record and the header share a line.
+            if (values.size() > columnNames.size() && countColumnNames(values.subList(0, columnNames.size())) < 2) {
+                throw new IOException(
+                        describeLine() + " has a header after other values; end each joined file with a line break");
+            }
+            int[] newPositions = type.getColumns().findPositions(values, describeLine() + ": the header");
+            if (!Arrays.equals(positions, newPositions)) {
+                if (header.lineNumber() == 0) {
+                    throw new IOException(describeLine() + " is a header that differs from --header");
+                }
+                notices.recordOccurrence("further headers, which reorder the columns below them", this::describeLine);
+            }
+            positions = newPositions;
+            columnNames = values;
+        }
+        minFieldCount = Integer.MAX_VALUE;
+        paddedLineNumber = 0;
+        return true;
+    }
+
+    /** Returns the used columns that the current values do not name, or null if they name too few to be a header. */
+    private @Nullable List<String> findAbsentNames() {
+        Columns columns = type.getColumns();
+        int namedCount = countColumnNames(values);
+        if (namedCount < 2) {
+            return null;
+        }
+        List<Integer> namedColumns = values.stream().map(columns::findColumn).toList();
+        List<String> absentNames = IntStream.range(0, positions.length)
+                .filter(column -> positions[column] >= 0 && !namedColumns.contains(column))
+                .mapToObj(columns::getName)
+                .toList();
+        // An action can have the name of an objective, and a string ID that of any column.
+        boolean isHeader = absentNames.isEmpty()
+                || namedCount > Math.max(2, absentNames.size())
+                || (values.stream().noneMatch(DecimalNumbers::isNumber) && !isRecord(values));
+        return isHeader ? absentNames : null;
+    }
+
+    /** Returns the number of distinct used columns that {@code texts} name. */
+    private int countColumnNames(List<String> texts) {
+        var namedColumns = new BitSet();
+        for (String text : texts) {
+            int column = DecimalNumbers.parseShortInteger(text) >= 0
+                    ? -1
+                    : type.getColumns().findColumn(text);
+            if (column >= 0) {
+                namedColumns.set(column);
+            }
+        }
+        return namedColumns.cardinality();
+    }
+
     /** A stray quote joins all lines up to the next quote into one well-formed record. */
     private void checkLineBreaks() throws IOException {
         if (!hasLineBreak) {
@@ -129,18 +206,60 @@ final class DelimitedRecordReader implements RecordReader {
     }
 
     /** A surplus or missing delimiter shifts the following values into the wrong columns. */
-    private void checkValueCount(int valueCount) throws InvalidRowException {
-        if (valueCount > header.names().size()) {
-            throw new InvalidRowException("%s has %d values; the header has %d columns"
-                    .formatted(describeLine(), valueCount, header.names().size()));
+    private void checkValueCount(int valueCount) throws IOException {
+        if (valueCount > columnNames.size()) {
+            throw new InvalidRowException(describeSurplus(lineNumber, valueCount));
         }
-        if (values.size() < countValues(header.names())) {
+        int namedCount = countValues(columnNames);
+        if (valueCount > namedCount) {
+            notices.recordOccurrence("records with a value after the header's last name", this::describeLine);
+        }
+        if (values.size() < namedCount) {
             notices.recordOccurrence("records with fewer values than the header has columns", this::describeLine);
+        } else if (values.size() != minFieldCount) {
+            checkPadding();
         }
     }
 
+    /** Empty fields after the last column show a surplus delimiter, unless every record has them. */
+    private void checkPadding() throws IOException {
+        boolean mayBeShifted = values.size() > columnNames.size() && !requiresLastValue();
+        if (values.size() > minFieldCount) {
+            if (mayBeShifted) {
+                throw new InvalidRowException(describeSurplus(lineNumber, values.size()));
+            }
+            notices.recordOccurrence("records with more empty fields at their end than others", this::describeLine);
+            return;
+        }
+        if (paddedLineNumber > 0) {
+            throw new IOException("%s, and line %d has %d values; quote each value that contains the delimiter"
+                    .formatted(describeSurplus(paddedLineNumber, minFieldCount), lineNumber, values.size()));
+        }
+        if (values.size() > columnNames.size()) {
+            notices.recordOccurrence(
+                    "files whose first record has empty fields after the last column", this::describeLine);
+        }
+        minFieldCount = values.size();
+        paddedLineNumber = mayBeShifted ? lineNumber : 0;
+    }
+
+    /** A record with a surplus delimiter ends in an empty field only if its last column is empty. */
+    private boolean requiresLastValue() {
+        List<String> valuesWithoutLast = new ArrayList<>(values);
+        valuesWithoutLast.set(columnNames.size() - 1, "");
+        return isRecord(values) && !isRecord(valuesWithoutLast);
+    }
+
+    private String describeSurplus(long surplusLineNumber, int valueCount) {
+        return "%s: line %d has %d values; the header has %d columns"
+                .formatted(fileName, surplusLineNumber, valueCount, columnNames.size());
+    }
+
     private boolean isRecord(String line) {
-        List<String> lineValues = header.splitLine(line);
+        return isRecord(header.splitLine(line));
+    }
+
+    private boolean isRecord(List<String> lineValues) {
         return type.isRecord(column -> selectValue(lineValues, column));
     }
 

@@ -9,6 +9,7 @@ import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.core.data.RowBatch;
 import dev.tuvalu.core.data.RowValuesBuilder;
 import dev.tuvalu.core.data.Schema;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -57,7 +58,8 @@ final class EmbeddingParser implements RecordType {
         idParser = new IdParser(
                 Topology.Feature.newBuilder().setStringIds(hasStringIds).build(),
                 columns.addRequiredColumn("id", columnNames.getOrDefault("id", "id")),
-                options);
+                options,
+                notices);
         idHashColumn = hasStringIds ? columns.addOptionalColumn(EmbeddingWriter.ID_HASH_COLUMN) : -1;
         if (hasStringIds) {
             columns.addAlternative(idParser.getColumn());
@@ -91,6 +93,11 @@ final class EmbeddingParser implements RecordType {
         }
     }
 
+    @Override
+    public void finishFile() throws IOException {
+        idParser.finishFile();
+    }
+
     void parseRow(RecordReader record, RowValuesBuilder rows) throws InvalidRowException {
         try {
             long id = parseId(record);
@@ -117,7 +124,11 @@ final class EmbeddingParser implements RecordType {
         String idHash = idHashColumn < 0 ? "" : Strings.nullToEmpty(record.getValue(idHashColumn));
         currentColumn = idHash.isEmpty() ? idParser.getColumn() : idHashColumn;
         checkArgument(id.isEmpty() || idHash.isEmpty(), "accompanies an id; expected only one of them");
-        return idHash.isEmpty() ? idParser.parseId(id) : DecimalNumbers.parseId(idHash);
+        long parsedId = idHash.isEmpty() ? idParser.parseId(id) : DecimalNumbers.parseId(idHash);
+        idParser.recordId(
+                idHash.isEmpty() ? id : idHash,
+                () -> "%s (%s)".formatted(record.describeLocation(currentColumn), columns.getName(currentColumn)));
+        return parsedId;
     }
 
     private void parseEmbedding(IntFunction<@Nullable String> values, @Nullable List<String> elements) {

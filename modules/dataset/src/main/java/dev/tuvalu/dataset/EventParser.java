@@ -3,12 +3,12 @@ package dev.tuvalu.dataset;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableList;
-import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.ImmutableLongArray;
 import dev.tuvalu.api.Limits;
 import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.core.data.ActionMasks;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,8 +24,6 @@ final class EventParser implements RecordType {
     static final String IGNORE_TIMESTAMPS_REMEDY = "--column timestamp_ms= ignores all timestamps";
 
     private static final String TIMESTAMP_ALIAS = "timestamp";
-    private static final ImmutableMap<String, Boolean> BINARY_LABELS =
-            ImmutableMap.of("0", false, "0.0", false, "false", false, "1", true, "1.0", true, "true", true);
 
     private final EventSchema schema;
     private final TimestampParser timestamps;
@@ -64,7 +62,10 @@ final class EventParser implements RecordType {
         checkColumnNames(schema, columnNames);
         idParsers = schema.features().stream()
                 .map(feature -> new IdParser(
-                        feature, columns.addColumn(feature.getName(), feature.getOptional(), columnNames), options))
+                        feature,
+                        columns.addColumn(feature.getName(), feature.getOptional(), columnNames),
+                        options,
+                        notices))
                 .toList();
         hasVariableIdCounts = idParsers.stream().anyMatch(IdParser::hasVariableIdCount);
         for (String objective : schema.objectives()) {
@@ -78,6 +79,7 @@ final class EventParser implements RecordType {
                         : columns.findColumn(WEIGHT) < 0);
         weightColumn = readsWeights ? columns.addColumn(WEIGHT, /* optional= */ true, columnNames) : -1;
         columns.setWeightColumn(weightColumn);
+        addLabelsObjectColumn(columnNames);
         String timestampName = columnNames.get(TIMESTAMP);
         timestampRequired = timestampName != null && !timestampName.isEmpty();
         timestampColumns = addTimestampColumns(timestampName);
@@ -103,9 +105,7 @@ final class EventParser implements RecordType {
             int[] idCounts = hasVariableIdCounts ? new int[idParsers.size()] : null;
             for (int feature = 0; feature < idParsers.size(); feature++) {
                 currentColumn = idParsers.get(feature).getColumn();
-                int idCount = idParsers
-                        .get(feature)
-                        .parseIds(record.getValue(currentColumn), record.getElements(currentColumn), ids);
+                int idCount = idParsers.get(feature).parseIds(record, ids);
                 if (idCounts != null) {
                     idCounts[feature] = idCount;
                 }
@@ -121,19 +121,34 @@ final class EventParser implements RecordType {
 
     @Override
     public boolean isRecord(IntFunction<@Nullable String> values) {
+        int objectColumn = columns.getLabelsObjectColumn();
         try {
             if (defaultAction == null
                     && labelColumns.values().stream()
                             .map(values::apply)
-                            .noneMatch(value ->
-                                    value != null && BINARY_LABELS.containsKey(Columns.normalizeName(value)))) {
+                            .noneMatch(value -> value != null && LabelsParser.findLabel(value) != null)
+                    && parseLabelsObject(objectColumn < 0 ? null : values.apply(objectColumn))
+                            .isEmpty()) {
                 findAction(getRequiredText(values.apply(actionColumn)));
             }
-            idParsers.forEach(
-                    parser -> parser.parseIds(values.apply(parser.getColumn()), null, ImmutableLongArray.builder()));
+            idParsers.forEach(parser -> parser.validateIds(values.apply(parser.getColumn())));
             return true;
         } catch (IllegalArgumentException error) {
             return false;
+        }
+    }
+
+    @Override
+    public void finishFile() throws IOException {
+        for (IdParser parser : idParsers) {
+            parser.finishFile();
+        }
+    }
+
+    @Override
+    public void finishInput() throws IOException {
+        for (IdParser parser : idParsers) {
+            parser.finishInput();
         }
     }
 
@@ -146,9 +161,29 @@ final class EventParser implements RecordType {
         List<String> fields = ImmutableList.<String>builder()
                 .addAll(Lists.transform(schema.features(), Topology.Feature::getName))
                 .addAll(schema.objectives())
+                .addAll(readsLabelsObject(schema) ? List.of(Columns.LABELS) : List.of())
                 .add(ACTION, TIMESTAMP, WEIGHT)
                 .build();
-        Columns.checkColumnNames(columnNames, fields, Set.of(TIMESTAMP, WEIGHT));
+        Columns.checkColumnNames(
+                columnNames,
+                fields,
+                readsLabelsObject(schema) ? Set.of(TIMESTAMP, WEIGHT, Columns.LABELS) : Set.of(TIMESTAMP, WEIGHT));
+    }
+
+    private static boolean readsLabelsObject(EventSchema schema) {
+        return !schema.objectives().isEmpty()
+                && !schema.objectives().contains(Columns.LABELS)
+                && schema.features().stream()
+                        .noneMatch(feature -> feature.getName().equals(Columns.LABELS));
+    }
+
+    private void addLabelsObjectColumn(Map<String, String> columnNames) {
+        String name = columnNames.getOrDefault(Columns.LABELS, Columns.LABELS);
+        if (readsLabelsObject(schema) && !name.isEmpty() && columns.findColumn(name) < 0) {
+            int column = columns.addColumn(Columns.LABELS, /* optional= */ true, columnNames);
+            columns.setLabelsObjectColumn(column);
+            columns.addAlternative(column);
+        }
     }
 
     /** Without a default action, a file needs the action or one objective. */
@@ -179,17 +214,25 @@ final class EventParser implements RecordType {
         int positiveMask = 0;
         int omittedMask = allObjectives;
         int objectiveBit = 1;
+        currentColumn = columns.getLabelsObjectColumn();
+        String objectText = getLabelsObjectText(record);
+        Map<Integer, String> objectLabels = parseLabelsObject(objectText);
         for (int column : labelColumns.values()) {
             currentColumn = column;
-            if (!isMissing(record.getValue(column))) {
-                Boolean positive = BINARY_LABELS.get(Columns.normalizeName(getRequiredText(record.getValue(column))));
-                if (positive == null) {
-                    throw new IllegalArgumentException("is not 0, 1, false or true");
-                }
+            Boolean positive = parseLabel(record.getValue(column), objectLabels.get(column));
+            if (positive != null) {
                 positiveMask |= positive ? objectiveBit : 0;
                 omittedMask &= ~objectiveBit;
             }
             objectiveBit <<= 1;
+        }
+        if (objectLabels.isEmpty() && objectText != null && !objectText.isBlank()) {
+            currentColumn = columns.getLabelsObjectColumn();
+            if (omittedMask == allObjectives) {
+                LabelsParser.checkNoUnnamedLabels(objectText);
+            }
+            notices.recordOccurrence(
+                    "ignored values of labels that name no objective", () -> record.describeLocation(currentColumn));
         }
         if (omittedMask != allObjectives) {
             return new Event.Outcome(-1, positiveMask, omittedMask, weight);
@@ -204,8 +247,39 @@ final class EventParser implements RecordType {
         return new Event.Outcome(actionIndex, masks.positiveMask(), masks.omittedMask(), weight);
     }
 
+    private @Nullable String getLabelsObjectText(RecordReader record) {
+        int column = columns.getLabelsObjectColumn();
+        if (column < 0) {
+            return null;
+        }
+        List<String> elements = record.getElements(column);
+        return elements == null ? record.getValue(column) : String.join(",", elements);
+    }
+
+    private Map<Integer, String> parseLabelsObject(@Nullable String text) {
+        return text == null ? Map.of() : LabelsParser.parseObject(text, columns);
+    }
+
+    /** Returns null if neither the objective's column nor the object has a label. */
+    private static @Nullable Boolean parseLabel(@Nullable String columnText, @Nullable String objectText) {
+        Boolean objectLabel = objectText == null ? null : LabelsParser.findLabel(objectText);
+        if (isMissing(columnText)) {
+            return objectLabel;
+        }
+        Boolean label = LabelsParser.findLabel(getRequiredText(columnText));
+        checkArgument(label != null, "is not 0, 1, false or true");
+        checkArgument(
+                objectLabel == null || objectLabel.equals(label),
+                "differs from its value in labels; --column labels= ignores that column");
+        return label;
+    }
+
     private float parseWeight(RecordReader record) {
         if (isMissing(record.getValue(weightColumn))) {
+            if (record.getValue(weightColumn) != null) {
+                notices.recordOccurrence(
+                        "empty weights, which are read as 1", () -> record.describeLocation(weightColumn));
+            }
             return 1;
         }
         String text = getRequiredText(record.getValue(weightColumn));
@@ -232,8 +306,7 @@ final class EventParser implements RecordType {
         if (exactIndex != null) {
             return exactIndex;
         }
-        if (!actionIndexes.containsKey(Columns.normalizeName(text))
-                && BINARY_LABELS.containsKey(Columns.normalizeName(text))) {
+        if (!actionIndexes.containsKey(Columns.normalizeName(text)) && LabelsParser.findLabel(text) != null) {
             notices.recordOccurrence(
                     "actions that are read as labels, with 1 or true as positive",
                     () -> record.describeLocation(actionColumn));
@@ -250,7 +323,7 @@ final class EventParser implements RecordType {
         }
         List<Boolean> labels = schema.actionLabels().values().asList();
         for (int index = 0; index < labels.size(); index++) {
-            if (labels.get(index).equals(BINARY_LABELS.get(name))
+            if (labels.get(index).equals(LabelsParser.findLabel(name))
                     && (convertAction(index).omittedMask() & 1) == 0) {
                 return index;
             }

@@ -2,12 +2,15 @@ package dev.tuvalu.dataset;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.primitives.ImmutableLongArray;
 import dev.tuvalu.api.StringIds;
 import dev.tuvalu.api.v1.Topology;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -17,15 +20,23 @@ final class IdParser {
     static final ImmutableSet<String> NULL_MARKERS =
             ImmutableSet.of("NA", "N/A", "#N/A", "<NA>", "NULL", "null", "\\N", "nan", "NaN", "None");
 
-    /** What an integer becomes in a floating-point column. */
-    private static final Pattern CONVERTED_INTEGER = Pattern.compile("-?\\d+\\.(0+|\\d+[eE]\\+?\\d+)");
+    /** What an integer becomes in a floating-point column, with a decimal point or comma. 7E18 may be hexadecimal. */
+    private static final Pattern CONVERTED_INTEGER =
+            Pattern.compile("-?\\d+(?:[.,](?:0+|\\d*[eE]\\+?\\d+)|[eE]\\+\\d+)");
+
+    private static final CharMatcher FLOATING_POINT_CHARACTERS = CharMatcher.anyOf(".,+");
 
     private final Topology.Feature feature;
     private final int column;
     private final InputOptions options;
     private final ListParser listParser;
+    private final Notices notices;
+    private final RoundingDetector rounding = new RoundingDetector();
+    private final SeparatorDetector plainSeparators = new SeparatorDetector(' ');
+    private final SeparatorDetector bracketedSeparators = new SeparatorDetector(',');
 
-    IdParser(Topology.Feature feature, int column, InputOptions options) {
+    IdParser(Topology.Feature feature, int column, InputOptions options, Notices notices) {
+        this.notices = notices;
         this.feature = feature;
         this.column = column;
         this.options = options;
@@ -40,12 +51,42 @@ final class IdParser {
         return feature.getOptional() || feature.getMaxIds() > 0;
     }
 
-    /**
-     * Adds the IDs of a value to {@code ids}, and returns their number. A null element of a list is no ID.
-     *
-     * @param elements the result of {@link RecordReader#getElements}
-     */
-    int parseIds(@Nullable String value, @Nullable List<String> elements, ImmutableLongArray.Builder ids) {
+    /** Adds the IDs of the record's value to {@code ids}, and returns their number. A null element of a list is no ID. */
+    int parseIds(RecordReader record, ImmutableLongArray.Builder ids) {
+        return parseIds(
+                record.getValue(column),
+                record.getElements(column),
+                ids,
+                () -> "%s (%s)".formatted(record.describeLocation(column), feature.getName()));
+    }
+
+    /** Throws if {@code value} is invalid. It is not counted as a value of the column. */
+    void validateIds(@Nullable String value) {
+        parseIds(value, null, ImmutableLongArray.builder(), null);
+    }
+
+    /** Counts a valid ID as a value of the column. */
+    void recordId(String text, @Nullable Supplier<String> location) {
+        if (location != null && !options.values().verbatimIds()) {
+            rounding.addId(text, location);
+        }
+    }
+
+    void finishFile() throws IOException {
+        rounding.finishFile(notices);
+    }
+
+    void finishInput() throws IOException {
+        plainSeparators.finishInput(notices);
+        bracketedSeparators.finishInput(notices);
+    }
+
+    /** @param location is null for text that is not a record */
+    private int parseIds(
+            @Nullable String value,
+            @Nullable List<String> elements,
+            ImmutableLongArray.Builder ids,
+            @Nullable Supplier<String> location) {
         if (value == null
                 || (feature.getMaxIds() == 0 && (feature.getStringIds() ? value.isEmpty() : value.isBlank()))) {
             checkArgument(feature.getOptional(), "is missing");
@@ -53,9 +94,10 @@ final class IdParser {
         }
         if (feature.getMaxIds() == 0) {
             ids.add(parseId(value));
+            recordId(value, location);
             return 1;
         }
-        List<String> texts = new ArrayList<>(listParser.parseList(value, elements));
+        List<String> texts = new ArrayList<>(elements != null ? elements : splitText(value, location));
         texts.removeIf(String::isEmpty);
         checkArgument(
                 texts.size() <= feature.getMaxIds() || options.events().truncateLists(),
@@ -65,8 +107,20 @@ final class IdParser {
         int idCount = Math.min(texts.size(), feature.getMaxIds());
         for (String text : texts.subList(texts.size() - idCount, texts.size())) {
             ids.add(ListParser.parseElement(text, this::parseId));
+            recordId(text, location);
+        }
+        if (idCount < texts.size() && location != null) {
+            notices.recordOccurrence("lists that are truncated to max_ids", location);
         }
         return idCount;
+    }
+
+    private List<String> splitText(String value, @Nullable Supplier<String> location) {
+        ListParser.TextList list = listParser.splitText(value);
+        if (location != null && feature.getStringIds() && listParser.assumesSeparator()) {
+            (list.hasBrackets() ? bracketedSeparators : plainSeparators).addList(list, location);
+        }
+        return list.elements();
     }
 
     long parseId(String text) {
@@ -79,7 +133,8 @@ final class IdParser {
         if (!options.values().verbatimIds()) {
             checkArgument(!NULL_MARKERS.contains(text), "may be a missing value; --verbatim-ids reads it as an ID");
             checkArgument(
-                    text.indexOf('.') < 0 || !CONVERTED_INTEGER.matcher(text).matches(),
+                    FLOATING_POINT_CHARACTERS.matchesNoneOf(text)
+                            || !CONVERTED_INTEGER.matcher(text).matches(),
                     "is a floating-point number, and would be another string ID than the integer; export the column as text, or pass --verbatim-ids");
         }
         StringIds.findProblem(text).ifPresent(problem -> {

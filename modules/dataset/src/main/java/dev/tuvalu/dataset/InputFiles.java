@@ -17,7 +17,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.commons.io.input.CloseShieldInputStream;
 
@@ -25,20 +24,16 @@ import org.apache.commons.io.input.CloseShieldInputStream;
 public final class InputFiles {
     private static final Path STANDARD_INPUT = Path.of("-");
 
-    /** Delta Lake, Hudi, Iceberg, Spark's streaming sink and Paimon list a table's current files in these. */
-    private static final Pattern TABLE_LOG_NAME =
-            Pattern.compile("_delta_log|\\.hoodie|.*\\.metadata\\.json|_spark_metadata|manifest-list-.*");
-
     private InputFiles() {}
 
     /** Replaces each directory with its files and subdirectories in name order, except metadata such as _SUCCESS. */
     public static List<Path> listFiles(List<Path> arguments) throws IOException {
         List<Path> files = new ArrayList<>();
         Set<Path> visitedPaths = new HashSet<>();
+        var tableLogs = new TableLogs();
         for (Path argument : arguments) {
             int previousCount = files.size();
-            checkNoEnclosingTable(argument);
-            addFiles(argument, files, visitedPaths);
+            addFiles(argument, files, visitedPaths, tableLogs);
             if (files.size() == previousCount) {
                 throw new IOException(argument + ": the directory has no file whose name begins without _ or .");
             }
@@ -83,35 +78,17 @@ public final class InputFiles {
                 : new FileInputStream(file.toFile());
     }
 
-    /** One partition of a table has replaced files too. */
-    private static void checkNoEnclosingTable(Path argument) throws IOException {
-        Path root = argument.toAbsolutePath().normalize();
-        if (!Files.isDirectory(root) || !String.valueOf(root.getFileName()).contains("=")) {
-            return;
-        }
-        try (Stream<Path> siblings = Files.list(requireNonNull(root.getParent()))) {
-            for (Path sibling : siblings.toList()) {
-                checkNoTableLog(sibling);
-            }
-        }
-        checkNoEnclosingTable(root.getParent());
-    }
-
-    private static void checkNoTableLog(Path entry) throws IOException {
-        if (TABLE_LOG_NAME.matcher(entry.getFileName().toString()).matches()) {
-            throw new IOException(
-                    entry
-                            + " is the log of a table, whose directory also has replaced and deleted rows; export the table's current rows as plain files");
-        }
-    }
-
-    private static void addFiles(Path path, List<Path> files, Set<Path> visitedPaths) throws IOException {
+    private static void addFiles(Path path, List<Path> files, Set<Path> visitedPaths, TableLogs tableLogs)
+            throws IOException {
         boolean isDirectory = !path.equals(STANDARD_INPUT) && Files.isDirectory(path);
         if (!path.equals(STANDARD_INPUT) && !Files.exists(path)) {
             throw new NoSuchFileException(path.toString());
         }
         if (!visitedPaths.add(isDirectory || isRegularFile(path) ? path.toRealPath() : path)) {
             throw new IOException(getDisplayName(path) + " occurs twice in the input, so its events would count twice");
+        }
+        if (isDirectory || isRegularFile(path)) {
+            tableLogs.checkPath(path);
         }
         if (!isDirectory) {
             files.add(path);
@@ -120,9 +97,9 @@ public final class InputFiles {
         try (Stream<Path> entries = Files.list(path)) {
             for (Path entry : entries.sorted().toList()) {
                 String name = entry.getFileName().toString();
-                checkNoTableLog(entry);
+                TableLogs.checkEntry(entry);
                 if (!name.startsWith("_") && !name.startsWith(".")) {
-                    addFiles(entry, files, visitedPaths);
+                    addFiles(entry, files, visitedPaths, tableLogs);
                 }
             }
         }

@@ -51,6 +51,13 @@ final class InputScanner {
                     }
                 }
                 usage.finishFile(InputFiles.getDisplayName(file));
+                type.finishFile();
+                for (int column : partitionValues.keySet()) {
+                    String name = type.getColumns().getName(column);
+                    notices.recordOccurrence(
+                            "files whose directory supplies the %s of rows without that column".formatted(name),
+                            () -> file.toAbsolutePath().normalize().toString());
+                }
                 if (rowCount == previousRowCount) {
                     notices.recordOccurrence("files without rows", () -> InputFiles.getDisplayName(file));
                 }
@@ -68,6 +75,7 @@ final class InputScanner {
                     "skipped invalid rows: %d; the first is %s".formatted(invalidCount, firstError.getMessage()));
         }
         usage.finishInput();
+        type.finishInput();
         return rowCount;
     }
 

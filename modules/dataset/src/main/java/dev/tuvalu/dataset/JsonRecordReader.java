@@ -38,7 +38,6 @@ final class JsonRecordReader implements RecordReader {
     private final @Nullable String[] values;
     private final @Nullable JsonLocation[] locations;
     private final Map<Integer, List<String>> elementsByColumn = new HashMap<>();
-    private final Map<String, Integer> labelColumns;
     private final List<String> keys = new ArrayList<>();
     /** The column of each key, which is kept for the next object because its keys are usually the same. */
     private final List<Integer> keyColumns = new ArrayList<>();
@@ -70,7 +69,6 @@ final class JsonRecordReader implements RecordReader {
             }
         });
         this.columns = columns;
-        this.labelColumns = columns.getLabelColumns();
         this.parsesEachLine = parsesEachLine;
         this.values = new String[columns.getCount()];
         this.locations = new JsonLocation[columns.getCount()];
@@ -159,7 +157,9 @@ final class JsonRecordReader implements RecordReader {
         for (keyCount = 0; parser.nextToken() == JsonToken.FIELD_NAME; keyCount++) {
             String key = parser.currentName();
             int column = findColumn(key);
-            if (parser.nextToken() == JsonToken.START_OBJECT && !labelColumns.isEmpty() && key.equals(Columns.LABELS)) {
+            if (parser.nextToken() == JsonToken.START_OBJECT
+                    && column >= 0
+                    && column == columns.getLabelsObjectColumn()) {
                 readLabels();
             } else if (column >= 0) {
                 readValue(column);
@@ -174,9 +174,9 @@ final class JsonRecordReader implements RecordReader {
     private void readLabels() throws IOException {
         for (String objective = parser.nextFieldName(); objective != null; objective = parser.nextFieldName()) {
             parser.nextToken();
-            Integer column = labelColumns.get(objective);
+            int column = columns.findLabelColumn(objective);
             // Like a column, a label that the schema does not name is ignored.
-            if (column != null) {
+            if (column >= 0) {
                 readValue(column);
             }
             parser.skipChildren();

@@ -2,48 +2,73 @@ package dev.tuvalu.dataset;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.json.JsonReadFeature;
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
-import com.google.common.base.Strings;
-import com.google.common.collect.Lists;
+import com.google.common.collect.ImmutableSet;
 import dev.tuvalu.api.ErrorMessages;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.ToLongFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Splits the text of a list. An {@link IllegalArgumentException} completes a sentence about the value. */
 final class ListParser {
-    /** Python writes single quotes. */
-    private static final JsonMapper JSON = JsonMapper.builder()
-            .enable(JsonReadFeature.ALLOW_SINGLE_QUOTES)
-            .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-            .build();
+    /** @param elements has the empty string for a null */
+    record TextList(List<String> elements, boolean hasBrackets, boolean hasQuotes) {}
 
-    private static final CharMatcher QUOTES = CharMatcher.anyOf("'\"");
-    private static final CharMatcher OTHER_SEPARATORS = CharMatcher.anyOf(",;|");
+    static final String UNKNOWN_NOTATION = "is not a list in a known notation, such as a b, [a, b] or [\"a\", \"b\"]";
+
+    /** A call that constructs a list in Python, NumPy, R or Scala. The group is its arguments. */
+    private static final Pattern CONSTRUCTOR = Pattern.compile(
+            "(?:set|frozenset|list|array|c|List|WrappedArray|ArraySeq)\\((.*?)(?:,\\s*dtype=[^,]*)?\\)"
+                    + "|(?:character|integer|numeric|logical)\\(0\\)",
+            Pattern.DOTALL);
+
+    /** Parentheses also occur in IDs, so a tuple of strings must be empty or begin with a literal. */
+    private static final Pattern STRING_TUPLE = Pattern.compile("\\(\\s*(?:(?:['\"]|None,).*)?\\)", Pattern.DOTALL);
+
+    /** NumPy 2 writes the type of each scalar in a Python list. */
+    private static final Pattern NUMPY_SCALAR = Pattern.compile("(" + QuotedListTokenizer.QUOTED_ELEMENT
+            + ")|\\bnp\\.\\w+\\((" + QuotedListTokenizer.QUOTED_ELEMENT + "|[^()]*+)\\)");
+
+    private static final Pattern QUOTED_ELEMENT_START = Pattern.compile("(?:^|[\\s,;|])['\"]");
+
+    /** Text with the brackets or quotes of another notation, or of a list that is cut off. */
+    private static final Pattern OTHER_NOTATION = Pattern.compile(
+            "[\\[{(\"].*|['<].*['>]|[\\w.]*[\\p{Alnum}][\\[{(].*[\\]})]|[^\\[{]*[\\]}]", Pattern.DOTALL);
+
+    /** An unquoted element that is a nested value, has a part in quotes, or stands for omitted elements. */
+    private static final Pattern MALFORMED_ELEMENT =
+            Pattern.compile("[\\[{'].*|[^\"]*+\".*|[^']*+'.*'[\\]})]*|\\.\\.\\.", Pattern.DOTALL);
+
+    private static final CharMatcher OTHER_SEPARATORS = CharMatcher.anyOf(",;|\uFF0C\uFF1B\uFF5C\u3001")
+            .or(CharMatcher.javaIsoControl().and(CharMatcher.isNot('\t')));
+    private static final Pattern SPACED_SEPARATOR = Pattern.compile(" [-/\\\\:+&>^~*=#\u00B7\u2022\u2013\u2014]++ ");
+    private static final CharMatcher BRACKETS_AND_QUOTES = CharMatcher.anyOf("[]{}()<>'\"");
+
+    private static final ImmutableSet<String> SQL_NULLS = ImmutableSet.of("NULL", "null");
+    private static final ImmutableSet<String> PYTHON_NULLS = ImmutableSet.of("None", "nan", "<NA>");
 
     private final InputOptions.Values options;
+    private final boolean hasStringElements;
     private final Splitter splitter;
     private final Splitter bracketedSplitter;
+    private final CharMatcher quotedSeparators;
 
     ListParser(InputOptions.Values options, boolean hasStringElements) {
         this.options = options;
+        this.hasStringElements = hasStringElements;
         this.splitter = createSplitter(options, " \t");
         // NumPy separates numbers by spaces, but quotes strings.
         this.bracketedSplitter = createSplitter(options, hasStringElements ? "," : ", \t\r\n");
+        this.quotedSeparators = CharMatcher.anyOf("," + Objects.toString(options.listSeparator(), ""));
     }
 
     /** Returns the elements, in which a null is the empty string. {@code elements} is the result of {@link RecordReader#getElements}. */
     List<String> parseList(String value, @Nullable List<String> elements) {
-        return elements != null
-                ? elements
-                : Lists.transform(splitText(value), text -> options.nullTexts().contains(text) ? "" : text);
+        return elements != null ? elements : splitText(value).elements();
     }
 
     /** Parses one element, and names it in an error. */
@@ -57,25 +82,113 @@ final class ListParser {
         }
     }
 
-    private List<String> splitText(String value) {
+    /** Tests whether the user has left it open which characters belong to the IDs. */
+    boolean assumesSeparator() {
+        return options.listSeparator() == null && !options.verbatimIds();
+    }
+
+    TextList splitText(String value) {
         checkArgument(!value.equals(RecordReader.NESTED_VALUE), "is not a list of numbers or strings");
-        if (!(value.startsWith("[") && value.endsWith("]")) && !(value.startsWith("{") && value.endsWith("}"))) {
+        String text = value.strip();
+        String content = findBracketedContent(text);
+        if (content != null) {
+            return splitBracketedContent(content);
+        }
+        if (assumesSeparator()) {
             checkArgument(
-                    options.listSeparator() != null || options.verbatimIds() || OTHER_SEPARATORS.matchesNoneOf(value),
-                    "is not separated by spaces; name its separator with --list-separator, or pass --verbatim-ids if the IDs contain it");
-            return splitter.splitToList(value);
+                    BRACKETS_AND_QUOTES.matchesNoneOf(text)
+                            || !OTHER_NOTATION.matcher(text).matches(),
+                    "%s; pass --verbatim-ids if the IDs contain its brackets or quotes",
+                    UNKNOWN_NOTATION);
+            checkSeparator(
+                    OTHER_SEPARATORS.matchesNoneOf(text)
+                            && !SPACED_SEPARATOR.matcher(text).find(),
+                    "spaces");
         }
-        String content = value.substring(1, value.length() - 1);
-        if (QUOTES.matchesNoneOf(content)) {
-            return bracketedSplitter.splitToList(content);
+        return new TextList(splitter.splitToStream(text).map(this::resolveNull).toList(), false, false);
+    }
+
+    private @Nullable String findBracketedContent(String text) {
+        if ((text.startsWith("[") && text.endsWith("]")) || (text.startsWith("{") && text.endsWith("}"))) {
+            return text.substring(1, text.length() - 1);
         }
-        try {
-            return Arrays.stream(JSON.readValue("[" + content + "]", String[].class))
-                    .map(Strings::nullToEmpty)
-                    .toList();
-        } catch (JsonProcessingException error) {
-            throw new IllegalArgumentException("has brackets and quotes, but is not a JSON or Python list", error);
+        if (!text.endsWith(")")) {
+            return null;
         }
+        if (text.startsWith("(")) {
+            return !hasStringElements || STRING_TUPLE.matcher(text).matches()
+                    ? text.substring(1, text.length() - 1)
+                    : null;
+        }
+        Matcher call = CONSTRUCTOR.matcher(text);
+        if (!call.matches()) {
+            return null;
+        }
+        String arguments = Objects.toString(call.group(1), "");
+        return arguments.endsWith(")")
+                ? arguments
+                : Objects.requireNonNullElse(findBracketedContent(arguments), arguments);
+    }
+
+    private TextList splitBracketedContent(String source) {
+        String content = source.contains("np.") ? NUMPY_SCALAR.matcher(source).replaceAll("$1$2") : source;
+        if ((content.indexOf('\'') >= 0 || content.indexOf('"') >= 0)
+                && QUOTED_ELEMENT_START.matcher(content).find()) {
+            return new TextList(
+                    QuotedListTokenizer.splitElements(
+                            content,
+                            quotedSeparators,
+                            element -> resolveUnquotedElement(element, IdParser.NULL_MARKERS)),
+                    true,
+                    true);
+        }
+        List<String> elements = bracketedSplitter.splitToList(content);
+        if (assumesSeparator() && hasStringElements && elements.size() == 1) {
+            checkSeparator(OTHER_SEPARATORS.matchesNoneOf(elements.getFirst()), "commas");
+        }
+        ImmutableSet<String> nullMarkers = selectNullMarkers(elements);
+        return new TextList(
+                elements.stream()
+                        .map(element -> resolveUnquotedElement(element, nullMarkers))
+                        .toList(),
+                true,
+                false);
+    }
+
+    /** A list without quotes is from SQL, in which None is a string, unless it has no other element. */
+    private ImmutableSet<String> selectNullMarkers(List<String> elements) {
+        if (!hasStringElements) {
+            return IdParser.NULL_MARKERS;
+        }
+        if (options.verbatimIds()) {
+            return ImmutableSet.of();
+        }
+        boolean hasOnlyPythonNulls = elements.stream()
+                .allMatch(element -> Splitter.on(' ').splitToStream(element).allMatch(PYTHON_NULLS::contains));
+        return hasOnlyPythonNulls ? ImmutableSet.copyOf(elements) : SQL_NULLS;
+    }
+
+    private String resolveUnquotedElement(String element, ImmutableSet<String> nullMarkers) {
+        if (nullMarkers.contains(element)) {
+            return "";
+        }
+        checkArgument(
+                !hasStringElements
+                        || options.verbatimIds()
+                        || !MALFORMED_ELEMENT.matcher(element).matches(),
+                UNKNOWN_NOTATION);
+        return resolveNull(element);
+    }
+
+    private String resolveNull(String element) {
+        return options.nullTexts().contains(element) ? "" : element;
+    }
+
+    private static void checkSeparator(boolean isExpected, String expectedSeparators) {
+        checkArgument(
+                isExpected,
+                "is not separated by %s; name its separator with --list-separator, or pass --verbatim-ids if the IDs contain it",
+                expectedSeparators);
     }
 
     private static Splitter createSplitter(InputOptions.Values options, String defaultSeparators) {

@@ -9,6 +9,7 @@ import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.reader.RowReader;
+import dev.hardwood.row.PqMap;
 import dev.hardwood.row.StructAccessor;
 import dev.hardwood.schema.ColumnProjection;
 import dev.hardwood.schema.SchemaNode;
@@ -23,6 +24,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the selected columns of a Parquet file, and formats each value as the text that a CSV file would have. */
@@ -44,6 +46,9 @@ final class ParquetRecordReader implements RecordReader {
     /** The columns that are fields of the struct {@link Columns#LABELS}. */
     private final BitSet nestedColumns = new BitSet();
 
+    /** The file's name for that struct, or the empty string if it has none. */
+    private String labelsStructName = "";
+
     private final RowReader rows;
     private final @Nullable String[] values;
     private final Map<Integer, List<String>> elementsByColumn = new HashMap<>();
@@ -58,7 +63,10 @@ final class ParquetRecordReader implements RecordReader {
         List<SchemaNode> rootNodes = file.getFileSchema().getRootNode().children();
         List<SchemaNode> fileNodes = new ArrayList<>(rootNodes);
         for (SchemaNode node : rootNodes) {
-            if (node instanceof SchemaNode.GroupNode group && group.name().equals(Columns.LABELS)) {
+            if (node instanceof SchemaNode.GroupNode group
+                    && group.isStruct()
+                    && isLabelsObject(columns.findColumn(group.name()))) {
+                labelsStructName = group.name();
                 group.children().stream()
                         .filter(child -> columns.getLabelColumns().containsValue(columns.findColumn(child.name())))
                         .forEach(fileNodes::add);
@@ -74,11 +82,13 @@ final class ParquetRecordReader implements RecordReader {
         }
         String[] usedNames = Arrays.stream(positions)
                 .filter(position -> position >= 0)
-                .mapToObj(position -> position < rootNodes.size() ? columnNames.get(position) : Columns.LABELS)
+                .mapToObj(position -> position < rootNodes.size() ? columnNames.get(position) : labelsStructName)
                 .distinct()
                 .toArray(String[]::new);
         // A projection takes a name with a dot for the path of a nested column.
         boolean hasDottedName = Arrays.stream(usedNames).anyMatch(name -> name.contains("."));
+        // The library misreads the page offset of a list in an empty row group, and has no filter for such groups.
+        file.getFileMetaData().rowGroups().removeIf(rowGroup -> rowGroup.numRows() == 0);
         rows = watchdog.runCall(() -> file.buildRowReader()
                 .projection(hasDottedName ? ColumnProjection.all() : ColumnProjection.columns(usedNames))
                 .build());
@@ -164,9 +174,13 @@ final class ParquetRecordReader implements RecordReader {
     }
 
     private String formatValue(SchemaNode node, int column) {
-        StructAccessor parent = nestedColumns.get(column) ? rows.getStruct(Columns.LABELS) : rows;
+        StructAccessor parent = nestedColumns.get(column) ? rows.getStruct(labelsStructName) : rows;
         if (parent == null || parent.isNull(node.name())) {
             return "";
+        }
+        if (node instanceof SchemaNode.GroupNode group && isLabelsObject(column) && !group.isList()) {
+            // The fields of a struct are columns of their own.
+            return group.isStruct() ? "" : formatLabelsMap(group);
         }
         if (!(node instanceof SchemaNode.PrimitiveNode primitive)) {
             return NESTED_VALUE;
@@ -178,6 +192,26 @@ final class ParquetRecordReader implements RecordReader {
         return value instanceof Number number && Double.isNaN(number.doubleValue())
                 ? columns.formatNan(column)
                 : formatPrimitive(primitive, value);
+    }
+
+    private boolean isLabelsObject(int column) {
+        return column >= 0 && column == columns.getLabelsObjectColumn();
+    }
+
+    private String formatLabelsMap(SchemaNode.GroupNode group) {
+        if (!group.isMap()
+                || !(group.getMapKey() instanceof SchemaNode.PrimitiveNode keyNode)
+                || !(group.getMapValue() instanceof SchemaNode.PrimitiveNode valueNode)) {
+            return NESTED_VALUE;
+        }
+        var text = new StringJoiner(", ", "{", "}");
+        for (PqMap.Entry entry : rows.getMap(group.name()).getEntries()) {
+            String value = entry.isValueNull() ? "" : formatPrimitive(valueNode, entry.getValue());
+            if (!value.isEmpty()) {
+                text.add(formatPrimitive(keyNode, entry.getKey()) + "=" + value);
+            }
+        }
+        return text.toString();
     }
 
     private static String formatPrimitive(SchemaNode.PrimitiveNode primitive, Object decoded) {

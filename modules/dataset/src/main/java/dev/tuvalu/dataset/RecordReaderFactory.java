@@ -112,8 +112,8 @@ record RecordReaderFactory(RecordType type, InputOptions options, Notices notice
                 .setInputStream(bytes)
                 .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
                 .get();
-        return new BufferedReader(
-                new InputStreamReader(content, Charsets.toCharset(content.getBOMCharsetName(), UTF_8)));
+        return new BufferedReader(new JoinedTextReader(
+                new InputStreamReader(content, Charsets.toCharset(content.getBOMCharsetName(), UTF_8))));
     }
 
     private static String readPreview(BufferedReader text) throws IOException {

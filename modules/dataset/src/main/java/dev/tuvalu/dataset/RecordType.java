@@ -1,5 +1,6 @@
 package dev.tuvalu.dataset;
 
+import java.io.IOException;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -9,4 +10,10 @@ interface RecordType {
 
     /** Tests whether text that a reader would pass over, given by column, is a record. */
     boolean isRecord(IntFunction<@Nullable String> values);
+
+    /** Checks what only all values of the file show. */
+    void finishFile() throws IOException;
+
+    /** Checks what only all values of the input show. */
+    default void finishInput() throws IOException {}
 }

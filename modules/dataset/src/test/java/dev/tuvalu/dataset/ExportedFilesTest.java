@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,9 +29,14 @@ class ExportedFilesTest {
     private static final String HEADER = "user\ttags\tfinish\n";
     private static final String CLEAN = HEADER + "ann\tsurf jazz\t1";
 
+    private static final String LABELS_ROW = "user\ttags\taction\tLabels\nann\tsurf jazz\tview\t";
+    private static final InputOptions SKIP_INVALID =
+            new InputOptions(Map.of(), List.of(), true, true, Values.DEFAULTS, Events.DEFAULTS);
+
     @TempDir
     Path directory;
 
+    private EventSchema schema = SCHEMA;
     private SortedEvents.Summary summary;
 
     @ParameterizedTest
@@ -90,7 +96,10 @@ class ExportedFilesTest {
         "_delta_log/0.json, table, _delta_log",
         "_delta_log/0.json, table/day=1, _delta_log",
         ".hoodie/a, table, .hoodie",
-        "metadata/v1.metadata.json, table, v1.metadata.json"
+        "_delta_log/0.json, table/day=1/part-0, _delta_log",
+        "metadata/v1.metadata.json, table, v1.metadata.json",
+        "metadata/00002-a.metadata.json, table/day=1, 00002-a.metadata.json",
+        "manifest/manifest-list-a-0, table/day=1/part-0, manifest-list-a-0"
     })
     void refusesTheDirectoryOfATableWithALog(String logFile, String argument, String expectedName) throws IOException {
         writeFile("table/day=1/part-0", CLEAN);
@@ -99,6 +108,151 @@ class ExportedFilesTest {
         assertThatIOException()
                 .isThrownBy(() -> loadPath(argument, InputOptions.DEFAULTS))
                 .withMessageContaining(expectedName + " is the log");
+    }
+
+    @Test
+    void refusesALinkIntoATableButReadsAFileBesideOtherMetadata() throws IOException {
+        writeFile("table/data/part-0", CLEAN);
+        writeFile("table/metadata/v1.metadata.json", "{}");
+        writeFile("metadata/events.metadata.json", "{}");
+        Files.createSymbolicLink(directory.resolve("link"), directory.resolve("table/data"));
+
+        assertThatIOException()
+                .isThrownBy(() -> loadPath("link", InputOptions.DEFAULTS))
+                .withMessageContaining("v1.metadata.json is the log");
+        assertThat(loadText(CLEAN).getColumns(0).getIdsList()).containsExactly(StringIds.hashId("ann"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"7,23456E+18", "7E+18", "7.E+18", "17,0", "7301234567890120000", "7,301,234,567,890,120,000"})
+    void refusesARoundedStringId(String id) {
+        assertThatIOException()
+                .isThrownBy(() -> loadText(HEADER + id + "\tsurf\t1"))
+                .withMessageContainingAll("line 2, column 1 (user)", "export the column as text");
+    }
+
+    @Test
+    void refusesAFileWhoseIntegerIdsAllEndInZerosAfter15Digits() throws IOException {
+        schema = TestSchemas.parseSchema("model.features = [user, clip]");
+        writeFile("days/1", "user,clip,action\n1,730123456789012345,like\n1,730123456789012000,like");
+        writeFile("days/2", "user,clip,action\n1000000000000000000,730123456789012000,like");
+        loadPath("days", InputOptions.DEFAULTS);
+        assertThat(summary.notices()).anyMatch(notice -> notice.matches(".*after 15 digits.*days/2.*clip.*"));
+
+        writeFile("days/3", "user,clip,action\n1,730123456789012000,like\n1,5,like\n1,730123456789013000,like");
+
+        assertThatIOException()
+                .isThrownBy(() -> loadPath("days", SKIP_INVALID))
+                .withMessageContainingAll("days/3: line 2, column 2 (clip)", "may have lost digits");
+        loadPath(
+                "days",
+                new InputOptions(Map.of(), List.of(), true, false, new Values(Set.of(), null, true), Events.DEFAULTS));
+        assertThat(summary.eventCount()).isEqualTo(6);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{\"user\": \"ann\", \"tags\": \"surf jazz\", \"action\": \"view\", \"LABELS\": {\"Finish\": 1}}",
+                LABELS_ROW + "{'finish': True, 'like': None}",
+                LABELS_ROW + "{FINISH=1}",
+                LABELS_ROW + "{finish -> 1, other -> 0}",
+                LABELS_ROW + "[('finish', 1.0)]",
+                "user\ttags\taction\tlabels.finish\nann\tsurf jazz\tview\t1",
+                "user\ttags\tlabels\tfinish\nann\tsurf jazz\tfunny\tt"
+            })
+    void readsLabelsInEveryNotation(String text) throws IOException {
+        assertThat(loadText(text)).isEqualTo(loadText(CLEAN));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"labels-upper-case", "labels-map"})
+    void readsLabelsFromAParquetColumn(String fixture) throws IOException {
+        assertThat(loadFixtures(fixture)).isEqualTo(loadText(CLEAN));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"[1, 0]", "{1, 0}", "1", "['finish']", "{'finish': 0.5}"})
+    void refusesUnreadableLabelsUnlessTheyAreIgnored(String labels) throws IOException {
+        assertThatIOException()
+                .isThrownBy(() -> loadText(LABELS_ROW + labels))
+                .withMessageContainingAll("(labels)", "--column labels=");
+        var options = new InputOptions(Map.of("labels", ""), List.of(), true, false, Values.DEFAULTS, Events.DEFAULTS);
+        assertThat(loadPath("events", options).getActionNamesList()).contains("view");
+    }
+
+    @Test
+    void readsParquetFilesWithEmptyRowGroups() throws IOException {
+        assertThat(loadFixtures("only-empty-row-group", "empty-row-groups"))
+                .isEqualTo(loadText(CLEAN + "\nann\tsurf jazz\t1"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            '1,ann,x,\n1,Birch, Ada,x,'   | line 3 has 5 values
+            '1,Birch, Ada,x,\n1,ann,x,'   | line 2 has 5 values
+            '1,ann,x,,\n1,Birch, Ada,x,,' | line 3 has 6 values
+            """)
+    void refusesASurplusDelimiterBeforeAnEmptyLastColumn(String rows, String expectedMessage) {
+        assertThatIOException()
+                .isThrownBy(() -> loadText("finish,user,tags,referrer\n" + rows))
+                .withMessageContaining(expectedMessage);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "user,tags,finish,like\nann,x,1,0,\nbob,y,0,1,",
+                "\uFEFFuser,tags,finish,like\nann,x,1,0\n\uFEFF\"user\",tags,finish,like\nbob,y,0,1",
+                "user,tags,finish,like\nann,x,1,0\nUser,Tags,Like,Finish\nbob,y,1,0",
+                "user,tags,finish,like\nann,x,1,0\nday,like,tags,user,finish\n2,1,y,bob,0",
+                "\uFEFF{\"user\":\"ann\",\"tags\":\"x\",\"finish\":1,\"like\":0}\n"
+                        + "\uFEFF{\"user\":\"bob\",\"tags\":\"y\",\"finish\":0,\"like\":1}"
+            })
+    void readsJoinedFilesAndUniformTrailingDelimiters(String text) throws IOException {
+        SendEventsRequest expected = loadText("user,tags,finish,like\nann,x,1,0\nbob,y,0,1");
+
+        assertThat(loadText(text)).isEqualTo(expected);
+        assertThat(loadPath("events", SKIP_INVALID)).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            '\nuser_id,tags,like,finish' | line 3 is a header that lacks the columns [user]
+            '\nuid,tag_ids,like,finish'  | line 3 is a header that lacks the columns [user, tags]
+            'user,tags,like,finish'      | line 2 is a header that lacks the columns [user]
+            'day,user,tags,like,finish'  | line 2 has a header after other values
+            """)
+    void refusesAnIncompatibleSecondHeaderEvenWhenSkipping(String header, String expectedMessage) throws IOException {
+        writeFile("events", "user,tags,finish,like\nann,x,1,0" + header + "\nbob,y,1,0");
+
+        assertThatIOException()
+                .isThrownBy(() -> loadPath("events", SKIP_INVALID))
+                .withMessageContaining(expectedMessage);
+    }
+
+    @Test
+    void readsJsonPartsThatOmitNullFields() throws IOException {
+        writeFile("parts/0", "{\"user\":\"ann\",\"tags\":[],\"like\":1}\n{\"tags\":[],\"like\":0,\"referrer\":1}");
+        writeFile("parts/1", "{\"tags\":[],\"like\":0,\"referrer\":1,\"device\":1}");
+        writeFile("parts/2", "{\"user\":\"bob\",\"tags\":[],\"like\":1,\"Device\":1}");
+
+        loadPath("parts", InputOptions.DEFAULTS);
+
+        assertThat(summary.eventCount()).isEqualTo(4);
+    }
+
+    @Test
+    void notesTruncatedListsEmptyWeightsAndValuesFromDirectories() throws IOException {
+        writeFile("user=ann/exports/events", "tags,finish,weight\na b c,1,");
+
+        loadPath(
+                "user=ann/exports",
+                new InputOptions(Map.of(), List.of(), true, false, Values.DEFAULTS, new Events(null, null, true)));
+
+        assertThat(String.join("\n", summary.notices()))
+                .contains("truncated to max_ids: 1", "empty weights, which are read as 1: 1", "supplies the user");
     }
 
     @Test
@@ -162,8 +316,19 @@ class ExportedFilesTest {
     }
 
     private SendEventsRequest loadPath(String name, InputOptions options) throws IOException {
-        try (var events =
-                SortedEvents.loadFiles(InputFiles.listFiles(List.of(directory.resolve(name))), SCHEMA, options)) {
+        return loadPaths(List.of(directory.resolve(name)), options);
+    }
+
+    private SendEventsRequest loadFixtures(String... names) throws IOException {
+        return loadPaths(
+                Stream.of(names)
+                        .map(name -> Path.of("src/test/resources/parquet", name + ".parquet"))
+                        .toList(),
+                InputOptions.DEFAULTS);
+    }
+
+    private SendEventsRequest loadPaths(List<Path> paths, InputOptions options) throws IOException {
+        try (var events = SortedEvents.loadFiles(InputFiles.listFiles(paths), schema, options)) {
             summary = events.getSummary();
             return ReplayedBatches.listBatches(events, directory).getFirst();
         }

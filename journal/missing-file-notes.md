@@ -1,0 +1,6 @@
+# Assumptions about files that had no note
+
+- **Found by** the user tester, a model, as leads. `--truncate-lists` dropped IDs, an empty weight became 1, and a `COLUMN=VALUE` directory above the argument supplied a column, all silently.
+- **Cause.** None of the three recorded a notice.
+- **Fix.** Each is a note. The values are unchanged.
+- **Test.** `ExportedFilesTest.notesTruncatedListsEmptyWeightsAndValuesFromDirectories`.

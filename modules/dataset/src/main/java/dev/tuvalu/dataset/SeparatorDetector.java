@@ -1,0 +1,119 @@
+package dev.tuvalu.dataset;
+
+import static dev.tuvalu.api.ErrorMessages.quoteValue;
+
+import com.google.common.base.CharMatcher;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/**
+ * Detects a column of string lists that has another separator than the assumed one. {@code a/b} alone may be one ID or
+ * two, so the evidence is the whole column. A character inside unquoted elements is taken for a separator if no list
+ * has the assumed separator, or if more lists have the character and its neighbors also occur as elements.
+ */
+final class SeparatorDetector {
+    private static final int MAX_SAMPLE_SIZE = 4096;
+
+    /** These are usual inside one word, so only the second kind of evidence applies to them. */
+    private static final CharMatcher WORD_JOINERS = CharMatcher.anyOf("-_.'\u2019");
+
+    private static final CharMatcher POSSIBLE_SEPARATORS =
+            CharMatcher.forPredicate(SeparatorDetector::isPossibleSeparator);
+
+    private static final class Candidate {
+        private final String firstOccurrence;
+        private long listCount;
+        private long lastListNumber;
+
+        Candidate(String firstOccurrence) {
+            this.firstOccurrence = firstOccurrence;
+        }
+    }
+
+    private final char assumedSeparator;
+    private final Map<Character, Candidate> candidates = new LinkedHashMap<>();
+    private final Set<String> sampledElements = new HashSet<>();
+    private long listNumber;
+    private long separatedListCount;
+
+    SeparatorDetector(char assumedSeparator) {
+        this.assumedSeparator = assumedSeparator;
+    }
+
+    void addList(ListParser.TextList list, Supplier<String> location) {
+        listNumber++;
+        separatedListCount += list.elements().size() > 1 ? 1 : 0;
+        if (!list.hasQuotes()) {
+            list.elements().forEach(element -> addElement(element, location));
+        }
+    }
+
+    void finishInput(Notices notices) throws IOException {
+        for (var entry : candidates.entrySet()) {
+            char character = entry.getKey();
+            Candidate candidate = entry.getValue();
+            boolean joinsWords = WORD_JOINERS.matches(character);
+            String remedy = "--list-separator '%s' splits it, and --list-separator '%s' keeps it"
+                    .formatted(character, assumedSeparator);
+            if ((separatedListCount == 0 && !joinsWords)
+                    || (candidate.listCount > separatedListCount && separatesElements(character))) {
+                throw new IOException("%s may be one ID, or several that are separated by %s; %s"
+                        .formatted(candidate.firstOccurrence, quoteValue(String.valueOf(character)), remedy));
+            }
+            if (!joinsWords) {
+                notices.addStatement("%s is read as one ID; %s".formatted(candidate.firstOccurrence, remedy));
+            }
+        }
+    }
+
+    private void addElement(String element, Supplier<String> location) {
+        if (sampledElements.size() < MAX_SAMPLE_SIZE) {
+            sampledElements.add(element);
+        }
+        String interior = POSSIBLE_SEPARATORS.trimFrom(element);
+        for (int index = 0; index < interior.length(); index++) {
+            char character = interior.charAt(index);
+            if (isPossibleSeparator(character)) {
+                Candidate candidate = candidates.computeIfAbsent(
+                        character, _ -> new Candidate(location.get() + ": " + quoteValue(element)));
+                candidate.listCount += candidate.lastListNumber == listNumber ? 0 : 1;
+                candidate.lastListNumber = listNumber;
+            }
+        }
+    }
+
+    /** Tests whether at least two, and half, of the elements with the character begin and end with other elements. */
+    private boolean separatesElements(char character) {
+        List<String> elements = sampledElements.stream()
+                .filter(element -> element.indexOf(character) > 0)
+                .toList();
+        long compositeCount = elements.stream()
+                .filter(element -> isSampled(element.substring(0, element.indexOf(character)))
+                        && isSampled(element.substring(element.lastIndexOf(character) + 1)))
+                .count();
+        return compositeCount >= 2 && 2 * compositeCount >= elements.size();
+    }
+
+    private boolean isSampled(String text) {
+        return !text.isBlank() && sampledElements.contains(text.strip());
+    }
+
+    private static boolean isPossibleSeparator(char character) {
+        return switch (Character.getType(character)) {
+            case Character.NON_SPACING_MARK,
+                    Character.COMBINING_SPACING_MARK,
+                    Character.ENCLOSING_MARK,
+                    Character.START_PUNCTUATION,
+                    Character.END_PUNCTUATION,
+                    Character.OTHER_NUMBER,
+                    Character.FORMAT,
+                    Character.SURROGATE -> false;
+            default -> !Character.isLetterOrDigit(character);
+        };
+    }
+}
