@@ -143,6 +143,7 @@ public final class ShardFollower {
             request.setAfterVersion(copy.getVersion());
         }
         consumedBytes = 0;
+        timers.resetRoundTrip();
         stream.open(node, request.build());
         prober = createProber();
         deadline.restartTimeout();

@@ -10,11 +10,13 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Times the relaying and applying of one follower's steps. A step's age is a sum of durations on single clocks, with half
- * of the latest round trip for each hop, so the offsets between machines' clocks do not affect it.
+ * of a round trip for each hop, so the offsets between machines' clocks do not affect it. That is the shorter of a stream's
+ * latest two round trips, and 0 until it has two, because the first includes the stream's opening and the next can be minutes away.
  */
 final class StepTimers {
     private final Timer relayTimer;
     private final Timer applyTimer;
+    private long previousRoundTripNanos;
     private long transitNanos;
 
     StepTimers(MeterRegistry metrics) {
@@ -22,11 +24,17 @@ final class StepTimers {
         this.applyTimer = FreshnessStage.APPLY.createTimer(metrics);
     }
 
+    void resetRoundTrip() {
+        previousRoundTripNanos = 0;
+    }
+
     /** Adds the message's steps to the copy. */
     void addSteps(StepMessage message, ShardCopy copy) {
         long arrivalNanos = copy.getLoop().getNanos();
         if (message.hasEchoNanos()) {
-            transitNanos = Math.max(0, arrivalNanos - message.getEchoNanos()) / 2;
+            long roundTripNanos = Math.max(0, arrivalNanos - message.getEchoNanos());
+            transitNanos = Math.min(previousRoundTripNanos, roundTripNanos) / 2;
+            previousRoundTripNanos = roundTripNanos;
         }
         for (int index = 0; index < message.getStepsCount(); index++) {
             Step step = message.getSteps(index);

@@ -39,7 +39,8 @@ class ShardFollowerTest {
             .build();
 
     private final Simulator simulator = new Simulator(1);
-    private final NodeContext owner = TestNodes.startNode(simulator, "owner");
+    private final SimulatedProcess ownerProcess = TestNodes.startProcess(simulator, "owner");
+    private final NodeContext owner = ownerProcess.getContext();
     private final SimulatedProcess replicaProcess = TestNodes.startProcess(simulator, "replica");
     private final NodeContext replica = replicaProcess.getContext();
 
@@ -75,14 +76,42 @@ class ShardFollowerTest {
         long responseNanos = replica.getNanos();
         stream.join()
                 .send(StepMessage.newBuilder()
+                        .setEchoNanos(requestNanos)
                         .addSteps(FIRST_STEP)
+                        .addStepAgeMicros(0)
+                        .build());
+        stream.join()
+                .send(StepMessage.newBuilder()
+                        .addSteps(FIRST_STEP.toBuilder().setVersion(2))
                         .addStepAgeMicros(7_000)
                         .setEchoNanos(requestNanos + 60_000_000)
                         .build());
         simulator.runFor(ofMillis(50));
 
-        long commitNanos = copy.getWindow().readEntries(0, 1).getFirst().commitNanos();
+        long commitNanos = copy.getWindow().readEntries(1, 1).getFirst().commitNanos();
         assertThat((responseNanos - commitNanos) / 1e6).isCloseTo(7 + (100 - 60) / 2.0, within(2.0));
+    }
+
+    @Test
+    void stepAgeExcludesASlowSubscriptionAfterAFewSmallSteps() {
+        ShardCopy source = new ShardStore(owner, new TableMemory(), false).addCopy(0);
+        source.beginEmpty();
+        StepServer.registerAcceptor(owner.transport(), _ -> source);
+        ShardCopy copy = new ShardStore(replica, new TableMemory(), false).addCopy(0);
+        copy.beginEmpty();
+        ownerProcess.pause();
+        followOwner(copy);
+        ownerProcess.resume();
+
+        long commitNanos = 0;
+        for (int version = 1; version <= 3; version++) {
+            commitNanos = replica.getNanos();
+            source.addStep(FIRST_STEP.toBuilder().setVersion(version).build());
+            simulator.runFor(ofMillis(50));
+        }
+
+        long estimatedNanos = copy.getWindow().readEntries(2, 1).getFirst().commitNanos();
+        assertThat((commitNanos - estimatedNanos) / 1e6).isCloseTo(0, within(2.0));
     }
 
     @ParameterizedTest
