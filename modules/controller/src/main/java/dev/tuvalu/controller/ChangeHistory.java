@@ -40,7 +40,9 @@ final class ChangeHistory {
         SetMultimap<String, Object> after = listConditions(next);
         Sets.difference(after.entries(), before.entries())
                 .forEach(entry -> changes.put(entry.getKey(), entry.getValue()));
-        Sets.difference(before.entries(), after.entries())
+        // A missing node has no other condition, but has not recovered from any.
+        Sets.difference(before.entries(), after.entries()).stream()
+                .filter(entry -> !after.containsEntry("Missing", entry.getValue()))
                 .forEach(
                         entry -> changes.put("No longer " + entry.getKey().toLowerCase(Locale.ROOT), entry.getValue()));
         addMove(
@@ -55,7 +57,7 @@ final class ChangeHistory {
                     "Shards",
                     previous.getShards(shard).getOwner(),
                     next.getShards(shard).getOwner(),
-                    shard);
+                    formatShard(next, shard));
         }
         for (int partition = 0; partition < previous.getPartitionsCount(); partition++) {
             addMove(
@@ -66,6 +68,10 @@ final class ChangeHistory {
                     partition);
         }
         return changes;
+    }
+
+    private static String formatShard(Placement placement, int shard) {
+        return shard == placement.getShardsCount() - 1 ? shard + " (dense network)" : Integer.toString(shard);
     }
 
     private static void addMove(Multimap<String, Object> changes, String kind, String from, String to, Object subject) {
@@ -94,7 +100,8 @@ final class ChangeHistory {
         }
         record.getPartitionOutagesList()
                 .forEach(outage -> conditions.put("Unavailable", "partition " + outage.getIndex()));
-        record.getShardOutagesList().forEach(outage -> conditions.put("Unavailable", "shard " + outage.getIndex()));
+        record.getShardOutagesList()
+                .forEach(outage -> conditions.put("Unavailable", "shard " + formatShard(placement, outage.getIndex())));
         record.getProblemsList()
                 .forEach(problem -> conditions.put("Reported", EnumNames.formatName(problem.getCause())));
         return conditions;

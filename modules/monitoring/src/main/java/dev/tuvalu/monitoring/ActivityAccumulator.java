@@ -13,6 +13,9 @@ final class ActivityAccumulator {
     /** Keeps the quality of the latest events visible in an interval without any. */
     private static final double IDLE_TRAINER_WEIGHT = 1e-9;
 
+    /** Below this count since a trainer's start, the standard error of its AUC exceeds about 0.06. */
+    private static final int MIN_QUALITY_EVENT_COUNT = 100;
+
     private final Map<String, Double> rates = new TreeMap<>();
     private final Map<String, LatencyAccumulator> latencies = new TreeMap<>();
     private final Map<String, QualitySum> qualityByObjective = new TreeMap<>();
@@ -34,7 +37,8 @@ final class ActivityAccumulator {
         double eventCount = IDLE_TRAINER_WEIGHT + computeGrowth(previous, current, NodeSampler.TRAINED_EVENTS);
         current.getAucsMap().forEach((objective, auc) -> {
             QualitySum sum = qualityByObjective.computeIfAbsent(objective, _ -> new QualitySum());
-            if (!auc.isNaN()) {
+            if (!auc.isNaN()
+                    && current.getCountersOrDefault(NodeSampler.TRAINED_EVENTS, 0) >= MIN_QUALITY_EVENT_COUNT) {
                 sum.eventCount += eventCount;
                 sum.weightedAuc += eventCount * auc;
                 sum.weightedLogLoss += eventCount * current.getLogLossesOrDefault(objective, Double.NaN);

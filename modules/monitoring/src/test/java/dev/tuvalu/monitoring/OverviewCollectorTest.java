@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OverviewCollectorTest {
     private static final int SHARD_COUNT = 256;
@@ -98,6 +99,27 @@ class OverviewCollectorTest {
         assertThat(collectNextOverview().getActivity().getAuc())
                 .as("without new events")
                 .isCloseTo(0.6, within(1e-9));
+    }
+
+    @Test
+    void omitsTheAucOfATrainerWithFewEvents() {
+        SimulatedProcess established = addNode("trainer-0", Role.TRAINER, 0);
+        SimulatedProcess restarted = addNode("trainer-1", Role.TRAINER, 0);
+        recordTraining(established, 5_000, 0.7);
+        collectOverview();
+        recordTraining(restarted, 3, 1);
+
+        assertThat(collectNextOverview().getActivity().getAuc()).isCloseTo(0.7, within(1e-9));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The verdict learns of a lag from the placement, after the replica's second check",
+            withExceptions = AssertionError.class)
+    void verdictReportsALagThatTheSameOverviewShows() {
+        addNode("replica-0", Role.REPLICA, 41_000);
+
+        assertThat(collectOverview().getHealth().getReasonsList()).anyMatch(HealthCause.REPLICA_LAGGING::matches);
     }
 
     @Test
@@ -178,6 +200,7 @@ class OverviewCollectorTest {
     void reportsTheAucOfEachNamedObjective() {
         SimulatedProcess trainer = addNode("trainer-0", Role.TRAINER, 0);
         collectOverview();
+        trainer.getContext().metrics().counter("tuvalu.worker.events").increment(1_000);
         Map.of("like", Double.NaN, "finish", 0.75)
                 .forEach((objective, auc) -> Gauge.builder("tuvalu.model.auc", () -> auc)
                         .tag("objective", objective)

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every node reaches the same verdict from its placement, which is what its metrics and {@code /readyz} report. */
 class HealthTest {
@@ -204,6 +205,23 @@ class HealthTest {
                 .satisfies(change -> assertThat(
                                 change.getUnixMillis() - changes.getFirst().getUnixMillis())
                         .isBetween(28_000L, 32_000L));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Changes are differences between placements, and none is written without a quorum",
+            withExceptions = AssertionError.class)
+    void overviewListsALossOfTheCoordinatorsQuorum() {
+        // The simulated metadata store does not depend on the coordinators, so all of them must pause.
+        List<SimulatedNode> paused = scenario.cluster.listNodes(Role.COORDINATOR);
+        paused.forEach(node -> node.getProcess().pause());
+        var _ = awaitReason(HealthCause.NO_CONTROLLER);
+        scenario.simulator.runFor(ofSeconds(20));
+        paused.forEach(node -> node.getProcess().resume());
+        scenario.awaitStableCluster();
+
+        assertThat(collectOverview().getChangesList())
+                .anyMatch(change -> change.getMessage().contains("no_controller"));
     }
 
     @Test
