@@ -55,6 +55,30 @@ tests:
         exp_samples:
           - { labels: '{alertname="TuvaluReplicaLagging"}', value: 1 }
 
+  - name: two coordinators stop together, so the placement still has three
+    interval: 15s
+    input_series:
+      - { series: 'tuvalu_cluster_members{instance="a", role="coordinator"}', values: 3+0x60 }
+      - { series: 'tuvalu_node_ready{instance="a", role="coordinator"}', values: 1+0x60 }
+      - { series: 'tuvalu_controller_silence_seconds{instance="a"}', values: 0+15x60 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 15m
+        exp_samples: &without_quorum
+          - { labels: '{alertname="TuvaluCoordinatorMissing"}', value: 1 }
+          - { labels: '{alertname="TuvaluNoController"}', value: 1 }
+
+  - name: all coordinators stop together
+    interval: 15s
+    input_series:
+      - { series: 'tuvalu_cluster_members{instance="a", role="coordinator"}', values: 3+0x60 }
+      - { series: 'tuvalu_node_ready{instance="a", role="replica"}', values: 1+0x60 }
+      - { series: 'tuvalu_controller_silence_seconds{instance="a"}', values: 0+15x60 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 15m
+        exp_samples: *without_quorum
+
   - name: quorum loss
     interval: 15s
     input_series:

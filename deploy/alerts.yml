@@ -18,7 +18,13 @@ groups:
           summary: "The {{ $labels.role }} {{ $labels.instance }} is not ready"
           runbook: Slow catch-up
       - alert: TuvaluCoordinatorMissing
-        expr: max by (job) (tuvalu_cluster_members{role="coordinator"}) < 3
+        # Without a controller the placement cannot change, so the coordinators that respond to scrapes are counted.
+        expr: >-
+          (
+            (count by (job) (tuvalu_node_ready{role="coordinator"}) or 0 * max by (job) (tuvalu_node_ready)) < 3
+            and min by (job) (tuvalu_controller_silence_seconds) > 10
+          )
+          or max by (job) (tuvalu_cluster_members{role="coordinator"}) < 3
         for: 1m
         labels: { severity: warning }
         annotations:
