@@ -3,5 +3,6 @@
 - **Found by** the second ingest tester, a model.
 - **Symptom:** After SIGINT of `snapshot`, no Kafka record was saved until the hold on the sources had timed out.
 - **Cause:** Only the normal end of the command released the hold.
-- **Fix:** A shutdown hook releases it too. After SIGKILL the timeout still applies, and consumers still wait while a snapshot runs.
+- **Fix:** A shutdown hook releases it too. After SIGKILL the timeout still applies.
+- **Open:** Consumers wait while a snapshot reads its rows. Without the hold, a restore trains records twice. Avoiding both needs a copy of every shard at one cut, which was not attempted. `RestoredSourcesTest.sourcesAdvanceWhileASnapshotReadsItsRows` is expected to fail.
 - **Test:** `SourceHoldTest` covers the renewal and the repeated release. No test in CI sends the signal.

@@ -2,6 +2,7 @@ package dev.tuvalu.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tuvalu.api.SourceNames;
 import dev.tuvalu.core.proto.Role;
@@ -9,12 +10,14 @@ import dev.tuvalu.dataset.snapshot.ModelRestorer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores while a connector runs. Each record of its source is one event, whose IDs equal its offset. */
 class RestoredSourcesTest {
@@ -88,6 +91,19 @@ class RestoredSourcesTest {
         sendRecords(10, 30);
 
         assertThat(fixture.readRows().values()).hasSize(120).allMatch(row -> row.eventCount() == 1);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A snapshot holds the sources, because it reads its rows at several versions",
+            withExceptions = AssertionError.class)
+    void sourcesAdvanceWhileASnapshotReadsItsRows() throws IOException {
+        var failure = new AtomicReference<Throwable>();
+
+        fixture.takeSnapshot(
+                createModelThatRunsBeforeRows(() -> failure.set(catchThrowable(() -> sendRecords(20, 30)))), false);
+
+        assertThat(failure.get()).isNull();
     }
 
     @Test
