@@ -75,7 +75,6 @@ It stays at 5: only 3 meets the limit in every seed, and both lower values mark 
 
 ## What remains
 
-- A data loop that hangs in a process that still responds is not detected.
 - Loss was not tried on real sockets, nor the disk signal on a real slow disk. The probes' CPU time, 200 calls a second per node, was not measured.
 - Storage nodes send no heartbeats, so their clients still time them. See [spare-capacity.md](spare-capacity.md).
 

@@ -15,9 +15,9 @@ public record ControllerSettings(
         Duration replicaGrace,
         int servingCopies) {
     static final int PROBES_PER_TIMEOUT = 50;
+    static final int HEARTBEATS_PER_TIMEOUT = 7;
 
     private static final Duration MIN_DURATION = Duration.ofMillis(100);
-    private static final int HEARTBEATS_PER_TIMEOUT = 7;
 
     public static ControllerSettings fromConfig(Config config) {
         int servingCopies = config.getInt("serving.copies");

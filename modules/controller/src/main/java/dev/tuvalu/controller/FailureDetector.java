@@ -35,6 +35,9 @@ final class FailureDetector {
 
     private static final int MIN_DISK_WAIT_PERCENT = 50;
 
+    /** Two failure timeouts, because a loaded loop can spend one on its queue. */
+    private static final int MAX_LOOP_STALL_HEARTBEATS = 2 * ControllerSettings.HEARTBEATS_PER_TIMEOUT;
+
     private record PeerGroup(Role role, boolean isScorer) {
         PeerGroup(Member member) {
             this(member.getRole(), member.getScorer());
@@ -78,11 +81,12 @@ final class FailureDetector {
             if (node.isSlow() && !previousNames.contains(node.getName())) {
                 NodeReport report = node.getReport();
                 LOGGER.warn(
-                        "Node {} is slow, and loses its work: symptom={}, storageStallMillis={}, diskWaitPercent={}, probes={}",
+                        "Node {} is slow, and loses its work: symptom={}, storageStallMillis={}, diskWaitPercent={}, loopStallHeartbeats={}, probes={}",
                         node.getName(),
                         symptoms.get(node.getName()),
                         report.getStorageStallMillis(),
                         report.getDiskWaitPercent(),
+                        node.getLoopStallHeartbeats(),
                         evidence.describeLinks(node));
             } else if (!node.isSlow() && previousNames.contains(node.getName())) {
                 LOGGER.info("Node {} no longer counts as slow", node.getName());
@@ -155,7 +159,9 @@ final class FailureDetector {
 
     private @Nullable Symptom findSymptom(
             LiveNode node, List<LiveNode> nodes, List<LiveNode> writers, ProbeEvidence evidence) {
-        if (evidence.isUnresponsive(node)) {
+        if (evidence.isUnresponsive(node)
+                || node.getLoopStallHeartbeats() >= MAX_LOOP_STALL_HEARTBEATS
+                || evidence.isCutOffFromReplicas(node)) {
             return Symptom.UNRESPONSIVE;
         } else if (node.isStorageStalled(settings.failureTimeout()) && isStalledAlone(node, writers)) {
             return Symptom.STORAGE_STALL;

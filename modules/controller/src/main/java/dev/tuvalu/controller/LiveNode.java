@@ -27,6 +27,8 @@ final class LiveNode {
     private final Duration uptime;
     private final BitSet loadedShards = new BitSet();
     private final List<ProbeReport> probeReports;
+    private final List<ProbeReport> linkReports;
+    private final int loopStallHeartbeats;
     private final boolean hasLaggedRecently;
     private final boolean hasRecentHeartbeat;
     private Health health = Health.HEALTHY;
@@ -36,6 +38,8 @@ final class LiveNode {
         this.member = heartbeat.getMember();
         this.report = heartbeat.getReport();
         this.probeReports = heartbeat.getProbeReportsList();
+        this.linkReports = heartbeat.getLinkReportsList();
+        this.loopStallHeartbeats = heartbeat.getLoopStallHeartbeats();
         this.hasLaggedRecently = hasLaggedRecently;
         this.hasRecentHeartbeat = hasRecentHeartbeat;
         this.uptime = uptime;
@@ -64,6 +68,14 @@ final class LiveNode {
 
     List<ProbeReport> getProbeReports() {
         return probeReports;
+    }
+
+    List<ProbeReport> getLinkReports() {
+        return linkReports;
+    }
+
+    int getLoopStallHeartbeats() {
+        return loopStallHeartbeats;
     }
 
     boolean isSlow() {

@@ -137,10 +137,31 @@ final class LivenessTracker {
     boolean hasControllerTimedOut(long placementVersion) {
         List<NodeState> voters = listRecentVoters();
         long voteCount = voters.stream()
-                .filter(node -> node.heartbeat.getControllerTimedOut()
-                        && node.heartbeat.getPlacementVersion() >= placementVersion)
+                .filter(node -> votesForTakeover(node, placementVersion))
                 .count();
         return 2 * voteCount > voters.size();
+    }
+
+    /**
+     * Returns whether this controller reaches more ingest nodes and trainers than the acting one: those that vote against it
+     * and that it has omitted outnumber its members that are overdue here. The number only rises, so no two alternate.
+     */
+    boolean reachesMoreWriters(Placement placement) {
+        long omittedCount = listRecentVoters().stream()
+                .filter(node -> node.getRole() != Role.COORDINATOR && votesForTakeover(node, placement.getVersion()))
+                .filter(node -> placement.getMembersList().stream()
+                        .noneMatch(member -> member.getName()
+                                .equals(node.heartbeat.getMember().getName())))
+                .count();
+        return omittedCount
+                > placement.getMembersList().stream()
+                        .filter(member -> member.getRole() == Role.INGEST || member.getRole() == Role.TRAINER)
+                        .filter(member -> !isRecent(member))
+                        .count();
+    }
+
+    private static boolean votesForTakeover(NodeState node, long placementVersion) {
+        return node.heartbeat.getControllerTimedOut() && node.heartbeat.getPlacementVersion() >= placementVersion;
     }
 
     /** Returns whether the timeout of a node means that the node, and not this controller, has failed. */

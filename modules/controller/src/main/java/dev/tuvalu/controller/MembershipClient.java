@@ -42,6 +42,7 @@ public final class MembershipClient {
     private final ControllerSettings settings;
     private final ForeignCoordinators foreignCoordinators;
     private final PeerProber prober;
+    private final LoopWatchdog watchdog;
     private final HeartbeatRequest.Builder heartbeat = HeartbeatRequest.newBuilder();
     private final Map<String, String> ownSettings;
     private final Set<String> removedMembers = new ConcurrentSkipListSet<>();
@@ -69,6 +70,9 @@ public final class MembershipClient {
                 SharedSettings.listValues(context.liveConfig().getOwnConfig()), self.getRole());
         this.foreignCoordinators = new ForeignCoordinators(controllerAddresses.size());
         this.settings = ControllerSettings.fromConfig(context.config());
+        // A replica whose loop hangs falls behind, and reports that it is not ready.
+        this.watchdog = new LoopWatchdog(
+                self.getRole() == Role.INGEST || self.getRole() == Role.TRAINER ? context.dataLoops() : List.of());
         this.prober = new PeerProber(loop, cluster, settings, () -> sendHeartbeats(controllerAddresses));
     }
 
@@ -204,6 +208,7 @@ public final class MembershipClient {
     }
 
     private void sendHeartbeatsPeriodically() {
+        heartbeat.setLoopStallHeartbeats(watchdog.checkLoops());
         sendHeartbeats(controllerAddresses);
         loop.schedule(settings.getHeartbeatInterval(self.getRole()), this::sendHeartbeatsPeriodically);
     }
@@ -221,6 +226,8 @@ public final class MembershipClient {
                         .addAllRemovedMembers(removedMembers))
                 .clearProbeReports()
                 .addAllProbeReports(prober.listReports())
+                .clearLinkReports()
+                .addAllLinkReports(prober.listLinkReports())
                 .setSequence(heartbeat.getSequence() + 1)
                 .setPlacementVersion(getKnownVersion())
                 .setControllerTimedOut(responseAgeNanos

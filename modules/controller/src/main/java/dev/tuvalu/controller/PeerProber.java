@@ -3,6 +3,8 @@ package dev.tuvalu.controller;
 import com.google.protobuf.Empty;
 import dev.tuvalu.controller.proto.ProbeReport;
 import dev.tuvalu.core.cluster.Cluster;
+import dev.tuvalu.core.proto.Member;
+import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.core.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -13,6 +15,8 @@ import java.util.TreeMap;
 /**
  * Probes this node's subjects, each with at most one call in flight. The I/O threads that receive a subject's data respond,
  * so its CPU and its network delay a probe, and its queued work does not.
+ *
+ * <p>Most links of a large cluster have no observer. A link on which data has failed is probed too, until it responds.
  *
  * <p>Waits are counted in this node's own ticks, so its own stall counts as one tick and accuses nobody. Confined to the
  * control loop.
@@ -43,6 +47,7 @@ final class PeerProber {
     private final ControllerSettings settings;
     private final Runnable sendReports;
     private final Map<String, Subject> subjects = new TreeMap<>();
+    private final Map<String, Subject> failedLinks = new TreeMap<>();
     private List<String> suspectedNames = List.of();
     private long tick;
     private int skippedTicks;
@@ -77,12 +82,21 @@ final class PeerProber {
         return subjects.values().stream().map(Subject::createReport).toList();
     }
 
+    List<ProbeReport> listLinkReports() {
+        return failedLinks.values().stream()
+                .filter(Subject::isWaiting)
+                .map(Subject::createReport)
+                .toList();
+    }
+
     static boolean isSuspicious(ProbeReport report) {
         return report.getFailed() || Math.max(report.getWaitTicks(), report.getLateTicks()) >= SUSPICION_TICKS;
     }
 
     private void runTick() {
+        updateFailedLinks();
         boolean isIdle = loop.getNanos() - busyUntilNanos > 0
+                && failedLinks.isEmpty()
                 && subjects.values().stream()
                         .allMatch(subject -> !subject.inFlight && !subject.failed && subject.countLateTicks() <= 1);
         // An idle node skips ticks after each probe. Their number is random, so that it cannot follow a CPU quota's
@@ -93,6 +107,7 @@ final class PeerProber {
         tick += 1 + skippedTicks;
         if (skippedTicks == 0) {
             subjects.values().forEach(Subject::sendProbe);
+            failedLinks.values().forEach(Subject::sendProbe);
         }
         loop.schedule(settings.getProbeInterval().multipliedBy(1 + skippedTicks), this::runTick);
         List<String> previousNames = suspectedNames;
@@ -115,6 +130,17 @@ final class PeerProber {
         }
     }
 
+    private void updateFailedLinks() {
+        failedLinks.values().removeIf(link -> !link.isWaiting());
+        cluster.consumeFailedPeers().forEach(name -> failedLinks.computeIfAbsent(name, Subject::new));
+        failedLinks.keySet().removeIf(name -> {
+            Member member = cluster.getView().findMember(name);
+            return subjects.containsKey(name)
+                    || member == null
+                    || (member.getRole() != Role.INGEST && member.getRole() != Role.TRAINER);
+        });
+    }
+
     private final class Subject {
         private final String name;
         private final Deque<Wait> endedWaits = new ArrayDeque<>();
@@ -127,8 +153,12 @@ final class PeerProber {
             this.name = name;
         }
 
+        boolean isWaiting() {
+            return inFlight || failed;
+        }
+
         void sendProbe() {
-            waitTicks += inFlight || failed ? 1 : 0;
+            waitTicks += isWaiting() ? 1 : 0;
             endedWaits.removeIf(wait -> tick - wait.lastTick() >= LONG_WINDOW_TICKS);
             if (!inFlight) {
                 inFlight = true;

@@ -49,6 +49,11 @@ final class ProbeEvidence {
 
     private final List<Link> links = new ArrayList<>();
 
+    /** Links without an observer, on which data has failed. They are no sample of a node's links, so no average has them. */
+    private final List<Link> failedLinks = new ArrayList<>();
+
+    private final long replicaCount;
+
     /** The links of each node, in both directions, apart from those whose peer is an outlier. */
     private final ListMultimap<LiveNode, Link> linksByNode = ArrayListMultimap.create();
 
@@ -58,7 +63,15 @@ final class ProbeEvidence {
     ProbeEvidence(List<LiveNode> nodes, Set<String> outlierNames) {
         this.outlierNames = outlierNames;
         Map<String, LiveNode> nodesByName = Maps.uniqueIndex(nodes, LiveNode::getName);
+        replicaCount =
+                nodes.stream().filter(node -> node.getRole() == Role.REPLICA).count();
         for (LiveNode observer : nodes) {
+            for (ProbeReport report : observer.getLinkReports()) {
+                LiveNode subject = nodesByName.get(report.getSubject());
+                if (subject != null) {
+                    failedLinks.add(new Link(observer, subject, report));
+                }
+            }
             for (ProbeReport report : observer.getProbeReports()) {
                 LiveNode subject = nodesByName.get(report.getSubject());
                 if (subject != null) {
@@ -78,6 +91,17 @@ final class ProbeEvidence {
                 || (excessTicks >= 0
                         && excessTicks
                                 >= computeAllowance(node, ProbeReport::getMaxWaitTicks, Quantiles.median()::compute));
+    }
+
+    /** Returns whether most replicas cannot reach the node. As in {@link #findCutOffNodes}, a single link must wait twice as long. */
+    boolean isCutOffFromReplicas(LiveNode node) {
+        List<Link> broken = failedLinks.stream()
+                .filter(link -> link.subject().equals(node)
+                        && link.observer().getRole() == Role.REPLICA
+                        && link.countTimeouts() > 0)
+                .toList();
+        return 2L * broken.size() > replicaCount
+                && broken.stream().mapToInt(Link::countTimeouts).sum() >= 2;
     }
 
     /** Returns whether the node's observers wait for it during most of the time. */
@@ -108,6 +132,7 @@ final class ProbeEvidence {
     /** Returns ingest nodes and trainers among the {@code candidates}, without which the others reach each other. */
     List<LiveNode> findCutOffNodes(Set<LiveNode> candidates, Predicate<LiveNode> isPreferred) {
         List<Link> waiting = new ArrayList<>(links);
+        waiting.addAll(failedLinks);
         waiting.removeIf(link -> link.report().getWaitTicks() < PeerProber.SUSPICION_TICKS
                 || !link.streamNodes()
                         .allMatch(node -> candidates.contains(node)
@@ -128,7 +153,9 @@ final class ProbeEvidence {
     }
 
     List<String> describeLinks(LiveNode node) {
-        return linksByNode.get(node).stream()
+        return Stream.concat(
+                        linksByNode.get(node).stream(),
+                        failedLinks.stream().filter(link -> link.streamNodes().anyMatch(node::equals)))
                 .map(link -> "%s>%s wait=%d late=%d losses=%d"
                         .formatted(
                                 link.observer().getName(),

@@ -48,7 +48,10 @@ final class BatchForwarder {
                     clockOffsetsByNode.put(leader, response.getClockNanos() - loop.getNanos());
                     result.complete(response);
                 },
-                result::completeExceptionally);
+                error -> {
+                    cluster.reportFailure(leader);
+                    result.completeExceptionally(error);
+                });
         return result;
     }
 }

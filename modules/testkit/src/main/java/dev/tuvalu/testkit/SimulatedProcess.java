@@ -107,6 +107,12 @@ public final class SimulatedProcess {
         setPaused(true);
     }
 
+    /** Suspends the data loops until {@link #resume}, while the control loop keeps responding. */
+    public void pauseDataLoops() {
+        Incarnation current = getIncarnation();
+        current.loops().stream().filter(current.context().dataLoops()::contains).forEach(loop -> loop.setPaused(true));
+    }
+
     /** Applies until the next call or restart. */
     public void throttleCpu(CpuThrottle throttle) {
         if (incarnation != null) {

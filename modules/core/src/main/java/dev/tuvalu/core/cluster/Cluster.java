@@ -12,7 +12,9 @@ import dev.tuvalu.core.runtime.StreamListener;
 import dev.tuvalu.core.runtime.Transport;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /** One node's latest view of the placement, and calls to other nodes by name. Thread-safe. */
@@ -24,6 +26,7 @@ public final class Cluster {
     private final Transport transport;
     private final ClusterClock clock = new ClusterClock();
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+    private final Set<String> failedPeers = new ConcurrentSkipListSet<>();
     private volatile ClusterView view = ClusterView.EMPTY;
 
     public Cluster(Transport transport) {
@@ -57,6 +60,18 @@ public final class Cluster {
     /** Adds a listener that runs on the control loop after each change of the view. */
     public void addListener(Runnable listener) {
         listeners.add(listener);
+    }
+
+    /** Asks the failure detector to probe the link to {@code node}, on which a stream or a call has failed. */
+    public void reportFailure(String node) {
+        failedPeers.add(node);
+    }
+
+    /** Returns the nodes of {@link #reportFailure} since the previous call. */
+    public List<String> consumeFailedPeers() {
+        List<String> names = List.copyOf(failedPeers);
+        names.forEach(failedPeers::remove);
+        return names;
     }
 
     /** Calls the named node; fails with {@code UNAVAILABLE} when it is not a live member. */

@@ -117,6 +117,7 @@ public final class StreamClient<Q extends MessageLite, R extends MessageLite> {
     }
 
     private void failStream() {
+        cluster.reportFailure(node);
         close();
         onFailure.run();
     }

@@ -1,0 +1,100 @@
+package dev.tuvalu.simulation;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tuvalu.core.cluster.ClusterView;
+import dev.tuvalu.core.proto.Member;
+import dev.tuvalu.core.proto.Role;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Failures of some links or threads of a node, which keeps sending heartbeats. All durations are simulated. */
+class PartialFailureTest {
+    private static final Duration MAX_FAILOVER_TIME = ofSeconds(3);
+
+    @ParameterizedTest
+    @EnumSource(names = {"INGEST", "TRAINER"})
+    void controllerThatIsCutOffFromOneRoleIsReplaced(Role role) {
+        var scenario = startCluster(ClusterSpec.DEFAULT);
+        SimulatedNode controller = scenario.cluster.getNode(
+                scenario.cluster.getView().getPlacement().getController());
+
+        cutLinks(scenario, controller, scenario.cluster.listNodes(role));
+
+        assertFailover(scenario);
+    }
+
+    @Test
+    void ownerThatNoReplicaReachesLosesItsShards() {
+        var scenario = startCluster(ClusterSpec.DEFAULT);
+        SimulatedNode owner =
+                scenario.cluster.getNode(scenario.cluster.getView().getShard(0).getOwner());
+
+        cutLinks(scenario, owner, scenario.cluster.listNodes(Role.REPLICA));
+
+        assertFailover(scenario);
+    }
+
+    @Test
+    void replicaThatReachesNoTrainerMovesNoShard() {
+        var scenario = startCluster(ClusterSpec.DEFAULT);
+        var before = scenario.cluster.getView().getPlacement().getShardsList();
+
+        cutLinks(scenario, scenario.cluster.getNode("replica-0"), scenario.cluster.listNodes(Role.TRAINER));
+        scenario.simulator.runFor(ofSeconds(8));
+
+        assertThat(scenario.cluster.getView().listMembers(Role.TRAINER)).noneMatch(Member::getSlow);
+        assertThat(scenario.cluster.getView().getPlacement().getShardsList()).isEqualTo(before);
+    }
+
+    /** Of eight trainers, each has a link to an observer with at most four of the others. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
+    void brokenLinkBetweenAWorkerAndAnyOwnerMovesOneOfThem(int shard) {
+        var scenario = startCluster(
+                new ClusterSpec(2, 8, 2, ClusterSpec.DEFAULT.overrides()).withOverrides("cluster.shards=8"));
+        ClusterView view = scenario.cluster.getView();
+
+        cutLinks(
+                scenario,
+                scenario.cluster.getNode(view.getPartition(0).getWorker()),
+                List.of(scenario.cluster.getNode(view.getShard(shard).getOwner())));
+
+        assertFailover(scenario);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ingest-0", "trainer-0"})
+    void nodeWithHungDataLoopsLosesItsWork(String name) {
+        var scenario = startCluster(ClusterSpec.DEFAULT);
+
+        scenario.cluster.getNode(name).getProcess().pauseDataLoops();
+
+        scenario.simulator.runFor(MAX_FAILOVER_TIME);
+        assertThat(scenario.cluster.getView().isWriterOrWorker(name)).isFalse();
+        scenario.trainRange(0, 20);
+    }
+
+    private static Scenario startCluster(ClusterSpec spec) {
+        var scenario = Scenario.startIdle(spec);
+        scenario.traffic.enableBatchRouting();
+        scenario.measureMaxVisibility(scenario.cluster.listNodes(Role.REPLICA), ofSeconds(1));
+        return scenario;
+    }
+
+    private static void cutLinks(Scenario scenario, SimulatedNode node, List<SimulatedNode> peers) {
+        peers.stream()
+                .filter(peer -> !peer.equals(node))
+                .forEach(peer -> scenario.network.setPartitioned(node.getProcess(), peer.getProcess(), true));
+    }
+
+    private static void assertFailover(Scenario scenario) {
+        assertThat(scenario.measureMaxVisibility(scenario.cluster.listNodes(Role.REPLICA), ofSeconds(5)))
+                .isLessThan(MAX_FAILOVER_TIME);
+    }
+}
