@@ -4,9 +4,12 @@ Found by the storage tester, a model. With one disk of an older cluster, both in
 
 **Cause.** Election reports compared epochs and disk counters without asking whether they belonged to one cluster.
 
-**Fix.** A report carries the creation time of the metadata's root, which clients already use as the cluster's identity. Reports of another cluster neither
+**Fix.** A report carries the creation time of the oldest top-level znode. Reports of another cluster neither
 rank nor outdate a disk. A coordinator whose disk differs from a quorum of the others exits and leaves its data unchanged. Without such a quorum nobody is promoted,
 even after an accepted loss.
+
+The first fix used the configured `storage.metadata_root`. A second storage tester, a model, showed that a disk with another root then had no identity, led, and overwrote the others
+(`GuardedQuorumPeerTest`). A disk that has served for less than a second still has none.
 
 **Cost.** Twelve more bytes per election message, which earlier releases ignore. No stored format changes.
 

@@ -9,9 +9,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import javax.security.sasl.SaslException;
+import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.common.X509Exception;
 import org.apache.zookeeper.server.DataNode;
 import org.apache.zookeeper.server.ZKDatabase;
@@ -212,13 +215,27 @@ final class GuardedQuorumPeer extends QuorumPeer {
         }
     }
 
-    /** The second value of a counter proves that the root's creation was committed. The database is empty at times. */
-    private long identifyCluster() {
-        DataNode root = database.getNode(metadataRoot);
-        if (root != null && getRecordedCounter(getMyId()) > 0) {
-            clusterCreationMillis = root.stat.getCtime();
+    /**
+     * Returns the creation time of the oldest top-level znode, which is never deleted and does not depend on the configured
+     * root. The second value of a counter proves that this creation was committed. The database is empty at times.
+     */
+    long identifyCluster() {
+        if (guard.hasServed() || getRecordedCounter(getMyId()) > 0) {
+            listTopLevelNames().stream()
+                    .map(name -> database.getNode("/" + name))
+                    .filter(znode -> znode != null && znode.stat.getCzxid() > 0)
+                    .min(Comparator.comparingLong(znode -> znode.stat.getCzxid()))
+                    .ifPresent(znode -> clusterCreationMillis = znode.stat.getCtime());
         }
         return clusterCreationMillis;
+    }
+
+    private List<String> listTopLevelNames() {
+        try {
+            return database.getChildren("/", null, null);
+        } catch (KeeperException.NoNodeException _) {
+            return List.of();
+        }
     }
 
     @SuppressWarnings("EnumOrdinal") // The trailer's magic number changes with the enum.

@@ -56,7 +56,7 @@ final class VotingGuard {
 
     /**
      * What a coordinator adds about itself to each election message. Its epoch is 0 until it has been in a quorum, and its
-     * zxid is that of its start. {@code clusterCreationMillis} is its {@link MetadataIdentity}, or {@link #UNKNOWN_CLUSTER}.
+     * zxid is that of its start. {@code clusterCreationMillis} identifies the cluster of its data, or is {@link #UNKNOWN_CLUSTER}.
      */
     record Report(int serverId, State state, long epoch, long lastZxid, long clusterCreationMillis) {
         boolean isForeignTo(Report other) {
@@ -97,6 +97,11 @@ final class VotingGuard {
         } else {
             state = record.filter(stored -> !stored.copied()).isPresent() ? State.RESTARTED : State.UNPROVEN;
         }
+    }
+
+    /** Returns whether the disk's record shows that one of its counter's increments was committed. */
+    boolean hasServed() {
+        return diskCounter > 0 && diskCounter != Long.MAX_VALUE;
     }
 
     synchronized State getState() {

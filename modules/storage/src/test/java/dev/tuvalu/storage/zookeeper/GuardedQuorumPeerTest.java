@@ -3,11 +3,29 @@ package dev.tuvalu.storage.zookeeper;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
+import dev.tuvalu.storage.disk.DiskRecord;
 import java.util.Optional;
+import org.apache.zookeeper.ZooDefs;
+import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.quorum.Vote;
 import org.junit.jupiter.api.Test;
 
 class GuardedQuorumPeerTest {
+    @Test
+    void identifiesTheClusterOfADiskWithAnotherMetadataRoot() throws Exception {
+        var record = DiskRecord.createInitial("coordinator-0", "").withProgress(10, false);
+        var guard = new VotingGuard(3, Optional.of(record), true, false, Ticker.systemTicker());
+        var peer = new GuardedQuorumPeer(guard, "/tuvalu", () -> {});
+        var database = new ZKDatabase(null);
+        peer.setZKDatabase(database);
+        assertThat(peer.identifyCluster()).isEqualTo(VotingGuard.UNKNOWN_CLUSTER);
+
+        database.getDataTree().createNode("/staging", new byte[0], ZooDefs.Ids.OPEN_ACL_UNSAFE, 0, -1, 1, 1_000);
+        database.getDataTree().createNode("/ledgers", new byte[0], ZooDefs.Ids.OPEN_ACL_UNSAFE, 0, -1, 2, 2_000);
+
+        assertThat(peer.identifyCluster()).isEqualTo(1_000);
+    }
+
     @Test
     void nullVoteOfACancelledElectionKeepsTheCurrentVote() throws Exception {
         var guard = new VotingGuard(3, Optional.empty(), false, false, Ticker.systemTicker());
