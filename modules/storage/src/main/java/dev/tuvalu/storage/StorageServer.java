@@ -151,7 +151,7 @@ public final class StorageServer implements AutoCloseable {
             DiskCounter prepared = disk.prepareDisk(configuration);
             registry.waitUntilAddressIsFree(configuration.getBookieId(), settings.address());
             new DrainRequests(metadata).discardRequest(configuration.getBookieId());
-            membership.addMember(configuration.getBookieId(), settings, disk.isDiskNew());
+            disk.joinMembership(membership, configuration.getBookieId());
             return prepared;
         });
         Thread.sleep(Timing.MIN_RESTART_DURATION.minusNanos(System.nanoTime() - lockedAtNanos));

@@ -40,6 +40,26 @@ class ReplicationAuditIT extends StorageNodeFixture {
         killAndReadEntries(ensemble.subList(1, 3), writer, 100);
     }
 
+    @Test
+    void replacedDiskIsRebuiltAfterItsFirstStartIsKilled() throws Exception {
+        LedgerWriter writer = createLedger(ledgers, 100);
+        writer.close().join();
+        List<NodeProcess> ensemble = cluster.readEnsemble(writer.getLedgerId());
+        NodeProcess replaced = ensemble.getFirst();
+
+        // The first start waits for the expiry of the killed process's registration, before it becomes a member.
+        replaced.kill();
+        replaced.wipeDisk();
+        replaced.start();
+        waitUntil(() -> assertThat(replaced.getDataDirectory().resolve("bookie/disk-record"))
+                .exists());
+        replaced.kill();
+        replaced.start().waitUntilReady();
+        waitUntilReplicated(ledgers);
+
+        killAndReadEntries(ensemble.subList(1, 3), writer, 100);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void missedEntriesOfAnOpenLedgerAreFetchedBeforeTheStatusIsHealthy(boolean isPaused) throws Exception {

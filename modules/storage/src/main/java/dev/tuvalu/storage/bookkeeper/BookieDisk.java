@@ -32,6 +32,7 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * bookie/disk-record       see {@link DiskRecord}
+ * bookie/new-disk          empty; exists from a start on an empty disk until the node is a member
  * bookie/rocksdb.ini       written at every start
  * bookie/journal, ledgers  BookKeeper's files
  * unused-TIME/             files that had no ID, or the ID of a running node; kept until the operator deletes them
@@ -59,7 +60,6 @@ public final class BookieDisk {
     private final BookieRegistry registry;
     private final MetadataStore metadata;
     private final Path directory;
-    private boolean isDiskNew;
 
     public BookieDisk(ServerSettings settings, BookieRegistry registry, MetadataStore metadata) {
         this.settings = settings;
@@ -101,9 +101,12 @@ public final class BookieDisk {
         return counter;
     }
 
-    /** Returns whether {@link #prepareDisk} has started the node empty, under a new bookie ID. */
-    public boolean isDiskNew() {
-        return isDiskNew;
+    /** Adds the prepared disk's node to {@code membership}, also if the process that found the disk empty has ended before that. */
+    public void joinMembership(StorageMembership membership, String bookieId) throws Exception {
+        membership.addMember(bookieId, settings, /* isDiskNew= */ Files.exists(getNewDiskMarker()));
+        if (Files.deleteIfExists(getNewDiskMarker())) {
+            DurableFiles.syncPath(directory);
+        }
     }
 
     /** Without its record, a disk is identified by a cookie and counts as outdated. */
@@ -192,8 +195,8 @@ public final class BookieDisk {
         DiskRecord record = DiskRecord.createInitial(
                 MachineAwarePlacement.generateBookieId(settings.machine()), registry.createClusterIfAbsent());
         DurableFiles.createDirectories(directory);
+        DurableFiles.replaceFile(getNewDiskMarker(), temporary -> Files.writeString(temporary, ""));
         record.write(directory);
-        isDiskNew = true;
         return record;
     }
 
@@ -209,6 +212,10 @@ public final class BookieDisk {
             DurableFiles.replaceFile(file, temporary -> Files.writeString(temporary, cookie.toString()));
         }
         registry.writeCookie(configuration, cookie);
+    }
+
+    private Path getNewDiskMarker() {
+        return directory.resolve("new-disk");
     }
 
     private List<Path> getCookieFiles() {
