@@ -66,8 +66,19 @@ public final class FingerprintEditor {
         return FingerprintCheckpointCodec.decodeHeader(chunk);
     }
 
-    /** Returns an entry that removes the sources of {@code position} and of {@code laterBatches}, if there are any. */
-    public static Optional<ByteString> encodeSourceRemoval(PartitionHeader position, List<StoredBatch> laterBatches) {
+    /**
+     * Returns an entry that removes the sources and withdraws the unfinished deletions of {@code position} and of {@code
+     * laterBatches}, if there are any.
+     */
+    public static Optional<ByteString> encodeRemovals(PartitionHeader position, List<StoredBatch> laterBatches) {
+        var deletions = new PendingDeletions(position);
+        deletions.addBatches(laterBatches);
+        List<StoredBatch> batches = new ArrayList<>(deletions.createWithdrawals());
+        createSourceRemoval(position, laterBatches).ifPresent(batches::add);
+        return batches.isEmpty() ? Optional.empty() : Optional.of(EventEntryCodec.encodeEntry(batches));
+    }
+
+    private static Optional<StoredBatch> createSourceRemoval(PartitionHeader position, List<StoredBatch> laterBatches) {
         var sources = new SourceOffsets(position);
         sources.addBatches(laterBatches);
         var update = UpdateSourcesRequest.newBuilder()
@@ -81,9 +92,7 @@ public final class FingerprintEditor {
                 .setFingerprintLow(fingerprint.low())
                 .setSourceUpdate(update)
                 .build();
-        return update.getRemovedNamesCount() == 0
-                ? Optional.empty()
-                : Optional.of(EventEntryCodec.encodeEntry(List.of(batch)));
+        return update.getRemovedNamesCount() == 0 ? Optional.empty() : Optional.of(batch);
     }
 
     /** Returns the first segment that no chunk has supplied. */

@@ -2,6 +2,7 @@ package dev.tuvalu.ingest;
 
 import dev.tuvalu.api.Fingerprint;
 import dev.tuvalu.api.v1.RowOperation;
+import dev.tuvalu.core.proto.AnnouncedDeletion;
 import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.core.storage.EventEntryCodec;
 import dev.tuvalu.ingest.proto.PartitionHeader;
@@ -59,12 +60,33 @@ final class PendingDeletions {
 
     void addBatches(List<StoredBatch> batches) {
         for (StoredBatch batch : batches) {
-            if (batch.hasAnnouncedDeletion()) {
+            if (batch.getAnnouncedDeletion().getWithdrawn()) {
+                announcementsByDeletion.remove(getDeletionFingerprint(batch));
+            } else if (batch.hasAnnouncedDeletion()) {
                 announcementsByDeletion.put(getDeletionFingerprint(batch), batch);
             } else if (!announcementsByDeletion.isEmpty()) {
                 announcementsByDeletion.remove(BatchEncoder.getFingerprint(batch));
             }
         }
+    }
+
+    /** Returns batches that withdraw every announcement. They lack the deletions' fingerprints, so a client's retry is still logged. */
+    List<StoredBatch> createWithdrawals() {
+        return announcementsByDeletion.values().stream()
+                .map(PendingDeletions::createWithdrawal)
+                .toList();
+    }
+
+    private static StoredBatch createWithdrawal(StoredBatch announcement) {
+        AnnouncedDeletion deletion = announcement.getAnnouncedDeletion().toBuilder()
+                .setWithdrawn(true)
+                .build();
+        Fingerprint fingerprint = Fingerprint.computeForOperation("recover", deletion.toByteString());
+        return StoredBatch.newBuilder()
+                .setFingerprintHigh(fingerprint.high())
+                .setFingerprintLow(fingerprint.low())
+                .setAnnouncedDeletion(deletion)
+                .build();
     }
 
     void writeHeader(PartitionHeader.Builder header) {

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.Fingerprint;
 import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.api.v1.DeleteRowsRequest;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.Source;
 import dev.tuvalu.api.v1.SourceRange;
@@ -28,6 +30,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The only ingest node has lost its leadership to a repair, which reads its state and stores an edited checkpoint. */
 final class FingerprintEditorTest {
@@ -91,12 +95,42 @@ final class FingerprintEditorTest {
                 .build());
 
         ByteString removal =
-                FingerprintEditor.encodeSourceRemoval(header, laterBatches).orElseThrow();
+                FingerprintEditor.encodeRemovals(header, laterBatches).orElseThrow();
 
         List<StoredBatch> batches = EventEntryCodec.decodeEntry(removal);
         assertThat(batches.getFirst().getSourceUpdate().getRemovedNamesList()).containsExactly("source", "later");
         sources.addBatches(batches);
         assertThat(sources.listSources().getSourcesList()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void removalWithdrawsAnAnnouncementWhoseDeletionIsLost(boolean isInHeader) {
+        cluster.awaitToken(node.ingest.deleteRows(DeleteRowsRequest.newBuilder()
+                .setBatchId("erasure")
+                .setFeature("user")
+                .addIds(7)
+                .build()));
+        var _ = readCopyAfter();
+        List<StoredBatch> announcements = summarizedBatches.stream()
+                .filter(StoredBatch::hasAnnouncedDeletion)
+                .toList();
+        Fingerprint deletion = PendingDeletions.getDeletionFingerprint(announcements.getFirst());
+        var deletions = new PendingDeletions(header);
+        deletions.addBatches(announcements);
+        PartitionHeader.Builder position = header.toBuilder();
+        if (isInHeader) {
+            deletions.writeHeader(position);
+        }
+
+        List<StoredBatch> removals = FingerprintEditor.encodeRemovals(
+                        position.build(), isInHeader ? List.of() : announcements)
+                .map(EventEntryCodec::decodeEntry)
+                .orElse(List.of());
+        deletions.addBatches(removals);
+
+        assertThat(deletions.findOldestAnnouncement()).isEmpty();
+        assertThat(removals).map(BatchEncoder::getFingerprint).doesNotContain(deletion);
     }
 
     private static SendEventsRequest createSourceBatch(long offset) {

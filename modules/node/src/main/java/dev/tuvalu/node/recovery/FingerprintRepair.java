@@ -126,9 +126,10 @@ final class FingerprintRepair {
     /**
      * Returns, by offset, the entries that replace lost ones; call it before {@link #replaceCheckpoint}. Lost entries that were
      * trained may have advanced any source, whose consumer would train their records again. The sources are removed instead,
-     * which stops a consumer that has committed an offset.
+     * which stops a consumer that has committed an offset. Those entries may also have had any announced deletion, which would
+     * erase later events if it were logged again, so the announcements are withdrawn.
      */
-    Map<Long, ByteString> createSourceRemovals(RangeSet<Long> lostOffsets, long trainedOffset, long untrainedOffset)
+    Map<Long, ByteString> createRemovals(RangeSet<Long> lostOffsets, long trainedOffset, long untrainedOffset)
             throws Exception {
         RangeSet<Long> trained = lostOffsets.subRangeSet(Range.lessThan(untrainedOffset));
         if (trained.isEmpty()) {
@@ -148,7 +149,7 @@ final class FingerprintRepair {
                         .clearIdCounts()
                         .clearOperation()
                         .build()));
-        return FingerprintEditor.encodeSourceRemoval(position, laterBatches)
+        return FingerprintEditor.encodeRemovals(position, laterBatches)
                 .map(entry -> Map.of(lastOffset, entry))
                 .orElse(Map.of());
     }

@@ -107,8 +107,7 @@ final class PartitionRepair {
      */
     void replacePartition(long retainedOffset, long trainedOffset) throws Exception {
         RangeSet<Long> lostOffsets = listLostOffsets();
-        Map<Long, ByteString> removals =
-                fingerprints.createSourceRemovals(lostOffsets, trainedOffset, trainedEndOffset);
+        Map<Long, ByteString> removals = fingerprints.createRemovals(lostOffsets, trainedOffset, trainedEndOffset);
         fingerprints.replaceCheckpoint(lostOffsets, trainedOffset, trainedEndOffset);
         long firstOffset = lostOffsets.isEmpty()
                 ? retainedOffset
