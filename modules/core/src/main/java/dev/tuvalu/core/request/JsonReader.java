@@ -29,14 +29,12 @@ public final class JsonReader {
     /** Far above the longest token. It bounds what a small compressed body can make the parser allocate. */
     private static final int MAX_STRING_LENGTH = 1 << 20;
 
-    private static final JsonFactory FACTORY = JsonFactory.builder()
-            .streamReadConstraints(StreamReadConstraints.builder()
-                    .maxStringLength(MAX_STRING_LENGTH)
-                    .build())
-            .build();
     private static final long MAX_UNSIGNED_LONG = -1L;
     private static final long MAX_VALUE_BEFORE_DIGIT = Long.divideUnsigned(MAX_UNSIGNED_LONG, 10);
     private static final int MAX_LAST_DIGIT = (int) Long.remainderUnsigned(MAX_UNSIGNED_LONG, 10);
+
+    /** A factory retains the field names that its parsers have read, so it is replaced after each refused body. */
+    private static volatile JsonFactory sharedFactory = createFactory();
 
     public interface Decoder<Q> {
         Q readRequest(JsonReader reader) throws IOException;
@@ -81,7 +79,8 @@ public final class JsonReader {
     }
 
     static <Q> Q decodeBody(InputStream body, Decoder<Q> decoder, boolean skipsUnknownRootFields) throws IOException {
-        try (JsonParser parser = FACTORY.createParser(body)) {
+        boolean isAccepted = false;
+        try (JsonParser parser = sharedFactory.createParser(body)) {
             var reader = new JsonReader(parser, skipsUnknownRootFields);
             try {
                 parser.nextToken();
@@ -89,13 +88,26 @@ public final class JsonReader {
                 if (parser.nextToken() != null) {
                     throw createInvalidArgument("body", "has data after the JSON object");
                 }
+                isAccepted = true;
                 return request;
             } catch (JsonProcessingException error) {
                 throw reader.createSyntaxError(error);
             }
         } catch (CharConversionException _) {
             throw createInvalidArgument("body", "is not UTF-8 text");
+        } finally {
+            if (!isAccepted) {
+                sharedFactory = createFactory();
+            }
         }
+    }
+
+    private static JsonFactory createFactory() {
+        return JsonFactory.builder()
+                .streamReadConstraints(StreamReadConstraints.builder()
+                        .maxStringLength(MAX_STRING_LENGTH)
+                        .build())
+                .build();
     }
 
     boolean isBodyEmpty() {
