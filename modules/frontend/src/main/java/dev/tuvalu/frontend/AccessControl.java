@@ -11,6 +11,7 @@ import dev.tuvalu.core.security.ApiTokenFile;
 import dev.tuvalu.core.security.SecuritySettings;
 import dev.tuvalu.core.security.TokenScope;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.util.HashMap;
@@ -41,6 +42,8 @@ final class AccessControl {
     private final RateLimiter reloadLimiter = RateLimiter.create(MAX_RELOADS_PER_SECOND);
     private volatile Map<String, TokenScope> scopesByToken;
     private volatile boolean isFileInvalid;
+    /** Whether every read since the last {@link #pollFile} has found the file blank, missing or inaccessible. */
+    private boolean isEmptySinceLastPoll;
 
     AccessControl(SecuritySettings security, boolean isLoopbackListener) {
         this.tokenPath = security.requireApiTokenFile();
@@ -51,13 +54,29 @@ final class AccessControl {
     }
 
     /**
-     * Reads the token file again. An invalid file revokes what it no longer lists, but grants nothing. A missing or blank
-     * one changes nothing, because an editor that saves the file passes through those states.
+     * Called periodically. A file that is blank, missing or inaccessible revokes every token once it has been so for a whole
+     * period, because an editor that saves the file passes through those states.
      */
-    synchronized void reloadTokens() {
+    synchronized void pollFile() {
+        boolean isEmpty = reloadTokens();
+        if (isEmpty && isEmptySinceLastPoll) {
+            scopesByToken = Map.of();
+        }
+        isEmptySinceLastPoll = isEmpty;
+    }
+
+    /**
+     * Reads the token file again, and returns whether it is blank, missing or inaccessible, which changes no token. Any other
+     * invalid file revokes what it no longer lists, but grants nothing.
+     */
+    private synchronized boolean reloadTokens() {
+        // Unlike a read, this check does not fail when the process is out of file descriptors.
+        boolean isEmpty = !Files.isReadable(tokenPath) || Files.isDirectory(tokenPath);
         try {
             ApiTokenFile file = ApiTokenFile.readFile(tokenPath);
-            if (!file.isBlank()) {
+            isEmpty = file.isBlank();
+            if (!isEmpty) {
+                isEmptySinceLastPoll = false;
                 revokeUnlisted(file.getScopesByToken());
             }
             file.validateFile();
@@ -69,6 +88,7 @@ final class AccessControl {
             }
             isFileInvalid = true;
         }
+        return isEmpty;
     }
 
     boolean isFileInvalid() {

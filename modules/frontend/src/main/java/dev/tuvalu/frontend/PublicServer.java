@@ -92,7 +92,7 @@ public final class PublicServer implements AutoCloseable {
         grpcServices.updateHealth(false);
         var _ = ioThreads.scheduleWithFixedDelay(
                 () -> grpcServices.updateHealth(services.admin().isReady()), 0, HEALTH_INTERVAL_MILLIS, MILLISECONDS);
-        var _ = timer.scheduleWithFixedDelay(access::reloadTokens, TOKEN_RELOAD_SECONDS, TOKEN_RELOAD_SECONDS, SECONDS);
+        var _ = timer.scheduleWithFixedDelay(access::pollFile, TOKEN_RELOAD_SECONDS, TOKEN_RELOAD_SECONDS, SECONDS);
     }
 
     /** Binds the port and returns once it accepts connections. The services must already be callable. */

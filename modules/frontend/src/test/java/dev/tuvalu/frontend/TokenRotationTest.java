@@ -3,15 +3,20 @@ package dev.tuvalu.frontend;
 import static dev.tuvalu.frontend.ServerFixture.API_TOKEN;
 import static dev.tuvalu.frontend.ServerFixture.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.awaitility.Awaitility.await;
 
+import com.typesafe.config.ConfigFactory;
 import dev.tuvalu.core.security.SecretFiles;
+import dev.tuvalu.core.security.SecuritySettings;
+import dev.tuvalu.core.security.TokenScope;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -19,7 +24,7 @@ class TokenRotationTest {
     private static final String NEW_TOKEN = "fedcba9876543210fedc";
 
     @Test
-    void acceptsEveryLineAndKeepsTheTokensWhileTheFileIsInvalid(@TempDir Path directory) throws Exception {
+    void acceptsEveryLineAndRevokesTheLastToken(@TempDir Path directory) throws Exception {
         Path tokenFile = directory.resolve("api-token");
         try (var fixture = new ServerFixture(directory, Map.of())) {
             SecretFiles.writePrivateFile(tokenFile, NEW_TOKEN + " \r\n\n" + API_TOKEN + "\n");
@@ -28,14 +33,36 @@ class TokenRotationTest {
 
             SecretFiles.writePrivateFile(tokenFile, "");
             assertThat(getStatusCode(fixture, "")).isEqualTo(401);
-            await().during(Duration.ofMillis(1500))
-                    .atMost(TIMEOUT)
-                    .until(() -> getStatusCode(fixture, API_TOKEN) == 200);
+            await().atMost(TIMEOUT).until(() -> getStatusCode(fixture, API_TOKEN) == 401);
 
             SecretFiles.writePrivateFile(tokenFile, NEW_TOKEN);
-            await().atMost(TIMEOUT).until(() -> getStatusCode(fixture, API_TOKEN) == 401);
-            assertThat(getStatusCode(fixture, NEW_TOKEN)).isEqualTo(200);
+            await().atMost(TIMEOUT).until(() -> getStatusCode(fixture, NEW_TOKEN) == 200);
+            assertThat(getStatusCode(fixture, API_TOKEN)).isEqualTo(401);
+
+            Files.delete(tokenFile);
+            await().atMost(TIMEOUT).until(() -> getStatusCode(fixture, NEW_TOKEN) == 401);
         }
+    }
+
+    @Test
+    void keepsTheTokensOfAFileThatIsBlankAtNoTwoConsecutivePolls(@TempDir Path directory) {
+        Path tokenFile = directory.resolve("api-token");
+        SecretFiles.writePrivateFile(tokenFile, API_TOKEN);
+        var access = new AccessControl(
+                SecuritySettings.fromConfig(
+                        ConfigFactory.parseMap(Map.of("security.api_token_file", tokenFile.toString()))
+                                .withFallback(ConfigFactory.defaultReference())),
+                true);
+        ThrowingCallable call = () -> access.checkScope(TokenScope.ADMIN, "Bearer " + API_TOKEN);
+
+        for (String content : List.of("", API_TOKEN, "")) {
+            SecretFiles.writePrivateFile(tokenFile, content);
+            access.pollFile();
+            assertThatCode(call).doesNotThrowAnyException();
+        }
+        access.pollFile();
+
+        assertThatCode(call).hasMessageContaining("not this cluster's API token");
     }
 
     @Test
