@@ -11,7 +11,9 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,6 +23,7 @@ final class HttpDispatcher {
 
     private final HttpRoutes routes;
     private final Admission admission;
+    private final Map<String, SharedResponse> slowResponsesByPath = new ConcurrentHashMap<>();
 
     HttpDispatcher(HttpRoutes routes, Admission admission) {
         this.routes = routes;
@@ -62,15 +65,18 @@ final class HttpDispatcher {
     }
 
     private HttpExchange serveResource(String path, HttpRoute.Resource resource) {
-        CompletableFuture<FullHttpResponse> response = CompletableFuture.supplyAsync(
-                        resource.supplier(), resource.isSlow() ? admission.bulkExecutor : Runnable::run)
-                .exceptionally(error -> {
-                    LOGGER.error("GET {} failed unexpectedly", path, error);
-                    return createErrorResponse(
-                            HttpResponseStatus.INTERNAL_SERVER_ERROR,
-                            "INTERNAL",
-                            "GET " + path + " failed; see the node's log");
-                });
+        CompletableFuture<FullHttpResponse> computed = resource.isSlow()
+                ? slowResponsesByPath
+                        .computeIfAbsent(path, _ -> new SharedResponse(resource.supplier(), admission.bulkExecutor))
+                        .requestResponse()
+                : CompletableFuture.supplyAsync(resource.supplier(), Runnable::run);
+        CompletableFuture<FullHttpResponse> response = computed.exceptionally(error -> {
+            LOGGER.error("GET {} failed unexpectedly", path, error);
+            return createErrorResponse(
+                    HttpResponseStatus.INTERNAL_SERVER_ERROR,
+                    "INTERNAL",
+                    "GET " + path + " failed; see the node's log");
+        });
         return () -> response;
     }
 

@@ -212,9 +212,9 @@ final class Operations {
                 request -> completedFuture(RemoveNodeResponse.newBuilder()
                         .setRemoved(admin.removeNode(request.getName()))
                         .build()));
-        digest = createAdminOperation("digest", TokenScope.ADMIN, request -> {
+        digest = createAdminOperation("digest", TokenScope.ADMIN, (request, reservation) -> {
             validator.validateDigest(request);
-            return admin.getDigest(request);
+            return reservation.failOnAbandonment(admin.getDigest(request));
         });
     }
 
@@ -228,14 +228,12 @@ final class Operations {
 
     private <Q, R> Operation<Q, R> createAdminOperation(
             String name, TokenScope scope, Function<Q, CompletableFuture<R>> handler) {
-        return new Operation<>(
-                name,
-                scope,
-                adminBudget,
-                false,
-                metrics,
-                (_, _) -> ADMIN_RESPONSE_BYTES,
-                (request, _) -> handler.apply(request));
+        return createAdminOperation(name, scope, (request, _) -> handler.apply(request));
+    }
+
+    private <Q, R> Operation<Q, R> createAdminOperation(
+            String name, TokenScope scope, BiFunction<Q, Reservation, CompletableFuture<R>> handler) {
+        return new Operation<>(name, scope, adminBudget, false, metrics, (_, _) -> ADMIN_RESPONSE_BYTES, handler);
     }
 
     private static SnapshotPartRequest convertToPartRequest(ListDeletionsRequest request) {

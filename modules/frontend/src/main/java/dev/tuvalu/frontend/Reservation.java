@@ -1,8 +1,12 @@
 package dev.tuvalu.frontend;
 
 import dev.tuvalu.api.ByteBudget;
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.TuvaluException;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
-/** The part of a budget that one running request holds. Confined to one thread at a time, except for the flag. */
+/** The part of a budget that one running request holds. Confined to one thread at a time, except for its abandonment. */
 final class Reservation {
     /** The least charge of a request, so that the budget also bounds the number of requests. */
     static final int MIN_BYTES = 16 << 10;
@@ -13,6 +17,7 @@ final class Reservation {
     private final ByteBudget budget;
     private long reservedBytes;
     private volatile boolean isAbandoned;
+    private volatile @Nullable CompletableFuture<?> abortableResult;
 
     Reservation(ByteBudget budget) {
         this.budget = budget;
@@ -52,6 +57,19 @@ final class Reservation {
     /** Records that the caller can no longer receive the response. */
     void markAbandoned() {
         isAbandoned = true;
+        CompletableFuture<?> result = abortableResult;
+        if (result != null && !result.isDone()) {
+            result.completeExceptionally(new TuvaluException(ErrorCode.UNAVAILABLE, "The caller has disconnected"));
+        }
+    }
+
+    /** Returns {@code result}, and fails it when the caller goes. Its service must then drop the request. */
+    <R> CompletableFuture<R> failOnAbandonment(CompletableFuture<R> result) {
+        abortableResult = result;
+        if (isAbandoned) {
+            markAbandoned();
+        }
+        return result;
     }
 
     boolean isAbandoned() {

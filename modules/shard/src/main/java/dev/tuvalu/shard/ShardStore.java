@@ -171,6 +171,7 @@ public final class ShardStore {
         return status;
     }
 
+    /** The caller may complete the result, which ends the job. */
     public CompletableFuture<DigestResponse> getDigest(DigestRequest request) {
         return runOnCopy(request.getShard(), (copy, result) -> {
             int activeRowLimit = ShardTable.decodeActiveRowLimit(request.getActiveRowLimit());
@@ -183,7 +184,9 @@ public final class ShardStore {
                 job.fail("the copy is already at version " + copy.getVersion());
             } else {
                 copy.addDigestJob(job);
-                copy.getLoop().schedule(DIGEST_TIMEOUT, () -> job.fail("timeout at version " + copy.getVersion()));
+                EventLoop.Timer timer = copy.getLoop()
+                        .schedule(DIGEST_TIMEOUT, () -> job.fail("timeout at version " + copy.getVersion()));
+                var _ = result.whenComplete((_, _) -> timer.cancel());
             }
         });
     }
