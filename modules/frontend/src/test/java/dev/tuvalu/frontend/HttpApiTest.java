@@ -11,6 +11,7 @@ import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.Limits;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.api.v1.DigestRequest;
 import dev.tuvalu.client.EventBatchBuilder;
 import dev.tuvalu.client.ScoreRequestBuilder;
 import java.nio.file.Path;
@@ -111,6 +112,20 @@ class HttpApiTest {
         assertJson(
                 fixture.postJson("/v1/digest", "{'shard': 16, 'start_version': 9}"),
                 "{'row_digest': '18446744073709551615', 'row_count': 0}");
+    }
+
+    @Test
+    void decodesTheActiveRowLimitOfADigest() throws Exception {
+        var response = fixture.postJson("/v1/digest", "{'shard': 1, 'start_version': 9, 'active_row_limit': 64}");
+
+        assertThat(response.statusCode()).isEqualTo(200);
+        assertThat(fixture.node.requests)
+                .last()
+                .isEqualTo(DigestRequest.newBuilder()
+                        .setShard(1)
+                        .setStartVersion(9)
+                        .setActiveRowLimit(64)
+                        .build());
     }
 
     @ParameterizedTest

@@ -19,7 +19,7 @@ public final class JsonRequests {
     private static final List<String> ROWS_FIELDS =
             List.of("feature", "ids", "min_token", "max_wait_ms", "allow_stale");
     private static final List<String> DELETION_FIELDS = List.of("batch_id", "feature", "ids", "id_hashes");
-    private static final List<String> DIGEST_FIELDS = List.of("shard", "start_version");
+    private static final List<String> DIGEST_FIELDS = List.of("shard", "start_version", "active_row_limit");
 
     private final Schema schema;
     private final RequestValidator validator;
@@ -116,10 +116,10 @@ public final class JsonRequests {
     public static DigestRequest readDigest(JsonReader reader) throws IOException {
         var request = DigestRequest.newBuilder();
         reader.readObject(new Fields(DIGEST_FIELDS, 2), field -> {
-            if (DIGEST_FIELDS.get(field).equals("shard")) {
-                request.setShard(reader.readInteger(Integer.MAX_VALUE));
-            } else {
-                request.setStartVersion(reader.readUnsignedLong());
+            switch (DIGEST_FIELDS.get(field)) {
+                case "shard" -> request.setShard(reader.readInteger(Integer.MAX_VALUE));
+                case "start_version" -> request.setStartVersion(reader.readUnsignedLong());
+                default -> request.setActiveRowLimit(reader.readInteger(Integer.MAX_VALUE));
             }
         });
         return request.build();
