@@ -15,9 +15,15 @@ import java.util.TreeSet;
  * row.
  */
 public final class DormantInput {
-    record RowKey(long hash, int feature) {
+    /** Comparable, so that a {@link HashMap} takes logarithmic time for keys with equal hash codes. */
+    record RowKey(long hash, int feature) implements Comparable<RowKey> {
         RowKey(StoredRows row) {
             this(row.getHash(0), row.getFeature(0));
+        }
+
+        @Override
+        public int compareTo(RowKey other) {
+            return hash != other.hash ? Long.compare(hash, other.hash) : Integer.compare(feature, other.feature);
         }
     }
 

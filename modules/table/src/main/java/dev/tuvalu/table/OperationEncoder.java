@@ -200,10 +200,10 @@ public final class OperationEncoder {
 
     /** Returns the index of each distinct key's last occurrence. */
     private static int[] findLastIndexes(RowKeys keys) {
-        record Key(byte feature, long id) {}
-        var indexesByKey = LinkedHashMap.<Key, Integer>newLinkedHashMap(keys.getIdsCount());
+        var indexesByKey = LinkedHashMap.<DormantInput.RowKey, Integer>newLinkedHashMap(keys.getIdsCount());
         for (int index = 0; index < keys.getIdsCount(); index++) {
-            indexesByKey.put(new Key(keys.getFeatures().byteAt(index), keys.getIds(index)), index);
+            int feature = keys.getFeatures().byteAt(index);
+            indexesByKey.put(new DormantInput.RowKey(KeyBatch.hashKey(feature, keys.getIds(index)), feature), index);
         }
         return Ints.toArray(indexesByKey.values());
     }

@@ -244,7 +244,7 @@ public final class RowReader {
     }
 
     private int selectChain(long id) {
-        return (int) ((((id * 0x9E3779B97F4A7C15L) >>> 32) * chainHeads.length) >>> 32);
+        return (int) (((KeyBatch.hashForIndex(id) >>> 32) * chainHeads.length) >>> 32);
     }
 
     private static void copyRow(RowFormat format, long row, RowBatch rows, int index, boolean withEventCounts) {

@@ -1,5 +1,6 @@
 package dev.tuvalu.table;
 
+import dev.tuvalu.core.data.KeyBatch;
 import java.lang.foreign.Arena;
 import java.lang.invoke.VarHandle;
 
@@ -19,7 +20,7 @@ import java.lang.invoke.VarHandle;
  * one atomic load and the descriptors of all tables fit in the L2 cache.
  */
 final class SegmentIndex {
-    /** The lowest hash bits select the segment, the next 32 the bucket, and the highest the shard. */
+    /** The lowest hash bits select the segment, and the highest the shard. {@link KeyBatch#hashForIndex} selects bucket and tag. */
     static final int SEGMENT_HASH_BITS = 14;
 
     static final int MAX_ROW_INDEX = (1 << 24) - 1;
@@ -65,7 +66,7 @@ final class SegmentIndex {
     }
 
     static int getHomeBucket(long descriptor, long hash) {
-        return (int) ((((hash >>> SEGMENT_HASH_BITS) & 0xFFFF_FFFFL) * getBucketCount(descriptor)) >>> 32);
+        return (int) (((KeyBatch.hashForIndex(hash) >>> 32) * getBucketCount(descriptor)) >>> 32);
     }
 
     static int getNextBucket(long descriptor, int bucket) {
@@ -143,7 +144,7 @@ final class SegmentIndex {
     }
 
     private static long computeTag(long hash) {
-        return Math.max(1, (int) (hash >>> SEGMENT_HASH_BITS) & 0xFF);
+        return Math.max(1, (int) KeyBatch.hashForIndex(hash) & 0xFF);
     }
 
     private static long findEmptySlots(long header) {

@@ -1,9 +1,12 @@
 package dev.tuvalu.core.data;
 
+import java.security.SecureRandom;
 import java.util.Arrays;
 
 /** A growable list of row keys and their hashes. A key is the ID of the feature that owns the table, and a 64-bit ID. */
 public final class KeyBatch {
+    private static final long INDEX_SEED = new SecureRandom().nextLong();
+
     private byte[] features = new byte[64];
     private long[] ids = new long[64];
     private long[] hashes = new long[64];
@@ -15,6 +18,14 @@ public final class KeyBatch {
         hash = (hash ^ (hash >>> 30)) * 0xBF58476D1CE4E5B9L;
         hash = (hash ^ (hash >>> 27)) * 0x94D049BB133111EBL;
         return hash ^ (hash >>> 31);
+    }
+
+    /**
+     * Mixes {@code value} with a secret of this process. {@link #hashKey} is invertible, so a client could otherwise choose IDs
+     * that share a slot of an index. No result, order or stored byte may depend on the returned value.
+     */
+    public static long hashForIndex(long value) {
+        return hashKey(0, value ^ INDEX_SEED);
     }
 
     public static int selectShard(long keyHash, int shardCount) {

@@ -83,8 +83,8 @@ final class KeyIndex {
         keys.clear();
     }
 
-    private int getHomeSlot(long hash) {
-        return (int) hash & (capacity - 1);
+    int getHomeSlot(long hash) {
+        return (int) KeyBatch.hashForIndex(hash) & (capacity - 1);
     }
 
     private int findSlot(int homeSlot, int feature, long id) {
