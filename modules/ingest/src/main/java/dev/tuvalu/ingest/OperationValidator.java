@@ -52,6 +52,12 @@ final class OperationValidator {
                 && (operation.getRestorePhaseValue() != 0 || operation.hasCarriedDeletions())) {
             throw createError("restore_id", "is 0; expected an ID with restore_phase or carried_deletions");
         }
+        if (operation.getRestoreId() == 0 && (operation.hasReplacedRange() || operation.hasDenseModel())) {
+            throw createError(
+                    "restore_id",
+                    "is 0; expected an ID with replaced_range or dense_model. Use the restore command of the cluster's"
+                            + " release, which leaves out deleted rows");
+        }
         DeletionRecord record = operation.getCarriedDeletions();
         validateSize("carried_deletions.timestamps", record.getTimestampsCount(), record.getDigestsCount());
         validateMaximum("carried_deletions.latest_timestamp", record.getLatestTimestamp(), MAX_COUNTER_VALUE);

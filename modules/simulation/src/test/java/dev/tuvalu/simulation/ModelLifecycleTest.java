@@ -12,6 +12,7 @@ import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.Column;
 import dev.tuvalu.api.v1.DeleteRowsRequest;
 import dev.tuvalu.api.v1.RowOperation;
+import dev.tuvalu.api.v1.RowOperation.RestorePhase;
 import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.api.v1.SendOperationRequest;
 import dev.tuvalu.api.v1.TokenResponse;
@@ -33,6 +34,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ModelLifecycleTest {
+    private static final long RESTORE_ID = 1;
 
     private record StoredRow(RowValue value, int optimizerState) {}
 
@@ -110,8 +112,8 @@ class ModelLifecycleTest {
         applyOperations(scenario, snapshot.subList(0, 7));
         scenario.trainRange(0, 300);
 
-        CompletableFuture<Token> restore =
-                new LifecycleTraffic(scenario.cluster, scenario.traffic).sendOperations(snapshot);
+        applyRestorePhase(scenario, RestorePhase.RESTORE_PHASE_BEGIN);
+        CompletableFuture<Token> restore = sendRestoreOperations(scenario, snapshot);
         scenario.simulator.runFor(Duration.ofMillis(12));
         scenario.crashNodes(role);
         scenario.restartNodes(role);
@@ -197,7 +199,8 @@ class ModelLifecycleTest {
         List<RowOperation> largeSnapshot = takeSnapshot(scenario);
         assertThat(largeSnapshot).hasSizeGreaterThan(3);
 
-        var _ = scenario.traffic.sendOperation(smallSnapshot.getFirst());
+        applyRestorePhase(scenario, RestorePhase.RESTORE_PHASE_BEGIN);
+        var _ = sendRestoreOperations(scenario, smallSnapshot.subList(0, 1));
         SimulatedNode owner =
                 scenario.cluster.getNode(scenario.cluster.getView().getShard(0).getOwner());
         // The steps of the operation are closer together than the checks of runUntil.
@@ -219,8 +222,10 @@ class ModelLifecycleTest {
         var scenario = Scenario.startIdle(ClusterSpec.DEFAULT);
         scenario.trainRange(0, 100);
         List<RowOperation> snapshot = takeSnapshot(scenario);
-        RowOperation valid =
-                snapshot.getFirst().toBuilder().mergeFrom(snapshot.getLast()).build();
+        RowOperation valid = snapshot.getFirst().toBuilder()
+                .mergeFrom(snapshot.getLast())
+                .setRestoreId(RESTORE_ID)
+                .build();
         ByteString network = valid.getDenseModel().getNetwork();
         ByteString state = valid.getDenseModel().getOptimizerState();
         Map<String, Consumer<RowOperation.Builder>> defectsByMessage =
@@ -228,7 +233,13 @@ class ModelLifecycleTest {
                         .put("is empty", RowOperation.Builder::clear)
                         .put(
                                 "restore_id",
-                                operation -> operation.setRestorePhase(RowOperation.RestorePhase.RESTORE_PHASE_BEGIN))
+                                operation -> operation.clear().setRestorePhase(RestorePhase.RESTORE_PHASE_BEGIN))
+                        .put(
+                                "is 0; expected an ID with replaced_range",
+                                operation -> operation.clearRestoreId().clearDenseModel())
+                        .put(
+                                "dense_model. Use the restore command",
+                                operation -> operation.clearRestoreId().clearReplacedRange())
                         .put(
                                 "restore_phase",
                                 operation -> operation.setRestoreId(1).setRestorePhaseValue(3))
@@ -333,8 +344,29 @@ class ModelLifecycleTest {
     }
 
     private static void applyOperations(Scenario scenario, List<RowOperation> operations) {
-        Token token = scenario.cluster.awaitResult(
-                new LifecycleTraffic(scenario.cluster, scenario.traffic).sendOperations(operations), Scenario.TIMEOUT);
+        applyRestorePhase(scenario, RestorePhase.RESTORE_PHASE_BEGIN);
+        waitUntilApplied(scenario, sendRestoreOperations(scenario, operations));
+        applyRestorePhase(scenario, RestorePhase.RESTORE_PHASE_FINISH);
+    }
+
+    private static void applyRestorePhase(Scenario scenario, RestorePhase phase) {
+        waitUntilApplied(
+                scenario,
+                sendRestoreOperations(
+                        scenario,
+                        List.of(RowOperation.newBuilder().setRestorePhase(phase).build())));
+    }
+
+    private static CompletableFuture<Token> sendRestoreOperations(Scenario scenario, List<RowOperation> operations) {
+        return new LifecycleTraffic(scenario.cluster, scenario.traffic)
+                .sendOperations(operations.stream()
+                        .map(operation ->
+                                operation.toBuilder().setRestoreId(RESTORE_ID).build())
+                        .toList());
+    }
+
+    private static void waitUntilApplied(Scenario scenario, CompletableFuture<Token> response) {
+        Token token = scenario.cluster.awaitResult(response, Scenario.TIMEOUT);
         scenario.cluster.runUntil(
                 "the operations are applied",
                 () -> scenario.cluster.getHistory().isTrained(token),
