@@ -39,6 +39,7 @@ final class ConnectionGuard extends ChannelDuplexHandler {
     ConnectionGuard(Channel channel, AnonymousMemory memory, StaleConnections staleConnections, boolean usesTls) {
         this.staleConnections = staleConnections;
         this.channel = channel;
+        staleConnections.configureKeepAlive(channel);
         account = memory.openAccount(() -> getLoop().execute(this::closeConnection));
         var _ = channel.closeFuture().addListener(_ -> account.close());
         account.addBytes(CONNECTION_BYTES + (usesTls ? TLS_BYTES : 0));

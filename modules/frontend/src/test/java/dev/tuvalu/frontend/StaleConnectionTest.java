@@ -5,14 +5,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.tuvalu.core.runtime.PauseDetector;
+import dev.tuvalu.core.security.AnonymousMemory;
 import dev.tuvalu.core.service.IngestService;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannelConfig;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.SocketException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 final class StaleConnectionTest {
@@ -38,6 +46,30 @@ final class StaleConnectionTest {
 
             assertThat(hasResponse(socket)).isFalse();
             assertThat(fixture.node.requests).isEmpty();
+        }
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void dropsTheConnectionOfAnUnreachablePeerWithinHalfOfTheRetryHorizon() {
+        var node = new FakeNode();
+        node.maxPause = Duration.ofMillis(1500);
+        var connections = new StaleConnections();
+        var ioThreads = new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
+        try {
+            connections.detectPauses(ioThreads, node);
+            var channel = new EpollSocketChannel();
+            ioThreads.register(channel).syncUninterruptibly();
+
+            var _ = new ConnectionGuard(channel, new AnonymousMemory(), connections, false);
+
+            EpollSocketChannelConfig config = channel.config();
+            assertThat(config.isKeepAlive()).isTrue();
+            assertThat(config.getTcpKeepIdle() + config.getTcpKeepCnt() * config.getTcpKeepIntvl())
+                    .isEqualTo(15);
+            assertThat(config.getTcpUserTimeout()).isEqualTo(15_000);
+        } finally {
+            ioThreads.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
         }
     }
 
