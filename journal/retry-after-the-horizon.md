@@ -14,3 +14,4 @@ horizon. A replay that is repeated on another machine has no progress file, and 
 **Cost.** A replay of an unchanged input needs a new `--replay-id` to train again, also after the horizon. Each replay leaves a file of 40 bytes.
 
 **Tests.** `TuvaluClientTest.doesNotRepeatAWriteAfterASuspensionBeyondTheRetryHorizon` and `FileReplayerTest`.
+`LateRetryTest.logsARetryAfterTheHorizonOnce` shows the remainder, and is expected to fail.

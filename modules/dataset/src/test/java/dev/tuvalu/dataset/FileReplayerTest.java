@@ -24,6 +24,7 @@ import java.util.stream.LongStream;
 import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FileReplayerTest {
     /** Every full batch of this file has the same events. */
@@ -134,6 +135,18 @@ class FileReplayerTest {
                         .mapToObj(user -> user + ",skip\n")
                         .collect(Collectors.joining("", "user,action\n", "")),
                 "april");
+
+        assertThat(savedBatchIds)
+                .containsExactly(
+                        "replay-fe4c1e5b06ec76f96a89c5c604617dd3-0", "replay-fe4c1e5b06ec76f96a89c5c604617dd3-1");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Batch IDs cover the timestamps, unlike those of earlier releases",
+            withExceptions = AssertionError.class)
+    void keepsBatchIdsOfFirstRelease() throws IOException {
+        replayText(formatTimedEvents(LongStream.range(0, 501).boxed().toList()), "april");
 
         assertThat(savedBatchIds)
                 .containsExactly(
