@@ -171,9 +171,10 @@ final class DelimitedRecordReader implements RecordReader {
                 .mapToObj(columns::getName)
                 .toList();
         // An action can have the name of an objective, and a string ID that of any column.
-        boolean isHeader = absentNames.isEmpty()
-                || namedCount > Math.max(2, absentNames.size())
-                || (values.stream().noneMatch(DecimalNumbers::isNumber) && !isRecord(values));
+        boolean namesMostColumns = absentNames.isEmpty() || namedCount > Math.max(2, absentNames.size());
+        boolean isHeader = values.stream().anyMatch(DecimalNumbers::isNumber)
+                ? namesMostColumns && (countValues(values) > columnNames.size() || !isRecord(values))
+                : namesMostColumns || !isRecord(values);
         return isHeader ? absentNames : null;
     }
 
@@ -245,6 +246,13 @@ final class DelimitedRecordReader implements RecordReader {
 
     /** A record with a surplus delimiter ends in an empty field only if its last column is empty. */
     private boolean requiresLastValue() {
+        List<Integer> labelPositions = type.listLabelColumns().stream()
+                .map(column -> positions[column])
+                .filter(position -> position >= 0)
+                .toList();
+        if (labelPositions.size() > 1 && labelPositions.contains(columnNames.size() - 1)) {
+            return false;
+        }
         List<String> valuesWithoutLast = new ArrayList<>(values);
         valuesWithoutLast.set(columnNames.size() - 1, "");
         return isRecord(values) && !isRecord(valuesWithoutLast);

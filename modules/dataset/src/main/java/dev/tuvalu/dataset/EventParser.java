@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Selects the columns of an event, and converts their text to values. Every format's values are parsed here. */
@@ -136,6 +137,13 @@ final class EventParser implements RecordType {
         } catch (IllegalArgumentException error) {
             return false;
         }
+    }
+
+    @Override
+    public List<Integer> listLabelColumns() {
+        return Stream.concat(labelColumns.values().stream(), Stream.of(actionColumn, columns.getLabelsObjectColumn()))
+                .filter(column -> column >= 0)
+                .toList();
     }
 
     @Override

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.primitives.ImmutableLongArray;
+import dev.tuvalu.api.ErrorMessages;
 import dev.tuvalu.api.StringIds;
 import dev.tuvalu.api.v1.Topology;
 import java.io.IOException;
@@ -34,6 +35,8 @@ final class IdParser {
     private final RoundingDetector rounding = new RoundingDetector();
     private final SeparatorDetector plainSeparators = new SeparatorDetector(' ');
     private final SeparatorDetector bracketedSeparators = new SeparatorDetector(',');
+    private boolean fileHasRVector;
+    private @Nullable String firstSpaceSeparatedList;
 
     IdParser(Topology.Feature feature, int column, InputOptions options, Notices notices) {
         this.notices = notices;
@@ -74,6 +77,13 @@ final class IdParser {
 
     void finishFile() throws IOException {
         rounding.finishFile(notices);
+        if (fileHasRVector && firstSpaceSeparatedList != null) {
+            throw new IOException(firstSpaceSeparatedList
+                    + " may be one ID, because R omits c() around one element; --list-separator ',' keeps it,"
+                    + " and --list-separator ' ' splits it");
+        }
+        fileHasRVector = false;
+        firstSpaceSeparatedList = null;
     }
 
     void finishInput() throws IOException {
@@ -119,6 +129,14 @@ final class IdParser {
         ListParser.TextList list = listParser.splitText(value);
         if (location != null && feature.getStringIds() && listParser.assumesSeparator()) {
             (list.hasBrackets() ? bracketedSeparators : plainSeparators).addList(list, location);
+        }
+        if (location != null && feature.getStringIds() && options.values().listSeparator() == null) {
+            fileHasRVector |= ListParser.isRVector(value);
+            if (firstSpaceSeparatedList == null
+                    && !list.hasBrackets()
+                    && list.elements().size() > 1) {
+                firstSpaceSeparatedList = location.get() + ": " + ErrorMessages.quoteValue(value);
+            }
         }
         return list.elements();
     }

@@ -50,6 +50,11 @@ final class ListParser {
 
     private static final ImmutableSet<String> SQL_NULLS = ImmutableSet.of("NULL", "null");
     private static final ImmutableSet<String> PYTHON_NULLS = ImmutableSet.of("None", "nan", "<NA>");
+    private static final ImmutableSet<String> LITERAL_NULLS = ImmutableSet.<String>builder()
+            .addAll(SQL_NULLS)
+            .addAll(PYTHON_NULLS)
+            .add("NaN")
+            .build();
 
     private final InputOptions.Values options;
     private final boolean hasStringElements;
@@ -87,12 +92,16 @@ final class ListParser {
         return options.listSeparator() == null && !options.verbatimIds();
     }
 
+    static boolean isRVector(String value) {
+        return value.stripLeading().startsWith("c(");
+    }
+
     TextList splitText(String value) {
         checkArgument(!value.equals(RecordReader.NESTED_VALUE), "is not a list of numbers or strings");
         String text = value.strip();
         String content = findBracketedContent(text);
         if (content != null) {
-            return splitBracketedContent(content);
+            return splitBracketedContent(content, selectUnquotedNullMarkers(text));
         }
         if (assumesSeparator()) {
             checkArgument(
@@ -130,15 +139,13 @@ final class ListParser {
                 : Objects.requireNonNullElse(findBracketedContent(arguments), arguments);
     }
 
-    private TextList splitBracketedContent(String source) {
+    private TextList splitBracketedContent(String source, ImmutableSet<String> unquotedNullMarkers) {
         String content = source.contains("np.") ? NUMPY_SCALAR.matcher(source).replaceAll("$1$2") : source;
         if ((content.indexOf('\'') >= 0 || content.indexOf('"') >= 0)
                 && QUOTED_ELEMENT_START.matcher(content).find()) {
             return new TextList(
                     QuotedListTokenizer.splitElements(
-                            content,
-                            quotedSeparators,
-                            element -> resolveUnquotedElement(element, IdParser.NULL_MARKERS)),
+                            content, quotedSeparators, element -> resolveUnquotedElement(element, unquotedNullMarkers)),
                     true,
                     true);
         }
@@ -153,6 +160,14 @@ final class ListParser {
                         .toList(),
                 true,
                 false);
+    }
+
+    /** Returns the nulls beside quoted elements. SQL quotes only some strings, so there NA can be an ID. */
+    private ImmutableSet<String> selectUnquotedNullMarkers(String listText) {
+        if (!hasStringElements || isRVector(listText)) {
+            return IdParser.NULL_MARKERS;
+        }
+        return listText.startsWith("{") && listText.indexOf('"') >= 0 ? SQL_NULLS : LITERAL_NULLS;
     }
 
     /** A list without quotes is from SQL, in which None is a string, unless it has no other element. */

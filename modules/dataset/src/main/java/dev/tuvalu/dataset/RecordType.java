@@ -1,6 +1,7 @@
 package dev.tuvalu.dataset;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,11 @@ interface RecordType {
 
     /** Tests whether text that a reader would pass over, given by column, is a record. */
     boolean isRecord(IntFunction<@Nullable String> values);
+
+    /** Returns the columns of which any one suffices to label a record. */
+    default List<Integer> listLabelColumns() {
+        return List.of();
+    }
 
     /** Checks what only all values of the file show. */
     void finishFile() throws IOException;

@@ -233,6 +233,19 @@ class ExportedFilesTest {
     }
 
     @Test
+    void refusesASurplusDelimiterBeforeAnEmptyLastLabel() {
+        assertThatIOException()
+                .isThrownBy(() -> loadText("user,tags,finish,like\nann,x,1,0\nBirch, Ada,,1,"))
+                .withMessageContaining("line 3 has 5 values");
+    }
+
+    @Test
+    void readsARecordWhoseUnusedValuesAreColumnNames() throws IOException {
+        assertThat(loadText("user,tags,finish,actor,object,goal\nann,x,1,user,tags,like"))
+                .isEqualTo(loadText("user,tags,finish\nann,x,1"));
+    }
+
+    @Test
     void readsJsonPartsThatOmitNullFields() throws IOException {
         writeFile("parts/0", "{\"user\":\"ann\",\"tags\":[],\"like\":1}\n{\"tags\":[],\"like\":0,\"referrer\":1}");
         writeFile("parts/1", "{\"tags\":[],\"like\":0,\"referrer\":1,\"device\":1}");

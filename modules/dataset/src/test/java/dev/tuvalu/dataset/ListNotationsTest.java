@@ -74,7 +74,10 @@ class ListNotationsTest {
                 "['surf' pasta]",
                 "[b'surf']",
                 "['surf' ... 'pasta']",
-                "[surf, None]"
+                "[surf, None]",
+                "live set%c(\"live set\", \"jazz\")",
+                "{NA,\"live set\"}",
+                "['live set', N/A]"
             })
     void refusesAnUnknownOrAmbiguousNotation(String column) {
         assertThatIOException()
@@ -86,6 +89,7 @@ class ListNotationsTest {
     void splitsOnlyAtANamedSeparator() throws IOException {
         assertThat(readIds("string", "[live set]", ' ')).isEqualTo(hashIds("live%set"));
         assertThat(readIds("string", "[live set]", ',')).isEqualTo(hashIds("live set"));
+        assertThat(readIds("string", "live set%c(\"a\", \"b\")", ',')).isEqualTo(hashIds("live set%a%b"));
         assertThat(readIds("string", "a/b", ' ')).isEqualTo(hashIds("a/b"));
         assertThat(readIds("string", "(no genre)%a|b", '|')).isEqualTo(hashIds("(no genre)%a%b"));
     }
