@@ -12,5 +12,6 @@ their source offsets, the repair removes the partition's sources, so a consumer 
 
 **Not fixed.** If the ingest nodes have restarted too, nothing distinguishes the retry of a lost fingerprint from a new batch, and the report says so. Refusing every batch for a
 retry horizon would leave the cluster without service for an hour; an operator can get the same by holding back retries.
+`UnknownLostEntryTest` shows it, marked as expected to fail.
 
 **Tests.** `RecoveryIT.trainersKeepTheModelWhenEveryStorageDiskIsLost`, which had asserted the loss, and `FingerprintEditorTest`.

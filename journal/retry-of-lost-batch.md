@@ -19,5 +19,6 @@ The refused fingerprints get a second of their own in the set, so they need no e
 **Cost.** Without a summary, retries of batches that were trained and truncated are refused too. The repair holds a partition's fingerprints in memory, up to three times.
 
 **Not fixed.** A source's offset still skips lost records that some shard has trained, or that no ingest node remembers. The report warns of that.
+`UnknownLostEntryTest` shows it, marked as expected to fail. Removing those sources, as after lost offsets, is the untried remedy.
 
 **Test.** `FingerprintEditorTest`.
