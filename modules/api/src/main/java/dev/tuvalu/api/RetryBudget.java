@@ -36,26 +36,41 @@ public final class RetryBudget {
 
     /** Records a call. While the bucket is full, this is one volatile read. */
     public void recordCall() {
+        recordCall(1);
+    }
+
+    /** Records a call that counts {@code weight} times. */
+    public void recordCall(int weight) {
         if (credits < maxCredits) {
-            addCredits(1);
+            addCredits(weight);
         }
     }
 
     /** Returns whether a retry or a hedge may start, and if so charges it. */
-    public synchronized boolean tryAcquireAttempt() {
+    public boolean tryAcquireAttempt() {
+        return tryAcquireAttempt(1);
+    }
+
+    /** Returns whether an attempt that counts {@code weight} times may start, and if so charges it. */
+    public synchronized boolean tryAcquireAttempt(int weight) {
         long accruedCredits = (nanoClock.getAsLong() - refillNanos) / nanosPerCredit;
         refillNanos += accruedCredits * nanosPerCredit;
         addCredits(accruedCredits);
-        if (credits < CREDITS_PER_ATTEMPT) {
+        if (credits < (long) weight * CREDITS_PER_ATTEMPT) {
             return false;
         }
-        addCredits(-CREDITS_PER_ATTEMPT);
+        addCredits((long) -weight * CREDITS_PER_ATTEMPT);
         return true;
     }
 
     /** Returns the charge of an attempt that turned out to be useful. */
     public void refundAttempt() {
-        addCredits(CREDITS_PER_ATTEMPT);
+        refundAttempt(1);
+    }
+
+    /** Returns the charge of a useful attempt that counted {@code weight} times. */
+    public void refundAttempt(int weight) {
+        addCredits((long) weight * CREDITS_PER_ATTEMPT);
     }
 
     private synchronized void addCredits(long creditCount) {

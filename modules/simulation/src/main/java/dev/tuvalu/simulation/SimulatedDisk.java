@@ -9,8 +9,10 @@ import dev.tuvalu.testkit.SimulatedRowFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
@@ -32,6 +34,7 @@ public final class SimulatedDisk {
     private final SimulatedRowFiles files = new SimulatedRowFiles();
     private Map<String, byte[]> backup = Map.of();
     private Duration maxDelay = NORMAL_DELAY;
+    private int pagesPerSecond;
 
     /** A simulated machine has no free space from which to derive {@code table.max_disk}. */
     public static boolean isEnabled(Config config) {
@@ -44,6 +47,11 @@ public final class SimulatedDisk {
 
     public void setMaxDelay(Duration maxDelay) {
         this.maxDelay = maxDelay;
+    }
+
+    /** Makes the reads of rows wait in one queue, which is served at {@code pagesPerSecond}. Zero removes the limit of an idle disk. */
+    public void limitReadRate(int pagesPerSecond) {
+        this.pagesPerSecond = pagesPerSecond;
     }
 
     /** Records the files to which {@link Damage#ROLL_BACK} returns. */
@@ -72,10 +80,12 @@ public final class SimulatedDisk {
         EventLoop loop = process.getContext().controlLoop();
         Executor executor =
                 task -> loop.schedule(Duration.ofNanos(loop.getRandom().nextLong(maxDelay.toNanos())), task);
+        var readQueue = new ReadQueue(loop);
+        Executor readExecutor = task -> (pagesPerSecond == 0 ? executor : readQueue).execute(task);
         try {
             return new TableMemory(new DormantDisk(
                     files,
-                    new DormantDisk.Threads(executor, executor, loop),
+                    new DormantDisk.Threads(readExecutor, executor, loop),
                     new DormantDisk.Limits(config.getBytes("table.max_disk"), MAX_PENDING_BYTES)));
         } catch (IOException error) {
             throw new UncheckedIOException(error);
@@ -88,5 +98,35 @@ public final class SimulatedDisk {
             corrupted[random.nextInt(corrupted.length)] ^= 1;
         }
         return corrupted;
+    }
+
+    /** Runs one task at a time, and then pauses in proportion to the pages that it has read. */
+    private final class ReadQueue implements Executor {
+        private final EventLoop loop;
+        private final Queue<Runnable> tasks = new ArrayDeque<>();
+
+        ReadQueue(EventLoop loop) {
+            this.loop = loop;
+        }
+
+        @Override
+        public void execute(Runnable task) {
+            tasks.add(task);
+            if (tasks.size() == 1) {
+                loop.execute(this::runFirstTask);
+            }
+        }
+
+        private void runFirstTask() {
+            long previousPageCount = files.getReadPageCount();
+            tasks.element().run();
+            long pageCount = files.getReadPageCount() - previousPageCount;
+            loop.schedule(Duration.ofSeconds(pageCount).dividedBy(pagesPerSecond), () -> {
+                tasks.remove();
+                if (!tasks.isEmpty()) {
+                    runFirstTask();
+                }
+            });
+        }
     }
 }

@@ -11,11 +11,13 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.ObjIntConsumer;
 
 /** A directory in memory, which outlasts its node's processes. Thread-safe. */
 public final class SimulatedRowFiles implements RowFiles {
     private final NavigableMap<String, byte[]> contentsByName = new ConcurrentSkipListMap<>();
+    private final LongAdder readPageCount = new LongAdder();
     private volatile boolean isFull;
 
     @Override
@@ -45,6 +47,7 @@ public final class SimulatedRowFiles implements RowFiles {
                 throw new IOException(range.name() + " is missing or too short");
             }
             buffers.add(slicePages(content, range.firstPage(), range.pageCount()));
+            readPageCount.add(range.pageCount());
         }
         return buffers;
     }
@@ -57,6 +60,10 @@ public final class SimulatedRowFiles implements RowFiles {
     /** Returns the files themselves, for a test to examine or damage. */
     public NavigableMap<String, byte[]> getContents() {
         return contentsByName;
+    }
+
+    public long getReadPageCount() {
+        return readPageCount.sum();
     }
 
     public void setFull(boolean full) {

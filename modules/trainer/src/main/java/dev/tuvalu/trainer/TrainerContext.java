@@ -87,6 +87,7 @@ public record TrainerContext(
 
     /** Every batch needs rows of every shard, so a pull that takes longer than a tick is repeated at the standby. */
     public PeerRowReader createRowReader(EventLoop loop) {
-        return new PeerRowReader(loop, cluster, this::listHolders, getTickInterval(), PULL_TIMEOUT, Duration.ZERO);
+        return new PeerRowReader(
+                loop, cluster, this::listHolders, getTickInterval(), PULL_TIMEOUT, Duration.ZERO, Duration.ZERO);
     }
 }

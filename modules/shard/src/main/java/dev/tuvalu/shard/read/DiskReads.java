@@ -9,6 +9,7 @@ import dev.tuvalu.table.dormant.StoredRows;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** The keys of a {@link RowRead} that wait for this node's disk, and the shards that are complete apart from them. Not thread-safe. */
 final class DiskReads {
@@ -17,6 +18,7 @@ final class DiskReads {
     private final List<DormantRead> reads = new ArrayList<>();
     private final List<Integer> keyIndexes = new ArrayList<>();
     private final BitSet waitingShards = new BitSet();
+    private final AtomicBoolean isDecided = new AtomicBoolean();
 
     DiskReads(RowRead read, DormantDisk disk) {
         this.read = read;
@@ -61,6 +63,22 @@ final class DiskReads {
         return true;
     }
 
+    /** Resolves the shards and runs {@code continuation}, unless {@link #abandonOnce} has been called on any thread. */
+    void finishOnce(Runnable continuation) {
+        if (isDecided.compareAndSet(false, true)) {
+            resolveShards();
+            continuation.run();
+        }
+    }
+
+    /** Abandons the reads and runs {@code continuation}, unless {@link #finishOnce} has been called on any thread. */
+    void abandonOnce(Runnable continuation) {
+        if (isDecided.compareAndSet(false, true)) {
+            abandonReads();
+            continuation.run();
+        }
+    }
+
     /** Resolves each shard whose reads have all succeeded, and leaves the keys of the others to the peers. */
     void resolveShards() {
         for (int index = 0; index < reads.size(); index++) {
@@ -73,7 +91,7 @@ final class DiskReads {
     }
 
     /** Leaves the keys of the pending shards to the peers, which must supply them at the version of the local memory. */
-    void abandonReads() {
+    private void abandonReads() {
         for (int keyIndex : keyIndexes) {
             int shard = read.getKeyShard(keyIndex);
             if (read.isPinned(shard) && read.getPendingShards().get(shard)) {

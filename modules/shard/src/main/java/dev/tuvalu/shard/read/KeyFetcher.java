@@ -1,5 +1,6 @@
 package dev.tuvalu.shard.read;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Multiset;
@@ -49,6 +50,9 @@ final class KeyFetcher {
     /** Allows a holder 4,000 calls per second. */
     private static final long NANOS_PER_SCORER = 250_000;
 
+    /** Also bounds a call's timeout, so that keys avoid a paused holder for as long as its calls are open. */
+    private static final Duration PENALTY_DURATION = Duration.ofSeconds(1);
+
     private static final int MAX_OPEN_CALLS_PER_HOLDER = 8;
     private static final int MAX_ATTEMPTS_PER_KEY = 4;
     private static final int MIN_KEY_LIMIT = 128;
@@ -60,7 +64,7 @@ final class KeyFetcher {
     private final IntFunction<List<String>> holdersByShard;
     private final Duration hedgeDelay;
     private final PeerPenalties penalties;
-    private final HedgeScheduler hedges;
+    private final DiskHedgeScheduler hedges;
     private final Multiset<String> openCalls = HashMultiset.create();
     private final AtomicInteger openKeyCount = new AtomicInteger();
     private final Queue<Fetch> arrivedFetches = new ConcurrentLinkedQueue<>();
@@ -71,13 +75,18 @@ final class KeyFetcher {
     private volatile long scorerCount;
     private boolean wasRefused;
 
-    KeyFetcher(EventLoop loop, Cluster cluster, IntFunction<List<String>> holdersByShard, Duration hedgeDelay) {
+    KeyFetcher(
+            EventLoop loop,
+            Cluster cluster,
+            IntFunction<List<String>> holdersByShard,
+            Duration hedgeDelay,
+            DiskHedgeScheduler hedges) {
         this.loop = loop;
         this.cluster = cluster;
         this.holdersByShard = holdersByShard;
         this.hedgeDelay = hedgeDelay;
-        this.penalties = new PeerPenalties(loop::getNanos, Duration.ofSeconds(1));
-        this.hedges = new HedgeScheduler(loop, cluster);
+        this.penalties = new PeerPenalties(loop::getNanos, PENALTY_DURATION);
+        this.hedges = hedges;
         this.nextRoundNanos = loop.getNanos();
         cluster.addListener(() -> scorerCount = cluster.getView().getPlacement().getMembersList().stream()
                 .filter(Member::getScorer)
@@ -216,12 +225,13 @@ final class KeyFetcher {
     private final class Call {
         private final String holder;
         private final List<KeyRead> keys;
-        private EventLoop.Timer hedgeTimer = () -> {};
+        private final DiskHedgeScheduler.Hedge hedge;
         private boolean hasNextAttempt;
 
         Call(String holder, List<KeyRead> keys) {
             this.holder = holder;
             this.keys = keys;
+            this.hedge = hedges.createHedge(keys.size());
         }
 
         void sendRequest() {
@@ -238,9 +248,10 @@ final class KeyFetcher {
             }
             request.setKeys(encodedKeys.setFeatures(UnsafeByteOperations.unsafeWrap(features)));
             openCalls.add(holder);
-            hedgeTimer = hedges.scheduleHedge(holder, hedgeDelay, this::hedgeCall);
+            hedge.scheduleStart(loop, hedgeDelay, () -> cluster.getView().isSlow(holder), this::hedgeCall);
+            Duration timeout = Comparators.min(RowCollector.computeTimeout(keys.size()), PENALTY_DURATION);
             loop.onComplete(
-                    cluster.call(holder, ShardMethods.READ_KEYS, request.build(), RowCollector.PEER_TIMEOUT),
+                    cluster.call(holder, ShardMethods.READ_KEYS, request.build(), timeout),
                     this::handleResponse,
                     this::handleFailure);
         }
@@ -253,6 +264,7 @@ final class KeyFetcher {
         }
 
         private void handleResponse(ReadKeysResponse response) {
+            finishHedgedRead();
             ShortBuffer weights = response.getWeights()
                     .asReadOnlyByteBuffer()
                     .order(ByteOrder.LITTLE_ENDIAN)
@@ -274,6 +286,7 @@ final class KeyFetcher {
         }
 
         private void handleFailure(Throwable error) {
+            finishHedgedRead();
             if (error instanceof TuvaluException failure && failure.getCode() == ErrorCode.OVERLOADED) {
                 // One slow disk is no overload while another copy supplies its keys.
                 wasRefused |= keys.stream()
@@ -284,8 +297,12 @@ final class KeyFetcher {
             finishCall(false);
         }
 
+        /** Only a supplied key finishes while one of its attempts is open. */
+        private void finishHedgedRead() {
+            hedge.finishRead(keys.stream().allMatch(key -> key.isFinished));
+        }
+
         private void finishCall(boolean isSupplied) {
-            hedgeTimer.cancel();
             openCalls.remove(holder);
             if (isSupplied) {
                 penalties.clearPenalty(holder);

@@ -57,6 +57,7 @@ public final class PeerRowReader {
      * Creates a reader.
      *
      * @param peersByShard lists the holders of a shard, the preferred one first
+     * @param timeoutPerKey extends {@code callTimeout} for each key of a large read, unless the peer fails
      * @param intervalPerCall the shortest mean time between calls; with zero, no read waits for others
      */
     public PeerRowReader(
@@ -65,12 +66,13 @@ public final class PeerRowReader {
             IntFunction<List<String>> peersByShard,
             Duration hedgeDelay,
             Duration callTimeout,
+            Duration timeoutPerKey,
             Duration intervalPerCall) {
         this.loop = loop;
         this.cluster = cluster;
         this.peersByShard = peersByShard;
         this.hedgeDelay = hedgeDelay;
-        this.batcher = new ReadBatcher(loop, cluster, callTimeout, intervalPerCall);
+        this.batcher = new ReadBatcher(loop, cluster, callTimeout, timeoutPerKey, intervalPerCall);
         this.penalties = new PeerPenalties(loop::getNanos, Duration.ofSeconds(1));
         this.hedges = new HedgeScheduler(loop, cluster);
     }
@@ -143,7 +145,7 @@ public final class PeerRowReader {
             var shards = (BitSet) read.getPendingShards().clone();
             var failedPeers = new LinkedHashSet<String>();
             for (Call call : openCalls) {
-                if (view.findMember(call.peer) == null || view.isSlow(call.peer)) {
+                if (ReadBatcher.hasFailed(view, call.peer)) {
                     failedPeers.add(call.peer);
                 } else {
                     shards.andNot(call.shards);
@@ -194,6 +196,7 @@ public final class PeerRowReader {
                 Duration sendDelay = batcher.sendRead(
                         peer,
                         ReadRowsCodec.encodeRequest(read, shards, keyIndexes, wait, mode == Mode.ANY),
+                        read.getKeys().getSize(),
                         response -> handleResponse(response, keyIndexes),
                         this::handleFailure);
                 Duration unhedgedWait = Comparators.min(wait, MAX_UNHEDGED_WAIT);

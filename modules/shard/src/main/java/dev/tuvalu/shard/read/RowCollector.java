@@ -14,8 +14,8 @@ import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -27,7 +27,13 @@ import java.util.function.Supplier;
  * peer. A read that is entirely local and does not wait finishes on the calling thread. Thread-safe.
  */
 final class RowCollector {
-    static final Duration PEER_TIMEOUT = Duration.ofMillis(500);
+    private static final Duration PEER_TIMEOUT = Duration.ofMillis(500);
+
+    /** Allows for a disk with 1,000 reads per second. */
+    private static final Duration TIMEOUT_PER_KEY = Duration.ofMillis(1);
+
+    /** The time after its hedge delay at which a read leaves the local disk without a budget for hedges. */
+    private static final Duration MAX_HEDGE_WAIT = Duration.ofSeconds(2);
 
     /** Allows a loop 8,000 calls per second. See journal/active-set.md. */
     private static final Duration INTERVAL_PER_CALL = Duration.ofNanos(125_000);
@@ -52,6 +58,7 @@ final class RowCollector {
     private final Supplier<Duration> maxLag;
     private final Duration hedgeDelay;
     private final List<PeerLoop> peerLoops;
+    private final DiskHedgeScheduler diskHedges;
     private final KeyFetcher keyFetcher;
     private final Counter peerReads;
     private final Counter dormantKeys;
@@ -72,10 +79,19 @@ final class RowCollector {
         this.peerLoops = context.getModelLoops().stream()
                 .map(loop -> new PeerLoop(
                         loop,
-                        new PeerRowReader(loop, cluster, peersByShard, hedgeDelay, PEER_TIMEOUT, INTERVAL_PER_CALL),
+                        new PeerRowReader(
+                                loop,
+                                cluster,
+                                peersByShard,
+                                hedgeDelay,
+                                PEER_TIMEOUT,
+                                TIMEOUT_PER_KEY,
+                                INTERVAL_PER_CALL),
                         new AtomicInteger()))
                 .toList();
-        this.keyFetcher = new KeyFetcher(context.getModelLoops().getLast(), cluster, peersByShard, hedgeDelay);
+        this.diskHedges = new DiskHedgeScheduler(context::getNanos);
+        this.keyFetcher =
+                new KeyFetcher(context.getModelLoops().getLast(), cluster, peersByShard, hedgeDelay, diskHedges);
         this.peerReadPermits = new Semaphore(MAX_PEER_READS_PER_LOOP * peerLoops.size());
         this.dormantKeys = Counter.builder("tuvalu.serving.dormant.keys")
                 .description("Dormant keys that a scorer, or a replica with a late disk, read from its peers")
@@ -83,6 +99,11 @@ final class RowCollector {
         this.peerReads = Counter.builder("tuvalu.serving.peer.reads")
                 .description("Requests that needed rows from other nodes")
                 .register(context.metrics());
+    }
+
+    /** Returns the timeout of a read of {@code keyCount} keys from one disk. */
+    static Duration computeTimeout(int keyCount) {
+        return PEER_TIMEOUT.plus(TIMEOUT_PER_KEY.multipliedBy(keyCount));
     }
 
     /** Performs a read that has begun, and returns the response that {@code buildResponse} makes of it. */
@@ -115,7 +136,7 @@ final class RowCollector {
             }
         };
         localReader.awaitCopies(read, loop, result, () -> {
-            if (!tryReadLocally(read, /* allowLag= */ false, loop, hedgeDelay, continueRead)) {
+            if (!tryReadLocally(read, loop, result, continueRead)) {
                 result.completeExceptionally(DiskReads.createRefusal(context.name()));
             }
         });
@@ -127,31 +148,28 @@ final class RowCollector {
     }
 
     /**
-     * Reads the local copies, and runs {@code continuation} on any thread. The shards for which the disk exceeds {@code timeout}
-     * stay pending. Returns false instead if the disk is overloaded.
+     * Reads the fresh local copies, and runs {@code continuation} on any thread. The shards stay pending if their disk is late
+     * and the read may be hedged. Returns false instead if the disk is overloaded.
      */
-    private boolean tryReadLocally(
-            RowRead read, boolean allowLag, EventLoop loop, Duration timeout, Runnable continuation) {
-        DiskReads diskReads = localReader.readShards(read, allowLag);
+    private boolean tryReadLocally(RowRead read, EventLoop loop, CompletableFuture<?> result, Runnable continuation) {
+        DiskReads diskReads = localReader.readShards(read, /* allowLag= */ false);
         if (diskReads == null) {
             continuation.run();
             return true;
         }
-        var isDecided = new AtomicBoolean();
-        Duration delay = timeout.plus(DISK_DELAY_PER_KEY.multipliedBy(diskReads.getKeyCount()));
+        DiskHedgeScheduler.Hedge hedge = diskHedges.createHedge(diskReads.getKeyCount());
         boolean isStarted = diskReads.tryStartReads(() -> {
-            if (isDecided.compareAndSet(false, true)) {
-                diskReads.resolveShards();
-                continuation.run();
-            }
+            hedge.finishRead(result.state() == Future.State.SUCCESS);
+            diskReads.finishOnce(continuation);
         });
         if (isStarted) {
-            loop.schedule(delay, () -> {
-                if (isDecided.compareAndSet(false, true)) {
-                    diskReads.abandonReads();
-                    continuation.run();
-                }
-            });
+            Duration delay = hedgeDelay.plus(DISK_DELAY_PER_KEY.multipliedBy(diskReads.getKeyCount()));
+            long deadlineNanos = context.getNanos() + delay.plus(MAX_HEDGE_WAIT).toNanos();
+            hedge.scheduleStart(
+                    loop,
+                    delay,
+                    () -> context.getNanos() - deadlineNanos >= 0,
+                    () -> diskReads.abandonOnce(continuation));
         }
         return isStarted;
     }
@@ -199,7 +217,11 @@ final class RowCollector {
             Runnable continuation = allowStale
                     ? () -> callPeers(peers, read, Mode.ANY, finishRead, finishRead)
                     : () -> finishRead.accept(cause);
-            if (!tryReadLocally(read, allowStale, peers.loop(), PEER_TIMEOUT, continuation)) {
+            DiskReads diskReads = localReader.readShards(read, allowStale);
+            if (diskReads != null && diskReads.tryStartReads(() -> diskReads.finishOnce(continuation))) {
+                peers.loop()
+                        .schedule(computeTimeout(diskReads.getKeyCount()), () -> diskReads.abandonOnce(continuation));
+            } else {
                 continuation.run();
             }
         });
@@ -213,12 +235,12 @@ final class RowCollector {
                 finishRead.accept(ErrorCode.OVERLOADED);
                 return;
             }
-            // No holder has the remaining dormant rows at the scorer's version, so one of them must supply the whole
-            // shard.
+            // A holder must supply the whole shard, at its own version.
             read.unpinShards();
             peers.reader().readShards(read, mode, cause -> (read.isComplete() ? finishRead : fallback).accept(cause));
         });
-        if (read.hasPendingDormantKeys()) {
+        // A larger fetch would outlast the timeout of the calls that it shares with other reads.
+        if (read.hasPendingDormantKeys() && read.getDormantKeys().cardinality() <= ReadBatcher.MAX_BATCHED_KEYS) {
             keyFetcher.fetchKeys(read, readWholeShards);
         } else {
             readWholeShards.accept(false);

@@ -37,8 +37,8 @@ class PeerRowReaderTest {
     private final List<String> peers = new ArrayList<>();
     private final List<String> calledPeers = new ArrayList<>();
     private final List<ErrorCode> outcomes = new ArrayList<>();
-    private final PeerRowReader reader =
-            new PeerRowReader(context.controlLoop(), cluster, _ -> peers, HEDGE_DELAY, ofMillis(500), ofMillis(1));
+    private final PeerRowReader reader = new PeerRowReader(
+            context.controlLoop(), cluster, _ -> peers, HEDGE_DELAY, ofMillis(500), ofMillis(1), ofMillis(1));
 
     @Test
     void readsEveryShardOfOnePeerInOneCall() {
@@ -149,6 +149,19 @@ class PeerRowReaderTest {
         assertThat(calledPeers).isEmpty();
     }
 
+    @Test
+    void largeReadOutlastsTheCallTimeoutUntilThePlacementMarksItsPeerAsSlow() {
+        addPeer("paused", _ -> new CompletableFuture<>());
+        startRead(Mode.FRESH, 10_000);
+        simulator.runFor(ofMillis(3000));
+        assertThat(outcomes).isEmpty();
+
+        markFirstPeerSlow();
+        simulator.runFor(ofMillis(500));
+
+        assertThat(outcomes).containsExactly(ErrorCode.UNAVAILABLE);
+    }
+
     private void markFirstPeerSlow() {
         var placement = cluster.getView().getPlacement().toBuilder();
         placement.setVersion(placement.getVersion() + 1).getMembersBuilder(0).setSlow(true);
@@ -169,8 +182,12 @@ class PeerRowReaderTest {
     }
 
     private RowRead startRead(Mode mode) {
+        return startRead(mode, 16);
+    }
+
+    private RowRead startRead(Mode mode, int keyCount) {
         var read = new RowRead(context.schema());
-        LongStream.range(0, 16).forEach(id -> read.getKeys().add(0, id));
+        LongStream.range(0, keyCount).forEach(id -> read.getKeys().add(0, id));
         read.begin(ReadOptions.DEFAULT, false, context.getNanos());
         reader.readShards(read, mode, outcomes::add);
         return read;

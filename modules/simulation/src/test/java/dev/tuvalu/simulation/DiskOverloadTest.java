@@ -1,0 +1,125 @@
+package dev.tuvalu.simulation;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tuvalu.api.v1.RowsRequest;
+import dev.tuvalu.api.v1.RowsResponse;
+import dev.tuvalu.core.proto.Role;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Reads of dormant rows on disks with a limited read rate. No key is read twice, so no cache serves one. */
+class DiskOverloadTest {
+    private static final List<String> FEATURES = List.of("user", "clip", "author", "category");
+    private static final int DORMANT_ID_COUNT = 12_000;
+    private static final int ID_COUNT = 16_000;
+    private static final int PAGES_PER_SECOND = 1500;
+    private static final int KEYS_PER_REQUEST = 60;
+
+    private final List<CompletableFuture<RowsResponse>> responses = new ArrayList<>();
+    private int requestCount;
+
+    @Test
+    void overloadedReplicasServeMostOfWhatTheirDisksAllowAndRecover() {
+        Scenario scenario = startScenario();
+        List<SimulatedNode> replicas = scenario.cluster.listNodes(Role.REPLICA);
+
+        verifyGoodputAndRecovery(scenario, replicas, replicas.size());
+    }
+
+    @Test
+    void overloadedHoldersServeMostOfWhatTheirDisksAllowAndRecover() {
+        Scenario scenario = startScenario("serving.scorers=replica-0");
+
+        verifyGoodputAndRecovery(scenario, List.of(scenario.cluster.getNode("replica-0")), 2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "serving.copies=0, replica-0",
+        "serving.scorers=replica-0, replica-1",
+        "serving.scorers=replica-0, replica-2"
+    })
+    void everyReadOfOneSlowDiskIsHedged(String override, String slowNode) {
+        Scenario scenario = startScenario(override);
+        scenario.cluster.listNodes(Role.REPLICA).forEach(node -> node.getDisk().limitReadRate(20 * PAGES_PER_SECOND));
+        scenario.cluster.getNode(slowNode).getDisk().limitReadRate(0);
+        scenario.cluster.getNode(slowNode).getDisk().setMaxDelay(ofMillis(300));
+
+        for (int index = 0; index < 200; index++) {
+            CompletableFuture<RowsResponse> response =
+                    readNextKeys(scenario, scenario.cluster.getNode("replica-0"), KEYS_PER_REQUEST);
+            scenario.simulator.runFor(ofMillis(50));
+            assertThat(response).as("request %d", index).isCompleted();
+        }
+    }
+
+    @Test
+    void scorerReadsMoreKeysThanAHolderSuppliesInThePeerTimeout() {
+        Scenario scenario = startScenario("serving.scorers=replica-0");
+
+        CompletableFuture<RowsResponse> response = readNextKeys(scenario, scenario.cluster.getNode("replica-0"), 6000);
+        scenario.simulator.runFor(ofSeconds(10));
+
+        assertThat(response).isCompleted();
+        assertThat(response.resultNow().getPresentList()).hasSize(6000).containsOnly(true);
+    }
+
+    private void verifyGoodputAndRecovery(Scenario scenario, List<SimulatedNode> nodes, int diskCount) {
+        int maxKeysPerSecond = diskCount * PAGES_PER_SECOND;
+        sendRequests(scenario, nodes, 3 * maxKeysPerSecond / 2, ofSeconds(2));
+        long servedBefore = countResponses(Future.State.SUCCESS);
+        sendRequests(scenario, nodes, 3 * maxKeysPerSecond / 2, ofSeconds(3));
+        long servedKeysPerSecond = (countResponses(Future.State.SUCCESS) - servedBefore) * KEYS_PER_REQUEST / 3;
+        sendRequests(scenario, nodes, maxKeysPerSecond * 6 / 10, ofSeconds(2));
+        responses.clear();
+        sendRequests(scenario, nodes, maxKeysPerSecond * 6 / 10, ofSeconds(2));
+        scenario.simulator.runFor(ofSeconds(1));
+
+        assertThat(countResponses(Future.State.SUCCESS)).isEqualTo(responses.size());
+        assertThat(servedKeysPerSecond).isGreaterThanOrEqualTo(maxKeysPerSecond * 8L / 10);
+    }
+
+    private void sendRequests(Scenario scenario, List<SimulatedNode> nodes, int keysPerSecond, Duration duration) {
+        Duration interval = ofSeconds(KEYS_PER_REQUEST).dividedBy(keysPerSecond);
+        for (int index = 0; index < duration.dividedBy(interval); index++) {
+            responses.add(readNextKeys(scenario, nodes.get(index % nodes.size()), KEYS_PER_REQUEST));
+            scenario.simulator.runFor(interval);
+        }
+    }
+
+    private CompletableFuture<RowsResponse> readNextKeys(Scenario scenario, SimulatedNode node, int keyCount) {
+        long firstId = (long) (requestCount / FEATURES.size()) * keyCount;
+        assertThat(firstId + keyCount).isLessThanOrEqualTo(DORMANT_ID_COUNT);
+        var request = RowsRequest.newBuilder()
+                .setFeature(FEATURES.get(requestCount++ % FEATURES.size()))
+                .addAllIds(LongStream.range(firstId, firstId + keyCount).boxed().toList());
+        return scenario.cluster.getClient().getRows(node, request.build());
+    }
+
+    private long countResponses(Future.State state) {
+        return responses.stream().filter(response -> response.state() == state).count();
+    }
+
+    private static Scenario startScenario(String... overrides) {
+        var scenario = Scenario.startIdle(ClusterSpec.DEFAULT
+                .withDormantRows()
+                .withOverrides("table.max_memory=600000")
+                .withOverrides(overrides));
+        for (long firstId = 0; firstId < ID_COUNT; firstId += 1000) {
+            scenario.trainRange(firstId, firstId + 1000);
+        }
+        scenario.simulator.runFor(ofSeconds(3));
+        scenario.cluster.listNodes(Role.REPLICA).forEach(node -> node.getDisk().limitReadRate(PAGES_PER_SECOND));
+        return scenario;
+    }
+}
