@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Reads of dormant rows on disks with a limited read rate. No key is read twice, so no cache serves one. */
 class DiskOverloadTest {
     private static final List<String> FEATURES = List.of("user", "clip", "author", "category");
-    private static final int DORMANT_ID_COUNT = 12_000;
+    private static final int DORMANT_ID_COUNT = 14_000;
     private static final int ID_COUNT = 16_000;
     private static final int PAGES_PER_SECOND = 1500;
     private static final int KEYS_PER_REQUEST = 60;
@@ -41,6 +41,14 @@ class DiskOverloadTest {
         Scenario scenario = startScenario("serving.scorers=replica-0");
 
         verifyGoodputAndRecovery(scenario, List.of(scenario.cluster.getNode("replica-0")), 2);
+    }
+
+    @Test
+    void overloadedServingGroupsServeMostOfWhatTheirDisksAllowAndRecover() {
+        Scenario scenario = startScenario(ClusterSpec.DEFAULT.withReplicas(4), "serving.copies=2");
+        List<SimulatedNode> replicas = scenario.cluster.listNodes(Role.REPLICA);
+
+        verifyGoodputAndRecovery(scenario, replicas, replicas.size());
     }
 
     @ParameterizedTest
@@ -66,12 +74,25 @@ class DiskOverloadTest {
     @Test
     void scorerReadsMoreKeysThanAHolderSuppliesInThePeerTimeout() {
         Scenario scenario = startScenario("serving.scorers=replica-0");
+        long previousPageCount = countPageReads(scenario);
 
         CompletableFuture<RowsResponse> response = readNextKeys(scenario, scenario.cluster.getNode("replica-0"), 6000);
         scenario.simulator.runFor(ofSeconds(10));
 
         assertThat(response).isCompleted();
         assertThat(response.resultNow().getPresentList()).hasSize(6000).containsOnly(true);
+        assertThat(countPageReads(scenario) - previousPageCount).isLessThanOrEqualTo(6000);
+    }
+
+    @Test
+    void largeReadBypassesAPausedHolder() {
+        Scenario scenario = startScenario("serving.scorers=replica-0");
+        scenario.cluster.getNode("replica-1").getProcess().pause();
+
+        CompletableFuture<RowsResponse> response = readNextKeys(scenario, scenario.cluster.getNode("replica-0"), 6000);
+        scenario.simulator.runFor(ofSeconds(6));
+
+        assertThat(response).isCompleted();
     }
 
     private void verifyGoodputAndRecovery(Scenario scenario, List<SimulatedNode> nodes, int diskCount) {
@@ -106,12 +127,20 @@ class DiskOverloadTest {
         return scenario.cluster.getClient().getRows(node, request.build());
     }
 
+    private static long countPageReads(Scenario scenario) {
+        return scenario.cluster.listNodes(Role.REPLICA).stream().mapToLong(node -> node.getDisk().getFiles().getReadPageCount()).sum();
+    }
+
     private long countResponses(Future.State state) {
         return responses.stream().filter(response -> response.state() == state).count();
     }
 
     private static Scenario startScenario(String... overrides) {
-        var scenario = Scenario.startIdle(ClusterSpec.DEFAULT
+        return startScenario(ClusterSpec.DEFAULT, overrides);
+    }
+
+    private static Scenario startScenario(ClusterSpec spec, String... overrides) {
+        var scenario = Scenario.startIdle(spec
                 .withDormantRows()
                 .withOverrides("table.max_memory=600000")
                 .withOverrides(overrides));

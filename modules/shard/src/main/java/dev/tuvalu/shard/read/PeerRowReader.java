@@ -82,7 +82,12 @@ public final class PeerRowReader {
      * incomplete read: {@code OVERLOADED} if a peer was, else {@code STALE} if a copy lags. The read is not touched afterwards.
      */
     public void readShards(RowRead read, Mode mode, Consumer<ErrorCode> onFinished) {
-        var operation = new Operation(read, mode, onFinished);
+        readShards(read, mode, Duration.ZERO, onFinished);
+    }
+
+    /** Adds {@code diskDelay} to the hedge delay, for a read that is known to occupy a peer's disk for that long. */
+    void readShards(RowRead read, Mode mode, Duration diskDelay, Consumer<ErrorCode> onFinished) {
+        var operation = new Operation(read, mode, diskDelay, onFinished);
         operation.requestShards(read.getPendingShards(), List.of());
         operation.finishIfDone();
     }
@@ -90,15 +95,17 @@ public final class PeerRowReader {
     private final class Operation {
         private final RowRead read;
         private final Mode mode;
+        private final Duration diskDelay;
         private final Consumer<ErrorCode> onFinished;
         private final List<Call> openCalls = new ArrayList<>();
         private EventLoop.@Nullable Timer retryTimer;
         private ErrorCode cause = ErrorCode.UNAVAILABLE;
         private boolean finished;
 
-        Operation(RowRead read, Mode mode, Consumer<ErrorCode> onFinished) {
+        Operation(RowRead read, Mode mode, Duration diskDelay, Consumer<ErrorCode> onFinished) {
             this.read = read;
             this.mode = mode;
+            this.diskDelay = diskDelay;
             this.onFinished = onFinished;
         }
 
@@ -201,7 +208,7 @@ public final class PeerRowReader {
                         this::handleFailure);
                 Duration unhedgedWait = Comparators.min(wait, MAX_UNHEDGED_WAIT);
                 hedgeTimer =
-                        hedges.scheduleHedge(peer, sendDelay.plus(unhedgedWait).plus(hedgeDelay), () -> {
+                        hedges.scheduleHedge(peer, sendDelay.plus(unhedgedWait).plus(hedgeDelay).plus(diskDelay), () -> {
                             isLate = unhedgedWait.equals(wait);
                             callNextPeers();
                         });

@@ -230,6 +230,10 @@ final class RowCollector {
     /** Passes the peers' error, on the peer loop, to {@code finishRead} if the read is complete or its dormant keys were refused, and otherwise to {@code fallback}. */
     private void callPeers(
             PeerLoop peers, RowRead read, Mode mode, Consumer<ErrorCode> finishRead, Consumer<ErrorCode> fallback) {
+        int dormantKeyCount = read.getDormantKeys().cardinality();
+        // A large fetch would outlast the timeout of the calls that it shares with other reads.
+        boolean isLarge = dormantKeyCount > ReadBatcher.MAX_BATCHED_KEYS;
+        Duration diskDelay = TIMEOUT_PER_KEY.multipliedBy(isLarge ? dormantKeyCount : 0);
         Consumer<Boolean> readWholeShards = isRefused -> peers.loop().execute(() -> {
             if (isRefused || read.isComplete()) {
                 finishRead.accept(ErrorCode.OVERLOADED);
@@ -237,10 +241,9 @@ final class RowCollector {
             }
             // A holder must supply the whole shard, at its own version.
             read.unpinShards();
-            peers.reader().readShards(read, mode, cause -> (read.isComplete() ? finishRead : fallback).accept(cause));
+            peers.reader().readShards(read, mode, diskDelay, cause -> (read.isComplete() ? finishRead : fallback).accept(cause));
         });
-        // A larger fetch would outlast the timeout of the calls that it shares with other reads.
-        if (read.hasPendingDormantKeys() && read.getDormantKeys().cardinality() <= ReadBatcher.MAX_BATCHED_KEYS) {
+        if (read.hasPendingDormantKeys() && !isLarge) {
             keyFetcher.fetchKeys(read, readWholeShards);
         } else {
             readWholeShards.accept(false);

@@ -153,7 +153,7 @@ class PeerRowReaderTest {
     void largeReadOutlastsTheCallTimeoutUntilThePlacementMarksItsPeerAsSlow() {
         addPeer("paused", _ -> new CompletableFuture<>());
         startRead(Mode.FRESH, 10_000);
-        simulator.runFor(ofMillis(3000));
+        simulator.runFor(Duration.ofSeconds(3));
         assertThat(outcomes).isEmpty();
 
         markFirstPeerSlow();
