@@ -12,6 +12,7 @@ import dev.tuvalu.log.proto.LogLedger;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Scripts the interleaving that each safety rule of the log exists for. */
 final class LogSafetyTest {
@@ -183,6 +184,20 @@ final class LogSafetyTest {
         fixture.simulator.runFor(Timing.FENCE_MEMORY.multipliedBy(5));
 
         assertThat(fixture.awaitValue(paused.append(createEntry(0)))).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "External bookies can forget a fence, so a paused writer needs ZooKeeper",
+            withExceptions = AssertionError.class)
+    void needsNoMetadataAfterPauseOnExternalBookies() {
+        first.storage().failRequest("isOpen");
+        fixture.simulator.runFor(Timing.FENCE_MEMORY.multipliedBy(5));
+
+        var offset = writer.append(createEntry(0));
+        fixture.simulator.runFor(SETTLE_TIME);
+
+        assertThat(offset).isCompletedWithValue(0L);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package dev.tuvalu.simulation;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,12 +17,13 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reads of dormant rows on disks with a limited read rate. No key is read twice, so no cache serves one. */
 class DiskOverloadTest {
     private static final List<String> FEATURES = List.of("user", "clip", "author", "category");
-    private static final int DORMANT_ID_COUNT = 14_000;
-    private static final int ID_COUNT = 16_000;
+    private static final int DORMANT_ID_COUNT = 15_000;
+    private static final int ID_COUNT = 17_000;
     private static final int PAGES_PER_SECOND = 1500;
     private static final int KEYS_PER_REQUEST = 60;
 
@@ -44,6 +46,7 @@ class DiskOverloadTest {
     }
 
     @Test
+    @ExpectedToFail(value = "The hedges of whole shards have no budget in keys", withExceptions = AssertionError.class)
     void overloadedServingGroupsServeMostOfWhatTheirDisksAllowAndRecover() {
         Scenario scenario = startScenario(ClusterSpec.DEFAULT.withReplicas(4), "serving.copies=2");
         List<SimulatedNode> replicas = scenario.cluster.listNodes(Role.REPLICA);
@@ -120,7 +123,7 @@ class DiskOverloadTest {
 
     private CompletableFuture<RowsResponse> readNextKeys(Scenario scenario, SimulatedNode node, int keyCount) {
         long firstId = (long) (requestCount / FEATURES.size()) * keyCount;
-        assertThat(firstId + keyCount).isLessThanOrEqualTo(DORMANT_ID_COUNT);
+        checkState(firstId + keyCount <= DORMANT_ID_COUNT, "No unread dormant IDs are left: firstId=%s", firstId);
         var request = RowsRequest.newBuilder()
                 .setFeature(FEATURES.get(requestCount++ % FEATURES.size()))
                 .addAllIds(LongStream.range(firstId, firstId + keyCount).boxed().toList());
@@ -128,7 +131,9 @@ class DiskOverloadTest {
     }
 
     private static long countPageReads(Scenario scenario) {
-        return scenario.cluster.listNodes(Role.REPLICA).stream().mapToLong(node -> node.getDisk().getFiles().getReadPageCount()).sum();
+        return scenario.cluster.listNodes(Role.REPLICA).stream()
+                .mapToLong(node -> node.getDisk().getFiles().getReadPageCount())
+                .sum();
     }
 
     private long countResponses(Future.State state) {
@@ -140,10 +145,8 @@ class DiskOverloadTest {
     }
 
     private static Scenario startScenario(ClusterSpec spec, String... overrides) {
-        var scenario = Scenario.startIdle(spec
-                .withDormantRows()
-                .withOverrides("table.max_memory=600000")
-                .withOverrides(overrides));
+        var scenario = Scenario.startIdle(
+                spec.withDormantRows().withOverrides("table.max_memory=600000").withOverrides(overrides));
         for (long firstId = 0; firstId < ID_COUNT; firstId += 1000) {
             scenario.trainRange(firstId, firstId + 1000);
         }

@@ -207,8 +207,8 @@ public final class PeerRowReader {
                         response -> handleResponse(response, keyIndexes),
                         this::handleFailure);
                 Duration unhedgedWait = Comparators.min(wait, MAX_UNHEDGED_WAIT);
-                hedgeTimer =
-                        hedges.scheduleHedge(peer, sendDelay.plus(unhedgedWait).plus(hedgeDelay).plus(diskDelay), () -> {
+                hedgeTimer = hedges.scheduleHedge(
+                        peer, sendDelay.plus(unhedgedWait).plus(hedgeDelay).plus(diskDelay), () -> {
                             isLate = unhedgedWait.equals(wait);
                             callNextPeers();
                         });

@@ -241,7 +241,9 @@ final class RowCollector {
             }
             // A holder must supply the whole shard, at its own version.
             read.unpinShards();
-            peers.reader().readShards(read, mode, diskDelay, cause -> (read.isComplete() ? finishRead : fallback).accept(cause));
+            peers.reader()
+                    .readShards(
+                            read, mode, diskDelay, cause -> (read.isComplete() ? finishRead : fallback).accept(cause));
         });
         if (read.hasPendingDormantKeys() && !isLarge) {
             keyFetcher.fetchKeys(read, readWholeShards);
