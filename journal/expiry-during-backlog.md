@@ -19,3 +19,6 @@ With 40 cycles, `rowsExpireWithinASixteenthOfTheirTtl` failed.
 **Cost.** 2.5 times the scan's work, and as many more rewrites of files with expired rows. A trainer that gets no barriers expires nothing.
 
 **Test.** The simulation's `ExpiryTest.backlogExpiresIdleRowsButNoRowWhoseEventIsWaiting`.
+
+**Open.** `shortBacklogExpiresNoRowWhoseEventArrivedJustBeforeAShortTtl` shows the last 2 s of a short TTL, and is expected to fail. Counting the whole age
+would make rows with such a TTL expire later than a twentieth of it, so a fix needs faster proofs.

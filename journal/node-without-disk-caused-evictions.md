@@ -12,3 +12,6 @@ restart that gives them disks.
 memory still sets the capacity.
 
 **Tests.** `DiskCapacityTest`, and `DormantRowsTest.nodeWithoutADiskDoesNotLowerTheRowCapacity`, which replaces a test that expected the lower capacity.
+
+**Open.** While most nodes of a role have no disk and no row is dormant, the cluster evicts at the capacity of its memory. Demoting would take the shards
+from those nodes. `DiskCapacityTest.newClusterUsesItsDisksAlthoughMostReplicasHaveNone` shows it, and is expected to fail.

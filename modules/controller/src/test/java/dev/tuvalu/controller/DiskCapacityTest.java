@@ -6,6 +6,7 @@ import dev.tuvalu.core.proto.Placement;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DiskCapacityTest {
     private static final int SHARD_COUNT = 4;
@@ -42,6 +43,17 @@ class DiskCapacityTest {
 
         assertThat(fixture.planOnce().getShardRowCapacity()).isEqualTo(capacity);
         assertThat(planPlacement().getShardMemoryCapacity()).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "No disk is used while most nodes of a role have none",
+            withExceptions = AssertionError.class)
+    void newClusterUsesItsDisksAlthoughMostReplicasHaveNone() {
+        fixture.addNode("replica-1").maxDiskBytes = 0;
+        fixture.addNode("replica-2").maxTableBytes = MEMORY_BYTES;
+
+        assertThat(planPlacement().getShardMemoryCapacity()).isPositive();
     }
 
     @Test

@@ -11,6 +11,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ExpiryTest {
     private static final ClusterSpec SHORT_TTL = ClusterSpec.DEFAULT.withOverrides("feature_defaults.ttl=5s");
@@ -140,6 +141,26 @@ class ExpiryTest {
                 "the backlog is trained", () -> scenario.cluster.getHistory().isTrained(lastToken), Scenario.TIMEOUT);
         assertThat(scenario.readClip(trainer, activeId, lastToken).getEventCounts(0))
                 .isEqualTo(26);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "With a TTL below 100 s, expiry ignores most of a backlog below 2 s",
+            withExceptions = AssertionError.class)
+    void shortBacklogExpiresNoRowWhoseEventArrivedJustBeforeAShortTtl() {
+        var scenario =
+                Scenario.startIdle(SHORT_TTL.withOverrides("trainer.step_size=3KiB", "trainer.step_interval=200ms"));
+        long activeId = -1;
+        scenario.trainRange(activeId, activeId + 1);
+        scenario.simulator.runFor(ofMillis(4300));
+
+        scenario.sendBatch(LongStream.range(0, 500).toArray());
+        Token token = scenario.sendBatch(activeId);
+        scenario.simulator.runFor(ofMillis(2500));
+
+        assertThat(scenario.readClip(scenario.cluster.getNode("trainer-0"), activeId, token)
+                        .getEventCounts(0))
+                .isEqualTo(2);
     }
 
     @Test

@@ -1,0 +1,154 @@
+package dev.tuvalu.simulation;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+
+import dev.tuvalu.api.Token;
+import dev.tuvalu.core.proto.Role;
+import dev.tuvalu.core.proto.ShardAssignment;
+import dev.tuvalu.simulation.SimulatedDisk.Damage;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The placement of copies on nodes whose disks are absent, full or small. */
+class DiskPlacementTest {
+    private static final int BATCH_SIZE = 100;
+    private static final ClusterSpec TWO_TRAINERS = new ClusterSpec(2, 2, 3, ClusterSpec.DEFAULT.overrides())
+            .withDormantRows()
+            .withOverrides("checkpoint.interval=2s");
+
+    @Test
+    @ExpectedToFail(value = "Only an active owner reports its disk", withExceptions = AssertionError.class)
+    void restartedTrainerReplacesAnOwnerThatRestoresWithoutADisk() {
+        verifyFailoverDuringRestore(/* hasDisk= */ false);
+    }
+
+    @Test
+    @ExpectedToFail(value = "Only an active owner reports its disk", withExceptions = AssertionError.class)
+    void restartedTrainerReplacesAnOwnerThatRestoresOnAFullDisk() {
+        verifyFailoverDuringRestore(/* hasDisk= */ true);
+    }
+
+    private static void verifyFailoverDuringRestore(boolean hasDisk) {
+        var scenario = Scenario.startIdle(TWO_TRAINERS);
+        trainIds(scenario, 0, 1200);
+        scenario.simulator.runFor(ofSeconds(6));
+        SimulatedNode faulty = scenario.cluster.getNode("trainer-1");
+        faulty.getDisk().damageFiles(Damage.ERASE, scenario.simulator.getRandom());
+        faulty.getDisk().getFiles().setFull(hasDisk);
+        faulty.restartWithOverrides(hasDisk ? "" : "table.max_disk=0");
+        scenario.simulator.runFor(ofSeconds(20));
+
+        restartTrainer(scenario, "trainer-0");
+
+        trainIds(scenario, 0, BATCH_SIZE);
+        assertThat(listSparseOwners(scenario)).containsOnly("trainer-0");
+        faulty.getDisk().getFiles().setFull(false);
+        faulty.restartWithOverrides("");
+        scenario.verifyConvergence();
+    }
+
+    @Test
+    @ExpectedToFail(value = "Only an active owner reports its disk", withExceptions = AssertionError.class)
+    void restartedTrainerReplacesAnOwnerThatReplaysOnAStuckDisk() {
+        verifyFailoverDuringReplay(/* isFull= */ false);
+    }
+
+    @Test
+    @ExpectedToFail(value = "Only an active owner reports its disk", withExceptions = AssertionError.class)
+    void restartedTrainerReplacesAnOwnerThatReplaysOnAFullDisk() {
+        verifyFailoverDuringReplay(/* isFull= */ true);
+    }
+
+    private static void verifyFailoverDuringReplay(boolean isFull) {
+        var scenario = Scenario.startIdle(TWO_TRAINERS.withOverrides("checkpoint.interval=1h"));
+        trainIds(scenario, 0, 1200);
+        SimulatedDisk disk = scenario.cluster.getNode("trainer-1").getDisk();
+        disk.getFiles().setFull(isFull);
+        disk.setMaxDelay(isFull ? SimulatedDisk.NORMAL_DELAY : ofSeconds(100_000));
+        trainIds(scenario, 1200, 3000);
+        scenario.simulator.runFor(ofSeconds(30));
+
+        restartTrainer(scenario, "trainer-0");
+
+        trainIds(scenario, 3000, 3500);
+        assertThat(listSparseOwners(scenario)).containsOnly("trainer-0");
+    }
+
+    @Test
+    @ExpectedToFail(value = "Copies are assigned by memory alone", withExceptions = AssertionError.class)
+    void servingGroupsYieldTheDiskToOneCompleteCopy() {
+        var scenario = Scenario.startIdle(ClusterSpec.DEFAULT
+                .withReplicas(4)
+                .withOverrides("table.segments=4", "table.max_memory=1MiB", "table.max_disk=4MiB")
+                .withOverrides("serving.copies=4"));
+        restartWithOverrides(scenario, Role.REPLICA, "table.max_disk=512KiB");
+
+        fillRowCapacity(scenario);
+
+        assertEveryReplicaReadsEveryShard(scenario);
+        assertThat(scenario.cluster.getView().getPlacement().getCapacityError()).contains("table.max_disk");
+    }
+
+    @Test
+    @ExpectedToFail(value = "Copies are assigned by memory alone", withExceptions = AssertionError.class)
+    void replicaWithoutADiskGivesUpItsShardsOnceRowsAreDormant() {
+        var scenario = Scenario.startIdle(TWO_TRAINERS.withOverrides("serving.copies=1"));
+        scenario.cluster.getNode("replica-0").restartWithOverrides("table.max_disk=0");
+        scenario.awaitStableCluster();
+        assertThat(scenario.cluster.getView().getPlacement().getShardsList().subList(0, 2))
+                .anyMatch(shard -> shard.getReplicasList().contains("replica-0"));
+
+        trainIds(scenario, 0, 3000);
+
+        assertEveryReplicaReadsEveryShard(scenario);
+    }
+
+    private static void assertEveryReplicaReadsEveryShard(Scenario scenario) {
+        Token token = scenario.sendBatch(0);
+        scenario.simulator.runFor(ofSeconds(40));
+        assertThat(scenario.cluster.listNodes(Role.REPLICA)).allSatisfy(replica -> {
+            assertThat(replica.isReady()).as("%s is ready", replica).isTrue();
+            assertThatNoException().isThrownBy(() -> scenario.readEveryShard(replica, false));
+            assertThat(scenario.readClip(replica, 0, token).getTokenReflected()).isTrue();
+        });
+    }
+
+    /** Each ID creates four rows. */
+    private static void fillRowCapacity(Scenario scenario) {
+        var placement = scenario.cluster.getView().getPlacement();
+        assertThat(placement.getShardMemoryCapacity()).isPositive();
+        long idCount = placement.getShardRowCapacity() * (placement.getShardsCount() - 1) / 4;
+        trainIds(scenario, 0, idCount * 95 / 100);
+    }
+
+    private static void trainIds(Scenario scenario, long firstId, long endId) {
+        for (long id = firstId; id < endId; id += BATCH_SIZE) {
+            scenario.trainRange(id, id + BATCH_SIZE);
+        }
+    }
+
+    private static void restartWithOverrides(Scenario scenario, Role role, String overrides) {
+        scenario.cluster.listNodes(role).forEach(node -> node.restartWithOverrides(overrides));
+        scenario.awaitStableCluster();
+    }
+
+    private static void restartTrainer(Scenario scenario, String name) {
+        SimulatedNode trainer = scenario.cluster.getNode(name);
+        trainer.requestStop();
+        scenario.cluster.runUntil(
+                "the trainer exits", () -> !trainer.getProcess().isAlive(), Scenario.TIMEOUT);
+        scenario.simulator.runFor(ofSeconds(3));
+        trainer.getProcess().restart();
+    }
+
+    private static List<String> listSparseOwners(Scenario scenario) {
+        List<ShardAssignment> shards = scenario.cluster.getView().getPlacement().getShardsList();
+        return shards.stream()
+                .limit(shards.size() - 1)
+                .map(ShardAssignment::getOwner)
+                .toList();
+    }
+}
