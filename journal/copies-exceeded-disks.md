@@ -5,6 +5,12 @@ The tables tester, a model, filled a cluster to its row capacity with four servi
 
 **Cause.** The row capacity assumes that standbys and further serving groups are given up, but the planners did that only for memory.
 
-**Open.** Nodes must report the size of their files, and the planners must compare it with `table.max_disk`.
+**Fix.** Nodes report the file size of their largest shard. A trainer gets a standby up to 92% of its disk and keeps it up to 95%. A replica's memory
+counts only as far as its disk holds the same shards. A node without a disk thus loses its sparse shards once rows are dormant, unless it is a replica and
+`serving.copies` is 0.
 
-**Tests.** `DiskPlacementTest.servingGroupsYieldTheDiskToOneCompleteCopy` and `replicaWithoutADiskGivesUpItsShardsOnceRowsAreDormant`, which are expected to fail.
+**Cost.** The file size is not stored with the placement. After a restart of every trainer and replica, the planner can add serving groups until
+the first shard has loaded.
+
+**Tests.** `DiskCapacityTest.standbysYieldTheDiskToOwnersAfterTheLossOfATrainer`, `DiskPlacementTest.servingGroupsYieldTheDiskToOneCompleteCopy` and
+`replicaWithoutADiskGivesUpItsShardsOnceRowsAreDormant`.

@@ -5,6 +5,10 @@ the owner, and retried its restore or waited in its replay. Nothing was trained,
 
 **Cause.** Only an active owner reported its disk. The planner left a restoring owner alone, and took any complete copy for a usable one.
 
-**Open.** A trainer must report the shards that its disk blocks, and the planner must reassign them.
+**Fix.** A trainer reports the shards that it can neither load nor replay, once a write has failed in the last 10 s or a backlog has seen no write
+complete for 10 s. The planner gives such a shard to a trainer with a working disk, which loads the checkpoint if it must, and promotes no blocked standby
+in place of a restoring owner.
 
-**Tests.** `DiskPlacementTest.restartedTrainerReplacesAnOwner...`, which are expected to fail.
+**Cost.** One failed write during a restore can move the shard. A disk that hangs in a restore, before it has a backlog, is not detected.
+
+**Tests.** `DiskPlacementTest.restartedTrainerReplacesAnOwner...`.

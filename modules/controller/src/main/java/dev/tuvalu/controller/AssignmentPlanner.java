@@ -222,7 +222,13 @@ final class AssignmentPlanner {
                 .count();
         return completeCount < Math.min(copies, groupByMachine(assignments).size())
                 ? memory.describeShortage(
-                        Lists.transform(assignments, assignment -> assignment.maxTableBytes), copies, completeCount)
+                        Lists.transform(assignments, assignment -> assignment.maxTableBytes),
+                        copies,
+                        completeCount,
+                        assignments.stream()
+                                .filter(ReplicaAssignment::isLimitedByDisk)
+                                .map(assignment -> assignment.replica)
+                                .toList())
                 : "";
     }
 

@@ -8,9 +8,11 @@ import org.jspecify.annotations.Nullable;
 final class ReplicaAssignment {
     final String replica;
     final String machine;
+
+    /** See {@link ReplicaMemory#computeUsableBytes}. */
     final long maxTableBytes;
 
-    /** The number of shards that fit in the replica's memory. */
+    /** The number of shards that fit in the replica's memory and disk. */
     final int capacity;
 
     final BitSet shards = new BitSet();
@@ -19,7 +21,7 @@ final class ReplicaAssignment {
     final @Nullable LiveNode node;
 
     ReplicaAssignment(LiveNode node, ReplicaMemory memory) {
-        this(node.getName(), node.getMember().getMachine(), node.getReport().getMaxTableBytes(), node, memory);
+        this(node.getName(), node.getMember().getMachine(), memory.computeUsableBytes(node), node, memory);
     }
 
     ReplicaAssignment(StoredAssignment reserved, ReplicaMemory memory) {
@@ -45,6 +47,10 @@ final class ReplicaAssignment {
 
     boolean exceedsCapacity() {
         return countShards() > capacity;
+    }
+
+    boolean isLimitedByDisk() {
+        return node != null && maxTableBytes != node.getReport().getMaxTableBytes();
     }
 
     boolean hasLoaded(int shard) {

@@ -1,18 +1,21 @@
 package dev.tuvalu.controller;
 
+import dev.tuvalu.core.proto.NodeReport;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.ToLongFunction;
 
 /**
  * Converts the replicas' {@code table.max_memory} to numbers of sparse shards. Keys are hashed, so all shards have about
  * the same size.
  *
  * @param shardBytes the estimated table memory of one shard on a replica; 0 while it is unknown
+ * @param shardDiskBytes the estimated size of one shard's files on a replica; 0 while no complete shard has dormant rows
  */
-record ReplicaMemory(int shardCount, long shardBytes) {
+record ReplicaMemory(int shardCount, long shardBytes, long shardDiskBytes) {
     /** Leaves a margin for the estimate's error and for growth, below the level at which a node discards a loading copy. */
     private static final int LOADING_PERCENT = 90;
 
@@ -21,12 +24,11 @@ record ReplicaMemory(int shardCount, long shardBytes) {
 
     /** Uses the largest reported size. The previous one remains while no node has a complete copy, as after a restart. */
     static ReplicaMemory estimateFromReports(List<LiveNode> nodes, int shardCount, long previousShardBytes) {
-        long reportedBytes = nodes.stream()
-                .filter(node -> !node.isScorer())
-                .mapToLong(node -> node.getReport().getReplicaShardBytes())
-                .max()
-                .orElse(0);
-        return new ReplicaMemory(shardCount, reportedBytes > 0 ? reportedBytes : previousShardBytes);
+        long reportedBytes = findMaxBytes(nodes, NodeReport::getReplicaShardBytes);
+        return new ReplicaMemory(
+                shardCount,
+                reportedBytes > 0 ? reportedBytes : previousShardBytes,
+                findMaxBytes(nodes, NodeReport::getReplicaShardDiskBytes));
     }
 
     /**
@@ -45,7 +47,7 @@ record ReplicaMemory(int shardCount, long shardBytes) {
         long low = 0;
         long high = sumBytes(largest);
         while (low < high) {
-            var memory = new ReplicaMemory(shardCount, (low + high + 1) >>> 1);
+            var memory = new ReplicaMemory(shardCount, (low + high + 1) >>> 1, /* shardDiskBytes= */ 0);
             if (memory.countGroups(machines, NEW_GROUP_PERCENT) >= groupCount
                     && memory.countGroups(survivors, NEW_GROUP_PERCENT) >= 1) {
                 low = memory.shardBytes();
@@ -54,6 +56,20 @@ record ReplicaMemory(int shardCount, long shardBytes) {
             }
         }
         return low;
+    }
+
+    /**
+     * Returns the replica's {@code table.max_memory}, or the memory of the shards whose files fill its {@code table.max_disk}
+     * if that is less, and less than a whole copy needs. Only an unlimited replica gives 0.
+     */
+    long computeUsableBytes(LiveNode replica) {
+        long maxTableBytes = replica.getReport().getMaxTableBytes();
+        long maxDiskBytes = replica.getReport().getMaxDiskBytes();
+        if (shardCount * shardDiskBytes <= maxDiskBytes / 100 * NEW_GROUP_PERCENT) {
+            return maxTableBytes;
+        }
+        long usableBytes = Math.max(1, (long) ((double) maxDiskBytes / shardDiskBytes * shardBytes));
+        return maxTableBytes == 0 ? usableBytes : Math.min(maxTableBytes, usableBytes);
     }
 
     /** Returns how many shards a replica may hold, at most all of them. A {@code maxTableBytes} of 0 is unlimited. */
@@ -74,10 +90,15 @@ record ReplicaMemory(int shardCount, long shardBytes) {
     }
 
     /** Explains to an operator why only {@code completeCount} of {@code copies} serving groups hold every shard. */
-    String describeShortage(List<Long> maxTableBytes, int copies, int completeCount) {
+    String describeShortage(List<Long> maxTableBytes, int copies, int completeCount, List<String> namesLimitedByDisk) {
         String problem = completeCount == 0
                 ? "The model does not fit on the replicas"
                 : "Only %d of serving.copies = %d copies fit on the replicas".formatted(completeCount, copies);
+        if (!namesLimitedByDisk.isEmpty()) {
+            return ("%s: a copy has %d shards whose files take about %d bytes each, and table.max_disk limits the shards on %s."
+                            + " Add replicas or disk space.")
+                    .formatted(problem, shardCount, shardDiskBytes, String.join(", ", namesLimitedByDisk));
+        }
         return ("%s: a copy has %d shards of about %d bytes. The %d replicas have table.max_memory = %d bytes in total,"
                         + " and capacity for %d shards within %d%% of it, or %d within the %d%% that adding a copy requires."
                         + " Add replicas or memory.")
@@ -91,6 +112,15 @@ record ReplicaMemory(int shardCount, long shardBytes) {
                         LOADING_PERCENT,
                         sumCapacities(maxTableBytes, NEW_GROUP_PERCENT),
                         NEW_GROUP_PERCENT);
+    }
+
+    private static long findMaxBytes(List<LiveNode> nodes, ToLongFunction<NodeReport> getBytes) {
+        return nodes.stream()
+                .filter(node -> !node.isScorer())
+                .map(LiveNode::getReport)
+                .mapToLong(getBytes)
+                .max()
+                .orElse(0);
     }
 
     private static long sumBytes(List<Long> maxTableBytes) {

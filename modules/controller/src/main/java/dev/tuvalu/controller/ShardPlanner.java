@@ -19,8 +19,8 @@ import java.util.stream.Stream;
  *
  * <p>A trainer that is slow, stopping or briefly absent stays the standby of its shards, so no copy is rebuilt.
  *
- * <p>Standbys yield to owners: a trainer gets no standby beyond its memory, and loses standbys when the shards that it
- * must own need their memory.
+ * <p>Standbys yield to owners: a trainer gets no standby beyond its memory or disk, and loses standbys when the shards
+ * that it must own need their space.
  */
 final class ShardPlanner {
     private static final int COPY_COUNT = 2;
@@ -56,6 +56,7 @@ final class ShardPlanner {
         }
         planner.shards.forEach(planner::ensureOwner);
         planner.shards.forEach(planner::replaceFullOwner);
+        planner.shards.forEach(planner::replaceBlockedOwner);
         planner.shards.forEach(planner::continueMove);
         planner.shards.forEach(planner::ensureStandby);
         // Standbys that are still loading are removed first.
@@ -106,13 +107,13 @@ final class ShardPlanner {
             addTrainer(holders, Collections.min(pool.targets(), compareByOwned().thenComparing(compareByCopies())));
         } else if (!holders.getOwner().hasLoaded(holders.shard)) {
             holders.trainers.stream()
-                    .filter(trainer -> trainer.hasLoaded(holders.shard))
+                    .filter(trainer -> trainer.hasLoaded(holders.shard) && !isBlockedByDisk(trainer, holders))
                     .findFirst()
                     .ifPresent(standby -> promoteStandby(holders, standby));
         }
     }
 
-    /** Reassigns a shard that its owner has no memory to load, even without any standby. */
+    /** Reassigns a shard that its owner has no memory or disk space to load, even without any standby. */
     private void replaceFullOwner(ShardHolders holders) {
         LiveNode owner = holders.getOwner();
         if (holders.weight == 0
@@ -124,12 +125,40 @@ final class ShardPlanner {
                 .filter(this::canOwnAnother)
                 .min(compareByOwned())
                 .ifPresent(target -> {
-                    if (!holders.trainers.contains(target)) {
-                        addTrainer(holders, target);
-                    }
-                    promoteStandby(holders, target);
+                    assignOwner(holders, target);
                     removeStandby(holders, owner);
                 });
+    }
+
+    /**
+     * Reassigns a shard that its owner cannot restore or replay on its disk, even to a trainer that must load the checkpoint.
+     * The former owner stays as a standby, unless the shard then has two others.
+     */
+    private void replaceBlockedOwner(ShardHolders holders) {
+        LiveNode owner = holders.getOwner();
+        if (!isBlockedByDisk(owner, holders)) {
+            return;
+        }
+        pool.targets().stream()
+                .filter(trainer -> trainer.hasCurrentCopy(holders.shard) || hasWorkingDisk(trainer))
+                .filter(this::canOwnAnother)
+                .min(Comparator.comparing((LiveNode trainer) -> !trainer.hasLoaded(holders.shard))
+                        .thenComparing(trainer -> !holders.trainers.contains(trainer))
+                        .thenComparing(compareByOwned()))
+                .ifPresent(target -> {
+                    assignOwner(holders, target);
+                    if (holders.trainers.size() > COPY_COUNT) {
+                        removeStandby(holders, owner);
+                    }
+                });
+    }
+
+    private static boolean isBlockedByDisk(LiveNode trainer, ShardHolders holders) {
+        return trainer.getReport().getDiskBlockedShardsList().contains(holders.shard);
+    }
+
+    private static boolean hasWorkingDisk(LiveNode trainer) {
+        return trainer.getReport().getMaxDiskBytes() > 0 && trainer.getReport().getDiskBlockedShardsCount() == 0;
     }
 
     /** The slow trainer becomes a standby, so nothing is loaded now or when it has recovered. */
@@ -261,6 +290,13 @@ final class ShardPlanner {
     private void markLeaving(ShardHolders holders, LiveNode trainer) {
         holders.leaving.add(trainer);
         copyCounts.remove(trainer.getName(), holders.weight);
+    }
+
+    private void assignOwner(ShardHolders holders, LiveNode trainer) {
+        if (!holders.trainers.contains(trainer)) {
+            addTrainer(holders, trainer);
+        }
+        promoteStandby(holders, trainer);
     }
 
     private void promoteStandby(ShardHolders holders, LiveNode standby) {

@@ -81,6 +81,23 @@ class DiskCapacityTest {
                 .isBetween(0.92, 0.98);
     }
 
+    @Test
+    void standbysYieldTheDiskToOwnersAfterTheLossOfATrainer() {
+        fixture.addNode("trainer-2").maxDiskBytes = DISK_BYTES;
+        fixture.trainerShardDiskBytes = DISK_BYTES * 3 / 10;
+        assertThat(planPlacement().getStandbyError()).isEmpty();
+
+        fixture.nodes.remove("trainer-2");
+        Placement placement = planPlacement();
+
+        for (String name : List.of("trainer-0", "trainer-1")) {
+            assertThat(PlacementQueries.listAssignedShards(placement, name))
+                    .filteredOn(shard -> shard < SHARD_COUNT)
+                    .hasSize(3);
+        }
+        assertThat(placement.getStandbyError()).contains("2 shards have no standby", "table.max_disk");
+    }
+
     private Placement planPlacement() {
         fixture.converge();
         return fixture.getPlacement();

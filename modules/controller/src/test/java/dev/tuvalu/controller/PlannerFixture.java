@@ -42,6 +42,7 @@ final class PlannerFixture {
     final Map<String, Node> nodes = new TreeMap<>();
     final Set<String> reserved = new HashSet<>();
     long shardBytes;
+    long trainerShardDiskBytes;
     long nowNanos;
     private final int shardCount;
     private final int partitionCount;
@@ -105,6 +106,7 @@ final class PlannerFixture {
                                         .addAllRemovedMembers(node.removedMembers)
                                         .setReplicaShardBytes(shardBytes)
                                         .setTrainerRowBytes(shardBytes)
+                                        .setTrainerShardDiskBytes(trainerShardDiskBytes)
                                         .setTrainerShardBytes(shardBytes))
                                 .build(),
                         node.uptime,

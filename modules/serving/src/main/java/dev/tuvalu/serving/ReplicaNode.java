@@ -7,6 +7,7 @@ import dev.tuvalu.core.proto.NodeReport;
 import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.core.service.RowService;
 import dev.tuvalu.shard.ShardCopy;
+import dev.tuvalu.shard.ShardDiskSizes;
 import dev.tuvalu.shard.ShardSnapshot;
 import dev.tuvalu.shard.ShardStore;
 import dev.tuvalu.shard.read.FreshnessProof;
@@ -89,7 +90,7 @@ public final class ReplicaNode {
     }
 
     public NodeReport createReport() {
-        return NodeReport.newBuilder()
+        return ShardDiskSizes.addSizes(NodeReport.newBuilder(), store)
                 .setReady(isReady())
                 .addAllLoadedShards(store.listCompleteShards().stream()
                         .filter(reader::hasProvedCopy)

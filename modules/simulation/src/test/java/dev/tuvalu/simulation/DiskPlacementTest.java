@@ -10,7 +10,6 @@ import dev.tuvalu.core.proto.ShardAssignment;
 import dev.tuvalu.simulation.SimulatedDisk.Damage;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The placement of copies on nodes whose disks are absent, full or small. */
 class DiskPlacementTest {
@@ -20,13 +19,11 @@ class DiskPlacementTest {
             .withOverrides("checkpoint.interval=2s");
 
     @Test
-    @ExpectedToFail(value = "Only an active owner reports its disk", withExceptions = AssertionError.class)
     void restartedTrainerReplacesAnOwnerThatRestoresWithoutADisk() {
         verifyFailoverDuringRestore(/* hasDisk= */ false);
     }
 
     @Test
-    @ExpectedToFail(value = "Only an active owner reports its disk", withExceptions = AssertionError.class)
     void restartedTrainerReplacesAnOwnerThatRestoresOnAFullDisk() {
         verifyFailoverDuringRestore(/* hasDisk= */ true);
     }
@@ -51,13 +48,11 @@ class DiskPlacementTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Only an active owner reports its disk", withExceptions = AssertionError.class)
     void restartedTrainerReplacesAnOwnerThatReplaysOnAStuckDisk() {
         verifyFailoverDuringReplay(/* isFull= */ false);
     }
 
     @Test
-    @ExpectedToFail(value = "Only an active owner reports its disk", withExceptions = AssertionError.class)
     void restartedTrainerReplacesAnOwnerThatReplaysOnAFullDisk() {
         verifyFailoverDuringReplay(/* isFull= */ true);
     }
@@ -78,7 +73,6 @@ class DiskPlacementTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Copies are assigned by memory alone", withExceptions = AssertionError.class)
     void servingGroupsYieldTheDiskToOneCompleteCopy() {
         var scenario = Scenario.startIdle(ClusterSpec.DEFAULT
                 .withReplicas(4)
@@ -93,7 +87,6 @@ class DiskPlacementTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Copies are assigned by memory alone", withExceptions = AssertionError.class)
     void replicaWithoutADiskGivesUpItsShardsOnceRowsAreDormant() {
         var scenario = Scenario.startIdle(TWO_TRAINERS.withOverrides("serving.copies=1"));
         scenario.cluster.getNode("replica-0").restartWithOverrides("table.max_disk=0");

@@ -16,6 +16,8 @@ import dev.tuvalu.core.storage.Storage;
 import dev.tuvalu.model.ModelSettings;
 import dev.tuvalu.model.learning.Quality;
 import dev.tuvalu.model.learning.QualityMonitor;
+import dev.tuvalu.shard.ShardCopy;
+import dev.tuvalu.shard.ShardDiskSizes;
 import dev.tuvalu.shard.ShardStore;
 import dev.tuvalu.shard.read.FreshnessProof;
 import dev.tuvalu.shard.read.ShardReader;
@@ -49,6 +51,7 @@ public final class TrainerNode {
     private final DeltaLogServer logServer;
     private final TableMemory memory;
     private final DiskSampler diskSampler;
+    private final DiskFailureMonitor diskFailures;
     private final StandbyLagMonitor lagMonitor;
     private final ShardReader reader;
     private final QualityMonitor quality;
@@ -69,6 +72,7 @@ public final class TrainerNode {
         this.logServer = new DeltaLogServer(node.transport());
         this.memory = memory;
         this.diskSampler = new DiskSampler(node.getNanos());
+        this.diskFailures = new DiskFailureMonitor(node.getNanos());
         this.lagMonitor = new StandbyLagMonitor(node.controlLoop(), store);
         this.reader = new ShardReader(node, cluster, store, this::listPeers, lagMonitor::expectVersion);
     }
@@ -110,8 +114,13 @@ public final class TrainerNode {
         memory.getDisk()
                 .ifPresent(disk -> diskSampler.recordSample(
                         isOwnerWaiting, disk.isBusy(), disk.getReadCount(), disk.getWrittenBytes(), node.getNanos()));
+        memory.getDisk().ifPresent(disk -> diskFailures.recordSample(disk, node.getNanos()));
+        List<Integer> blockedShards = shards.values().stream()
+                .filter(this::isBlockedByDisk)
+                .map(shard -> shard.getCopy().getShard())
+                .toList();
         return diskSampler
-                .addEstimates(NodeReport.newBuilder())
+                .addEstimates(ShardDiskSizes.addSizes(NodeReport.newBuilder(), store))
                 .setReady(isReady())
                 .addAllWriters(shards.values().stream()
                         .map(TrainerShard::getOwnership)
@@ -119,8 +128,10 @@ public final class TrainerNode {
                         .map(Ownership::describeWriter)
                         .toList())
                 .addAllLoadedShards(store.listCompleteShards())
-                .addAllLaggingShards(
-                        shards.keySet().stream().filter(lagMonitor::isLagging).toList())
+                .addAllDiskBlockedShards(blockedShards)
+                .addAllLaggingShards(shards.keySet().stream()
+                        .filter(shard -> lagMonitor.isLagging(shard) || blockedShards.contains(shard))
+                        .toList())
                 .setStorageStallMillis(shards.values().stream()
                         .map(TrainerShard::getOwnership)
                         .mapToLong(ownership -> ownership == null ? 0 : ownership.getFailingMillis())
@@ -139,6 +150,16 @@ public final class TrainerNode {
                 .setState("training")
                 .setOffset(worker.getTrainedOffset())));
         return status;
+    }
+
+    /** An active owner is excluded: it reports its waits as a slow disk, and is the donor of its successor. */
+    private boolean isBlockedByDisk(TrainerShard shard) {
+        ShardCopy copy = shard.getCopy();
+        Ownership ownership = shard.getOwnership();
+        return diskFailures.isFailing()
+                && copy.getShard() != node.schema().getDenseShard()
+                && (ownership == null || !ownership.isActive())
+                && (!copy.isComplete() || copy.isDiskBacklogged());
     }
 
     private FreshnessProof getProof(int shard) {

@@ -56,6 +56,7 @@ public final class DormantDisk {
     private final AtomicInteger queuedReadCount = new AtomicInteger();
     private final LongAdder readCount = new LongAdder();
     private final LongAdder writtenBytes = new LongAdder();
+    private final LongAdder failedWriteCount = new LongAdder();
 
     /** Recent reads, so that a worker's pull also serves the owner's step. Files are immutable, so no entry becomes wrong. */
     private final AtomicReferenceArray<@Nullable DormantRead> recentReads =
@@ -89,6 +90,10 @@ public final class DormantDisk {
 
     public long getWrittenBytes() {
         return writtenBytes.sum();
+    }
+
+    public long getFailedWriteCount() {
+        return failedWriteCount.sum();
     }
 
     /** Returns whether a read or a write is waiting or running. */
@@ -130,7 +135,12 @@ public final class DormantDisk {
         writtenBytes.add(byteCount);
     }
 
-    boolean isBacklogged() {
+    void recordFailedWrite() {
+        failedWriteCount.increment();
+    }
+
+    /** Returns whether the rows that wait for their files exceed {@link Limits#maxPendingBytes}. */
+    public boolean isBacklogged() {
         return pendingBytes.get() > limits.maxPendingBytes();
     }
 

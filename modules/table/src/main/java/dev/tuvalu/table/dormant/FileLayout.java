@@ -53,6 +53,11 @@ public record FileLayout(RowShape shape, int rowCount) {
                         MAX_SEGMENT_BYTES / shape.withOptimizerState(true).getRowBytes());
     }
 
+    /** Returns the size of the files of a shard with {@code rowCount} dormant rows; the inverse of {@link #computeRowCapacity}. */
+    public static long estimateShardBytes(RowShape shape, int segmentCount, long rowCount) {
+        return (long) (rowCount * getFileBytesPerRow(shape)) + Math.min(segmentCount, rowCount) * 2 * PAGE_BYTES;
+    }
+
     /** Returns the memory that an open file takes. */
     public int getSummaryBytes() {
         return getPageFeaturesOffset() + getRowPageCount();

@@ -199,6 +199,7 @@ final class ShardFiles {
             writeError = "";
             return pages;
         } catch (IOException error) {
+            disk.recordFailedWrite();
             if (writeError.isEmpty()) {
                 LOGGER.error("Cannot write the dormant rows of shard {}; retrying: {}", shard, error.getMessage());
             }
