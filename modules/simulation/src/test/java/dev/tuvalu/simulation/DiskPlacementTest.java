@@ -10,6 +10,7 @@ import dev.tuvalu.core.proto.ShardAssignment;
 import dev.tuvalu.simulation.SimulatedDisk.Damage;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The placement of copies on nodes whose disks are absent, full or small. */
 class DiskPlacementTest {
@@ -70,6 +71,22 @@ class DiskPlacementTest {
 
         trainIds(scenario, 3000, 3500);
         assertThat(listSparseOwners(scenario)).containsOnly("trainer-0");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Rows are demoted although only one of two trainers has a disk",
+            withExceptions = AssertionError.class)
+    void trainingContinuesAfterTheLossOfTheOnlyTrainerWithADisk() {
+        var scenario = Scenario.startIdle(TWO_TRAINERS);
+        scenario.cluster.getNode("trainer-1").restartWithOverrides("table.max_disk=0");
+        scenario.awaitStableCluster();
+        trainIds(scenario, 0, 3000);
+
+        scenario.cluster.getNode("trainer-0").getProcess().crash();
+
+        trainIds(scenario, 0, BATCH_SIZE);
+        assertThat(listSparseOwners(scenario)).containsOnly("trainer-1");
     }
 
     @Test

@@ -16,7 +16,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * In a sequence of one user's events, a lowercase letter is a skip of that category and an uppercase letter a positive
- * event. A plus sign separates the pushes of a step, and a space separates steps. A period before a step is a pause of an hour.
+ * event. A plus sign separates the pushes of a step, and a space separates steps. Steps are 1 s apart, or an hour after a
+ * period and 50 ms after a comma.
  */
 class SkipRunsTest {
     /** Leaves runs as the only cause of a noticeable change of the user's embedding. */
@@ -44,6 +45,18 @@ class SkipRunsTest {
     @ExpectedToFail(value = "A skip of another category ends a run", withExceptions = AssertionError.class)
     void detectsARunAmongSkipsOfOtherCategories() {
         assertThat(hasRunInLastStep("", "B a b a c d a")).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "Runs are ignored in a user's rapid large steps", withExceptions = AssertionError.class)
+    void detectsARunInALargeStepThatCloselyFollowsAnother() {
+        assertThat(hasRunInLastStep("", "B ,BBBBBBBBBaaa")).isTrue();
+    }
+
+    @Test
+    void detectsARunInASmallOrLaterStep() {
+        assertThat(hasRunInLastStep("", "B ,BBBBBBaaa")).isTrue();
+        assertThat(hasRunInLastStep("", "B BBBBBBBBBaaa")).isTrue();
     }
 
     @Test
@@ -85,7 +98,7 @@ class SkipRunsTest {
         long eventCount = 0;
         for (String step : Splitter.on(' ').split(sequence)) {
             accumulator.clear();
-            for (String push : Splitter.on('+').split(step.replace(".", ""))) {
+            for (String push : Splitter.on('+').split(step.replaceAll("[.,]", ""))) {
                 var events = new EventBatch(schema);
                 push.chars()
                         .forEach(letter -> events.add(
@@ -98,7 +111,7 @@ class SkipRunsTest {
                     .filter(row -> accumulator.getKeys().getFeature(row) == 0)
                     .findFirst()
                     .orElseThrow();
-            long idleMillis = step.startsWith(".") ? 3_600_000 : 1_000;
+            long idleMillis = step.startsWith(".") ? 3_600_000 : step.startsWith(",") ? 50 : 1_000;
             state = accumulator.computeUpdate(user, new short[update.length], 0, eventCount, idleMillis, state, update);
             eventCount += accumulator.getEventCount(user);
         }
