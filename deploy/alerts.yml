@@ -252,7 +252,6 @@ groups:
   - name: tuvalu-memory
     rules:
       - alert: TuvaluTableMemoryHigh
-        # Training pauses at 0.9.
         expr: tuvalu_table_memory_bytes / (tuvalu_table_memory_limit_bytes > 0) > 0.8
         for: 1m
         labels: { severity: critical }
