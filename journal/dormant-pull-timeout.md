@@ -5,6 +5,9 @@ in 120 s, although the disks were saturated.
 
 **Cause.** A pull has a timeout of 2 s whatever its size, and is then repeated from the start. Only a direct-mapped cache keeps the rows that it has read.
 
-**Open.** The pull needs a timeout that grows with its keys, without delaying the failover of a large batch.
+**Fix.** The first attempt keeps its 2 s, so a failover is no slower. A pull that has outlasted them is repeated with 6 ms more per key, and ends
+early once the placement shows that its peer has failed.
 
-**Test.** `SlowDiskPullTest`, which is expected to fail.
+**Cost.** An overdue pull from a peer that is cut off from this trainer alone, without a standby, waits for that longer timeout.
+
+**Test.** `SlowDiskPullTest`.

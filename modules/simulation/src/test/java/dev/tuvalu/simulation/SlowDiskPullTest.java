@@ -8,13 +8,11 @@ import dev.tuvalu.api.Token;
 import dev.tuvalu.core.proto.Role;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SlowDiskPullTest {
     private static final int EVENT_COUNT = 8000;
 
     @Test
-    @ExpectedToFail(value = "A pull is repeated from the start after 2 s", withExceptions = AssertionError.class)
     void batchIsTrainedAlthoughItsDormantRowsTakeSecondsToRead() {
         var scenario = Scenario.startIdle(new ClusterSpec(2, 2, 1, ClusterSpec.DEFAULT.overrides())
                 .withOverrides("cluster.shards=1", "table.max_memory=400000", "table.max_disk=64MiB"));

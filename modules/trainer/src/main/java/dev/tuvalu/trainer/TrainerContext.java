@@ -37,7 +37,7 @@ public record TrainerContext(
     /** Lengthens the tick of a large cluster, so that no node handles over 2,500 pulls and as many pushes per second. */
     private static final Duration TICK_PER_PEER = Duration.ofNanos(400_000);
 
-    private static final Duration PULL_TIMEOUT = Duration.ofSeconds(2);
+    public static final Duration PULL_TIMEOUT = Duration.ofSeconds(2);
 
     /** Returns the settings in effect now. */
     public ModelSettings modelSettings() {
@@ -86,8 +86,8 @@ public record TrainerContext(
     }
 
     /** Every batch needs rows of every shard, so a pull that takes longer than a tick is repeated at the standby. */
-    public PeerRowReader createRowReader(EventLoop loop) {
+    public PeerRowReader createRowReader(EventLoop loop, Duration timeoutPerKey) {
         return new PeerRowReader(
-                loop, cluster, this::listHolders, getTickInterval(), PULL_TIMEOUT, Duration.ZERO, Duration.ZERO);
+                loop, cluster, this::listHolders, getTickInterval(), PULL_TIMEOUT, timeoutPerKey, Duration.ZERO);
     }
 }

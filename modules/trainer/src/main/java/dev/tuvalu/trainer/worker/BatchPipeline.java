@@ -40,6 +40,9 @@ final class BatchPipeline {
     private static final Duration MIN_PULL_RETRY_DELAY = Duration.ofMillis(4);
     private static final Duration MAX_PULL_RETRY_DELAY = Duration.ofMillis(100);
 
+    /** Lets 16 pulls share a disk with 3,000 reads per second. */
+    private static final Duration OVERDUE_TIMEOUT_PER_KEY = Duration.ofMillis(6);
+
     /** The reusable buffers of one batch, and its result. */
     private final class Batch {
         final TrainingBatch training = new TrainingBatch(context.getSchema(), context.modelSettings());
@@ -58,6 +61,10 @@ final class BatchPipeline {
     private final GradientPusher pusher;
     private final QualityMonitor quality;
     private final PeerRowReader rowReader;
+
+    /** Repeats the pulls that have outlasted their timeout, whose dormant rows may take that long at every attempt. */
+    private final PeerRowReader overdueRowReader;
+
     private final BatchTicker ticker = new BatchTicker();
     private final Backoff pullRetryDelays;
     private final EventBatch events;
@@ -81,7 +88,8 @@ final class BatchPipeline {
         this.pusher = pusher;
         this.quality = quality;
         this.nextPosition = pusher.getEndPosition().orElseThrow();
-        this.rowReader = context.createRowReader(scope);
+        this.rowReader = context.createRowReader(scope, Duration.ZERO);
+        this.overdueRowReader = context.createRowReader(scope, OVERDUE_TIMEOUT_PER_KEY);
         this.pullRetryDelays = new Backoff(MIN_PULL_RETRY_DELAY, MAX_PULL_RETRY_DELAY, scope.getRandom());
         this.events = new EventBatch(context.getSchema());
 
@@ -209,7 +217,9 @@ final class BatchPipeline {
      */
     private void pullRows(Batch batch, ComputedRange range) {
         pusher.setMinVersions(batch.read);
-        rowReader.readShards(batch.read, PeerRowReader.Mode.ANY, _ -> {
+        boolean isOverdue = scope.getNanos() - batch.read.getStartNanos() >= TrainerContext.PULL_TIMEOUT.toNanos();
+        PeerRowReader reader = isOverdue ? overdueRowReader : rowReader;
+        reader.readShards(batch.read, PeerRowReader.Mode.ANY, _ -> {
             if (batch.read.isComplete()) {
                 pullRetryDelays.reset();
                 pullStage.record(scope.getNanos() - batch.read.getStartNanos(), TimeUnit.NANOSECONDS);
