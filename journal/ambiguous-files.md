@@ -1,6 +1,6 @@
-# Ambiguous files that are still accepted (remainders of U5, U7, U8 and U11, and Y5)
+# Ambiguous files that are still accepted (remainders of U5, U7, U8 and U11)
 
-The developer of those fixes, a model, found the first four by reading their rules. The tables tester, a model, found Y5 with `evaluate`. All are open, and have an expected failure in `AmbiguousFilesTest`.
+Found by the developer of those fixes, a model, by reading their rules. All four are open, and have an expected failure in `AmbiguousFilesTest`.
 
 | File | Effect | Cause |
 |---|---|---|
@@ -8,4 +8,3 @@ The developer of those fixes, a model, found the first four by reading their rul
 | A surplus delimiter in a row that also lacks its required last value | The columns shift, with a note. | The row equals a valid one with a delimiter at its end, which the readers have always accepted. |
 | Lists joined by `-`, `_` or `.`, whose elements never occur alone | Each list is one ID, without a note. | The column resembles one of IDs such as `sci-fi`. |
 | With `--skip-invalid`, a later header that reorders the columns and keeps fewer than two used names | The lines below it are read in the first order. | The header resembles an invalid row, and is counted as one. |
-| Y5: IDs above 2^53 that JavaScript or jq 1.6 has rounded to float64 | Distinct IDs share a row, without a note: 20 clips became 3. | An ID with 16 or 17 significant digits counts as exact. Comparing each ID with its float64's shortest decimal was not tried. |

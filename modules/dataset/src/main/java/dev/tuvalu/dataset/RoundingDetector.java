@@ -4,17 +4,19 @@ import static dev.tuvalu.api.ErrorMessages.quoteValue;
 
 import com.google.common.base.CharMatcher;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
 /**
- * Detects a column of long integers that a spreadsheet has rounded to 15 digits. One value cannot show that, so the
- * evidence is that no ID in the file's column has a nonzero digit after the 15th.
+ * Detects a column of long integers that a spreadsheet has rounded to 15 digits, or JavaScript to the shortest decimal of a
+ * float64. One value cannot show that, so the evidence is that every ID in the file's column has such a form.
  */
 final class RoundingDetector {
     private static final int SPREADSHEET_DIGIT_COUNT = 15;
+    private static final int FLOAT64_DIGIT_COUNT = 17;
 
     /** Random IDs end in this many zeros with the probability 10^-4. Fewer are a notice. */
     private static final int REFUSED_ZERO_COUNT = 4;
@@ -38,29 +40,39 @@ final class RoundingDetector {
         }
         String digits = CharMatcher.is('0').trimLeadingFrom(DIGITS.retainFrom(text));
         int significantCount = CharMatcher.is('0').trimTrailingFrom(digits).length();
-        hasExactId = significantCount > SPREADSHEET_DIGIT_COUNT;
-        if (digits.length() > SPREADSHEET_DIGIT_COUNT
+        int keptCount = significantCount > SPREADSHEET_DIGIT_COUNT ? FLOAT64_DIGIT_COUNT : SPREADSHEET_DIGIT_COUNT;
+        hasExactId = significantCount > SPREADSHEET_DIGIT_COUNT && !isRoundedToFloat64(digits);
+        if (digits.length() > keptCount
                 && significantCount > CONSTANT_DIGIT_COUNT
                 && zeroCount < REFUSED_ZERO_COUNT
                 && roundedIds.add(digits)) {
             firstOccurrence = zeroCount == 0 ? location.get() + ": " + quoteValue(text) : firstOccurrence;
-            zeroCount += digits.length() - SPREADSHEET_DIGIT_COUNT;
+            zeroCount += digits.length() - keptCount;
         }
     }
 
     void finishFile(Notices notices) throws IOException {
         if (!hasExactId && zeroCount >= REFUSED_ZERO_COUNT) {
-            throw new IOException(firstOccurrence
-                    + " may have lost digits: like a spreadsheet's numbers, all IDs of the column have only zeros after"
-                    + " 15 digits; export the column as text, or pass --verbatim-ids if the IDs are exact");
+            throw new IOException(
+                    firstOccurrence
+                            + " may have lost digits: like the numbers of a spreadsheet or of JavaScript, all IDs of the column have"
+                            + " only zeros after 15 digits or after those of a float64; export the column as text, or pass --verbatim-ids if the IDs are exact");
         }
         if (!hasExactId && zeroCount > 0) {
             notices.recordOccurrence(
-                    "columns whose IDs have only zeros after 15 digits, as if a spreadsheet had rounded them",
+                    "columns whose IDs have only zeros after 15 digits or after those of a float64, as if they were rounded",
                     () -> firstOccurrence);
         }
         roundedIds.clear();
         zeroCount = 0;
         hasExactId = false;
+    }
+
+    /** The exact value of a float64 is no evidence, because IDs with a sequence number of 0 in their low bits have one too. */
+    private static boolean isRoundedToFloat64(String digits) {
+        double value = Double.parseDouble(digits);
+        return value > 0x1p53
+                && Double.isFinite(value)
+                && BigDecimal.valueOf(value).compareTo(new BigDecimal(digits)) == 0;
     }
 }

@@ -34,17 +34,6 @@ class AmbiguousFilesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "An ID with 16 significant digits counts as exact", withExceptions = AssertionError.class)
-    void refusesIdsThatAreRoundedToFloat64() {
-        assertRefusal("""
-                user,action
-                7301234567890121000,like
-                7301234567890122000,like
-                7301234567890123000,like
-                """, false);
-    }
-
-    @Test
     @ExpectedToFail(value = "A required last column is assumed to have a value", withExceptions = AssertionError.class)
     void refusesASurplusDelimiterInARowThatLacksItsRequiredLastValue() {
         assertRefusal("action,title,user\nlike,Waves,ann\nlike,Sun, sea,\n", false);

@@ -233,6 +233,15 @@ class ExportedFilesTest {
     }
 
     @Test
+    void refusesIdsThatAreRoundedToFloat64() throws IOException {
+        String rows = HEADER + "7301234567890121000\tx\t1\n7301234567890122000\tx\t1\n";
+
+        assertThatIOException().isThrownBy(() -> loadText(rows)).withMessageContaining("may have lost digits");
+        loadText(rows + "7301234567890121100\tx\t1");
+        assertThat(summary.eventCount()).isEqualTo(3);
+    }
+
+    @Test
     void refusesASurplusDelimiterBeforeAnEmptyLastLabel() {
         assertThatIOException()
                 .isThrownBy(() -> loadText("user,tags,finish,like\nann,x,1,0\nBirch, Ada,,1,"))
