@@ -100,6 +100,8 @@ final class KafkaBroker implements AutoCloseable {
         config.put("bootstrap.servers", address);
         // A new partition may refuse the first request and accept the second, after which it never accepts the first.
         config.put("max.in.flight.requests.per.connection", 1);
+        // The broker would otherwise abort a transaction that a test keeps open for a minute.
+        config.put("transaction.timeout.ms", 900_000);
         return new KafkaProducer<>(config, new StringSerializer(), new StringSerializer());
     }
 
