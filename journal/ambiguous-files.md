@@ -1,10 +1,14 @@
-# Ambiguous files that are still accepted (remainders of U5, U7, U8 and U11)
+# Files that have two valid readings
 
-Found by the developer of those fixes, a model, by reading their rules. All four are open, and have an expected failure in `AmbiguousFilesTest`.
+The developer of the event readers, a model, looked for inputs that no rule can decide. Each of these is byte for byte a valid file of another meaning,
+so the manual states how it is read. `AmbiguousFilesTest` has the accepted neighbors of each rule.
 
-| File | Effect | Cause |
-|---|---|---|
-| Rounded and exact long IDs in one column of one file | Distinct IDs share a row, without a note. | One exact ID clears the column. A rule by proportion was not tried. |
-| A surplus delimiter in a row that also lacks its required last value | The columns shift, with a note. | The row equals a valid one with a delimiter at its end, which the readers have always accepted. |
-| Lists joined by `-`, `_` or `.`, whose elements never occur alone | Each list is one ID, without a note. | The column resembles one of IDs such as `sci-fi`. |
-| With `--skip-invalid`, a later header that reorders the columns and keeps fewer than two used names | The lines below it are read in the first order. | The header resembles an invalid row, and is counted as one. |
+| File | One origin | The other origin | Read as |
+|---|---|---|---|
+| Long IDs that are all multiples of 4,096 | Snowflake IDs with the sequence number 0 | Snowflake IDs with small sequence numbers, cast to float64 and back | Exact |
+| A few IDs that end in `0000` among thousands | Chance | A few rounded IDs | Exact |
+| `like,Sun, sea` under `action,title,user`, or `like,Sun, sea,` if every row ends in a comma | The user `sea` | The title `Sun, sea` and no user | The user `sea` |
+| `red-fox`, `blue-owl` in a list column | Two slugs | Two lists of a color and an animal | Slugs |
+| `topics,uid,kind` among rows of strings only | A row with the unknown action `kind` | A header that renames every column | An invalid row, which `--skip-invalid` skips with a note |
+
+Refusing these would refuse most Snowflake IDs, every column of slugs, and every use of `--skip-invalid` on strings.

@@ -4,4 +4,4 @@ The tables tester, a model, wrote 19-digit IDs as JavaScript and jq 1.6 do. Twen
 
 Such an ID now counts as rounded if it is the shortest decimal of a float64 above 2^53, and its zeros after 17 digits are evidence. `ExportedFilesTest.refusesIdsThatAreRoundedToFloat64` has the case.
 
-Two forms remain undetected. IDs of up to 17 digits have no such zeros. The exact values of float64s, which a cast back to integers writes, resemble Snowflake IDs whose sequence number is 0.
+It costs exact IDs of that form a `--verbatim-ids`. [A later rule](rounded-ids-among-exact-ones.md) covers IDs of up to 17 digits, and casts back to integers.

@@ -4,5 +4,5 @@
 - **Cause.** The pattern for string IDs required a decimal point, and whole numbers had no check.
 - **Fix.** The pattern accepts a decimal comma or no fraction. `RoundingDetector` judges each file's column: if no ID has a nonzero digit after the 15th,
   and the distinct IDs have four or more such zeros together, the file is refused. Fewer zeros are a note, because one exact ID in ten ends in 0.
-- **Cost.** Exact IDs of that form, and string IDs such as `12,0`, need `--verbatim-ids`. A column that mixes rounded and exact long IDs in one file is not detected.
+- **Cost.** Exact IDs of that form, and string IDs such as `12,0`, need `--verbatim-ids`. [A later rule](rounded-ids-among-exact-ones.md) covers columns that mix rounded and exact IDs.
 - **Tests.** `ExportedFilesTest.refusesARoundedStringId`, `refusesAFileWhoseIntegerIdsAllEndInZerosAfter15Digits`.

@@ -4,11 +4,13 @@ import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Compares the columns that the files of one input have, because an optional column can be absent by mistake. */
@@ -20,6 +22,9 @@ final class ColumnUsage {
         }
     }
 
+    /** @param differentColumns has the used columns whose value has differed from this column's in some record */
+    private record UnusedColumn(String name, BitSet differentColumns) {}
+
     /** Bounds the memory for JSON whose keys are data. */
     private static final int MAX_UNUSED_NAMES = 4096;
 
@@ -27,6 +32,14 @@ final class ColumnUsage {
     private final Notices notices;
     private final BitSet currentColumns = new BitSet();
     private final Set<String> currentUnusedNames = new LinkedHashSet<>();
+
+    private final Map<String, UnusedColumn> unusedColumnsByName = new HashMap<>();
+
+    /** By position in {@link #previousNames}. */
+    private final Map<Integer, UnusedColumn> currentUnusedColumns = new LinkedHashMap<>();
+
+    /** The names that every header with the used column has. */
+    private final Map<Integer, Set<String>> commonNamesByColumn = new HashMap<>();
 
     private List<String> previousNames = List.of();
 
@@ -40,13 +53,9 @@ final class ColumnUsage {
     void addRecord(RecordReader record) {
         // JSON omits null fields, so any record can have further names.
         if (!previousNames.equals(record.getColumnNames())) {
-            previousNames = List.copyOf(record.getColumnNames());
-            for (String name : previousNames) {
-                if (!name.isBlank() && currentUnusedNames.size() < MAX_UNUSED_NAMES && columns.findColumn(name) < 0) {
-                    currentUnusedNames.add(Columns.normalizeName(name));
-                }
-            }
+            readNames(record);
         }
+        currentUnusedColumns.forEach((position, unused) -> compareValues(record, position, unused));
         for (int column = currentColumns.nextClearBit(0);
                 column < columns.getCount();
                 column = currentColumns.nextClearBit(column + 1)) {
@@ -64,6 +73,7 @@ final class ColumnUsage {
         }
         currentColumns.clear();
         currentUnusedNames.clear();
+        currentUnusedColumns.clear();
         previousNames = List.of();
     }
 
@@ -93,7 +103,7 @@ final class ColumnUsage {
         }
         String difference = " lacks the columns %s of %s".formatted(absentNames, other.fileName());
         List<String> replacements = file.unusedNames().stream()
-                .filter(name -> absentNames.stream().anyMatch(absentName -> !occurTogether(absentName, name)))
+                .filter(name -> absentNames.stream().anyMatch(absentName -> !areDistinct(absentName, name)))
                 .toList();
         if (!replacements.isEmpty()) {
             throw new IOException(
@@ -107,10 +117,51 @@ final class ColumnUsage {
                 "differences between the files' columns", () -> "that " + file.fileName() + difference);
     }
 
-    /** An unused column that a file has beside a used one is not that column under another name. */
-    private boolean occurTogether(String usedName, String unusedName) {
-        return files.values().stream()
-                .anyMatch(file -> file.usedNames().contains(usedName)
-                        && file.unusedNames().contains(unusedName));
+    /**
+     * An unused column is not a used one under another name if a record has different values in the two, and no header
+     * has the used name without the other.
+     */
+    private boolean areDistinct(String usedName, String unusedName) {
+        int column = columns.findColumn(usedName);
+        UnusedColumn unused = unusedColumnsByName.get(unusedName);
+        Set<String> commonNames = commonNamesByColumn.get(column);
+        return unused != null
+                && unused.differentColumns().get(column)
+                && (commonNames == null || commonNames.contains(unusedName));
+    }
+
+    private void readNames(RecordReader record) {
+        previousNames = List.copyOf(record.getColumnNames());
+        currentUnusedColumns.clear();
+        for (int position = 0; position < previousNames.size(); position++) {
+            String name = Columns.normalizeName(previousNames.get(position));
+            int column = columns.findColumn(name);
+            if (column >= 0 && !record.omitsNullColumns()) {
+                Set<String> names =
+                        previousNames.stream().map(Columns::normalizeName).collect(Collectors.toSet());
+                commonNamesByColumn.computeIfAbsent(column, _ -> names).retainAll(names);
+            } else if (column < 0
+                    && !name.isEmpty()
+                    && (unusedColumnsByName.size() < MAX_UNUSED_NAMES || unusedColumnsByName.containsKey(name))) {
+                currentUnusedColumns.put(
+                        position, unusedColumnsByName.computeIfAbsent(name, _ -> new UnusedColumn(name, new BitSet())));
+            }
+        }
+    }
+
+    private void compareValues(RecordReader record, int position, UnusedColumn unused) {
+        String text = record.getTextAt(position);
+        if (text != null && text.isBlank()) {
+            return;
+        }
+        currentUnusedNames.add(unused.name());
+        BitSet differentColumns = unused.differentColumns();
+        for (int column = differentColumns.nextClearBit(0);
+                column < columns.getCount();
+                column = differentColumns.nextClearBit(column + 1)) {
+            String value = record.getValue(column);
+            differentColumns.set(
+                    column, value != null && !value.isBlank() && (text == null || !value.equals(text.strip())));
+        }
     }
 }

@@ -14,6 +14,8 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +46,7 @@ final class DelimitedRecordReader implements RecordReader {
     private List<String> values = List.of();
     private long lineNumber;
     private boolean hasLineBreak;
+    private boolean hasNumericColumns;
 
     /** @param text starts at the first line of the file */
     DelimitedRecordReader(
@@ -112,6 +115,11 @@ final class DelimitedRecordReader implements RecordReader {
     }
 
     @Override
+    public String getTextAt(int position) {
+        return position < values.size() ? values.get(position) : "";
+    }
+
+    @Override
     public void close() throws IOException {
         text.close();
     }
@@ -162,7 +170,7 @@ final class DelimitedRecordReader implements RecordReader {
     private @Nullable List<String> findAbsentNames() {
         Columns columns = type.getColumns();
         int namedCount = countColumnNames(values);
-        if (namedCount < 2) {
+        if (namedCount < 2 && !isRenamedHeader()) {
             return null;
         }
         List<Integer> namedColumns = values.stream().map(columns::findColumn).toList();
@@ -170,12 +178,43 @@ final class DelimitedRecordReader implements RecordReader {
                 .filter(column -> positions[column] >= 0 && !namedColumns.contains(column))
                 .mapToObj(columns::getName)
                 .toList();
+        if (namedCount < 2) {
+            return absentNames;
+        }
         // An action can have the name of an objective, and a string ID that of any column.
         boolean namesMostColumns = absentNames.isEmpty() || namedCount > Math.max(2, absentNames.size());
         boolean isHeader = values.stream().anyMatch(DecimalNumbers::isNumber)
                 ? namesMostColumns && (countValues(values) > columnNames.size() || !isRecord(values))
                 : namesMostColumns || !isRecord(values);
         return isHeader ? absentNames : null;
+    }
+
+    /**
+     * Tests whether the current values are an invalid record without a number or a label, and either repeat a name of
+     * the header, or are distinct texts for all used columns, where an earlier record had several numbers.
+     */
+    private boolean isRenamedHeader() {
+        if (values.stream().anyMatch(DelimitedRecordReader::isNumber)) {
+            hasNumericColumns = hasNumericColumns
+                    || values.stream().filter(DelimitedRecordReader::isNumber).count() > 1;
+            return false;
+        }
+        if (type.hasLabel(column -> selectValue(values, column)) || isRecord(values)) {
+            return false;
+        }
+        Set<String> names = values.stream()
+                .filter(value -> !value.isBlank())
+                .map(Columns::normalizeName)
+                .collect(Collectors.toSet());
+        long usedCount =
+                Arrays.stream(positions).filter(position -> position >= 0).count();
+        return names.size() > 1
+                && (columnNames.stream().map(Columns::normalizeName).anyMatch(names::contains)
+                        || (hasNumericColumns && names.size() >= usedCount));
+    }
+
+    private static boolean isNumber(String value) {
+        return DecimalNumbers.parseShortInteger(value) >= 0 || DecimalNumbers.isNumber(value.strip());
     }
 
     /** Returns the number of distinct used columns that {@code texts} name. */
@@ -224,7 +263,7 @@ final class DelimitedRecordReader implements RecordReader {
 
     /** Empty fields after the last column show a surplus delimiter, unless every record has them. */
     private void checkPadding() throws IOException {
-        boolean mayBeShifted = values.size() > columnNames.size() && !requiresLastValue();
+        boolean mayBeShifted = values.size() > columnNames.size() && (!requiresLastValue() || fitsEarlierColumn());
         if (values.size() > minFieldCount) {
             if (mayBeShifted) {
                 throw new InvalidRowException(describeSurplus(lineNumber, values.size()));
@@ -256,6 +295,18 @@ final class DelimitedRecordReader implements RecordReader {
         List<String> valuesWithoutLast = new ArrayList<>(values);
         valuesWithoutLast.set(columnNames.size() - 1, "");
         return isRecord(values) && !isRecord(valuesWithoutLast);
+    }
+
+    /** Tests whether the last value may belong to an earlier column, in a record that also lacks its last value. */
+    private boolean fitsEarlierColumn() {
+        int lastPosition = columnNames.size() - 1;
+        int surplusCount = values.size() - columnNames.size();
+        return IntStream.range(Math.max(0, lastPosition - surplusCount), lastPosition)
+                .anyMatch(position -> {
+                    List<String> shiftedValues = new ArrayList<>(values);
+                    shiftedValues.set(position, values.get(lastPosition));
+                    return isRecord(shiftedValues);
+                });
     }
 
     private String describeSurplus(long surplusLineNumber, int valueCount) {

@@ -98,6 +98,11 @@ final class EmbeddingParser implements RecordType {
         idParser.finishFile();
     }
 
+    @Override
+    public void finishInput() throws IOException {
+        idParser.finishInput();
+    }
+
     void parseRow(RecordReader record, RowValuesBuilder rows) throws InvalidRowException {
         try {
             long id = parseId(record);

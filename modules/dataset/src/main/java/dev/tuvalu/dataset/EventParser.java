@@ -122,17 +122,28 @@ final class EventParser implements RecordType {
 
     @Override
     public boolean isRecord(IntFunction<@Nullable String> values) {
+        if (defaultAction == null && !hasLabel(values)) {
+            return false;
+        }
+        try {
+            idParsers.forEach(parser -> parser.validateIds(values.apply(parser.getColumn())));
+            return true;
+        } catch (IllegalArgumentException error) {
+            return false;
+        }
+    }
+
+    @Override
+    public boolean hasLabel(IntFunction<@Nullable String> values) {
         int objectColumn = columns.getLabelsObjectColumn();
         try {
-            if (defaultAction == null
-                    && labelColumns.values().stream()
+            if (labelColumns.values().stream()
                             .map(values::apply)
                             .noneMatch(value -> value != null && LabelsParser.findLabel(value) != null)
                     && parseLabelsObject(objectColumn < 0 ? null : values.apply(objectColumn))
                             .isEmpty()) {
                 findAction(getRequiredText(values.apply(actionColumn)));
             }
-            idParsers.forEach(parser -> parser.validateIds(values.apply(parser.getColumn())));
             return true;
         } catch (IllegalArgumentException error) {
             return false;

@@ -76,7 +76,7 @@ final class IdParser {
     }
 
     void finishFile() throws IOException {
-        rounding.finishFile(notices);
+        rounding.finishFile();
         if (fileHasRVector && firstSpaceSeparatedList != null) {
             throw new IOException(firstSpaceSeparatedList
                     + " may be one ID, because R omits c() around one element; --list-separator ',' keeps it,"
@@ -87,6 +87,7 @@ final class IdParser {
     }
 
     void finishInput() throws IOException {
+        rounding.finishInput(notices);
         plainSeparators.finishInput(notices);
         bracketedSeparators.finishInput(notices);
     }

@@ -42,6 +42,9 @@ final class JsonRecordReader implements RecordReader {
     /** The column of each key, which is kept for the next object because its keys are usually the same. */
     private final List<Integer> keyColumns = new ArrayList<>();
 
+    /** By key; null for a used key and for a nested value. */
+    private final List<@Nullable String> unusedTexts = new ArrayList<>();
+
     private JsonParser parser;
     private JsonLocation recordLocation = JsonLocation.NA;
     private int keyCount;
@@ -126,6 +129,16 @@ final class JsonRecordReader implements RecordReader {
     }
 
     @Override
+    public @Nullable String getTextAt(int position) {
+        return unusedTexts.get(position);
+    }
+
+    @Override
+    public boolean omitsNullColumns() {
+        return true;
+    }
+
+    @Override
     public void close() throws IOException {
         text.close();
     }
@@ -153,6 +166,7 @@ final class JsonRecordReader implements RecordReader {
         Arrays.fill(values, null);
         Arrays.fill(locations, null);
         elementsByColumn.clear();
+        unusedTexts.clear();
         objectError = null;
         for (keyCount = 0; parser.nextToken() == JsonToken.FIELD_NAME; keyCount++) {
             String key = parser.currentName();
@@ -164,6 +178,7 @@ final class JsonRecordReader implements RecordReader {
             } else if (column >= 0) {
                 readValue(column);
             }
+            unusedTexts.add(column >= 0 || parser.currentToken().isStructStart() ? null : getTokenText());
             parser.skipChildren();
         }
         if (objectError != null) {

@@ -31,4 +31,14 @@ interface RecordReader extends Closeable {
 
     /** Returns the names of the current record's columns as the file spells them, including the unused ones. */
     List<String> getColumnNames();
+
+    /** Returns the text of the unused column at {@code position} in {@link #getColumnNames}, or null if it is not read. */
+    default @Nullable String getTextAt(int position) {
+        return null;
+    }
+
+    /** Tests whether the format lets a record omit the name of a column in which it has no value. */
+    default boolean omitsNullColumns() {
+        return false;
+    }
 }

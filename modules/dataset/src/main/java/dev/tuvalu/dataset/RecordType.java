@@ -12,6 +12,11 @@ interface RecordType {
     /** Tests whether text that a reader would pass over, given by column, is a record. */
     boolean isRecord(IntFunction<@Nullable String> values);
 
+    /** Tests whether text, given by column, has a valid action or label. */
+    default boolean hasLabel(IntFunction<@Nullable String> values) {
+        return false;
+    }
+
     /** Returns the columns of which any one suffices to label a record. */
     default List<Integer> listLabelColumns() {
         return List.of();
@@ -21,5 +26,5 @@ interface RecordType {
     void finishFile() throws IOException;
 
     /** Checks what only all values of the input show. */
-    default void finishInput() throws IOException {}
+    void finishInput() throws IOException;
 }

@@ -39,6 +39,17 @@ record ResolvedRecordReader(RecordReader reader, Map<Integer, String> partitionV
     }
 
     @Override
+    public @Nullable String getTextAt(int position) {
+        String text = reader.getTextAt(position);
+        return text == null ? null : resolveNull(text);
+    }
+
+    @Override
+    public boolean omitsNullColumns() {
+        return reader.omitsNullColumns();
+    }
+
+    @Override
     public void close() throws IOException {
         reader.close();
     }

@@ -4,75 +4,99 @@ import static dev.tuvalu.api.ErrorMessages.quoteValue;
 
 import com.google.common.base.CharMatcher;
 import java.io.IOException;
-import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.Arrays;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
 /**
- * Detects a column of long integers that a spreadsheet has rounded to 15 digits, or JavaScript to the shortest decimal of a
- * float64. One value cannot show that, so the evidence is that every ID in the file's column has such a form.
+ * Detects a column of long integers that a program has rounded. One value cannot show that, so the evidence is that
+ * more distinct IDs have a {@link RoundingKind}'s form than chance explains, in one file or across consecutive ones.
  */
 final class RoundingDetector {
-    private static final int SPREADSHEET_DIGIT_COUNT = 15;
-    private static final int FLOAT64_DIGIT_COUNT = 17;
+    /** An input whose only long ID has four zeros after 15 digits is refused. */
+    private static final double REFUSED_P_VALUE = 1.5e-4;
 
-    /** Random IDs end in this many zeros with the probability 10^-4. Fewer are a notice. */
-    private static final int REFUSED_ZERO_COUNT = 4;
-
-    /** An ID with at most this many digits before its zeros, such as 10^18, is a constant rather than a rounded ID. */
-    private static final int CONSTANT_DIGIT_COUNT = 3;
+    private static final double NOTED_P_VALUE = 0.15;
+    private static final int MAX_SAMPLE_SIZE = 4096;
 
     private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
     private static final Pattern INTEGER = Pattern.compile("-?(?:\\d+|\\d{1,3}(?:[,.'\\h]\\d{3})++)");
 
-    private final Set<String> roundedIds = new HashSet<>();
-    private int zeroCount;
-    private boolean hasExactId;
-    private String firstOccurrence = "";
+    /** Divides IDs into consecutive samples, and keeps the most significant one. */
+    private static final class SampleSeries {
+        private final Set<String> sample = new HashSet<>();
+        private List<RoundingEvidence> evidence = List.of();
+        private long sampleCount;
+        private double minPValue = 1;
+        private String description = "";
+
+        void addId(BigInteger id, String digits, Supplier<String> occurrence) {
+            if (sample.isEmpty()) {
+                sampleCount++;
+                evidence = Arrays.stream(RoundingKind.values())
+                        .map(RoundingEvidence::new)
+                        .toList();
+            }
+            if (sample.add(digits)) {
+                evidence.forEach(counts -> counts.addId(id, digits, occurrence));
+            }
+            if (sample.size() == MAX_SAMPLE_SIZE) {
+                finishSample();
+            }
+        }
+
+        void finishSample() {
+            for (RoundingEvidence counts : evidence) {
+                if (counts.computePValue() < minPValue) {
+                    minPValue = counts.computePValue();
+                    description = counts.describeMatches();
+                }
+            }
+            sample.clear();
+        }
+
+        /** Among many samples, some match by chance, so this has the Bonferroni correction. */
+        double computePValue() {
+            return minPValue * Math.max(1, sampleCount);
+        }
+    }
+
+    private final SampleSeries withinFiles = new SampleSeries();
+    private final SampleSeries acrossFiles = new SampleSeries();
 
     void addId(String text, Supplier<String> location) {
-        if (hasExactId
-                || text.length() <= SPREADSHEET_DIGIT_COUNT
+        if (text.length() <= RoundingKind.SPREADSHEET_DIGIT_COUNT
                 || !INTEGER.matcher(text.strip()).matches()) {
             return;
         }
         String digits = CharMatcher.is('0').trimLeadingFrom(DIGITS.retainFrom(text));
-        int significantCount = CharMatcher.is('0').trimTrailingFrom(digits).length();
-        int keptCount = significantCount > SPREADSHEET_DIGIT_COUNT ? FLOAT64_DIGIT_COUNT : SPREADSHEET_DIGIT_COUNT;
-        hasExactId = significantCount > SPREADSHEET_DIGIT_COUNT && !isRoundedToFloat64(digits);
-        if (digits.length() > keptCount
-                && significantCount > CONSTANT_DIGIT_COUNT
-                && zeroCount < REFUSED_ZERO_COUNT
-                && roundedIds.add(digits)) {
-            firstOccurrence = zeroCount == 0 ? location.get() + ": " + quoteValue(text) : firstOccurrence;
-            zeroCount += digits.length() - keptCount;
+        if (digits.length() > RoundingKind.SPREADSHEET_DIGIT_COUNT) {
+            var id = new BigInteger(digits);
+            Supplier<String> occurrence = () -> location.get() + ": " + quoteValue(text);
+            withinFiles.addId(id, digits, occurrence);
+            acrossFiles.addId(id, digits, occurrence);
         }
     }
 
-    void finishFile(Notices notices) throws IOException {
-        if (!hasExactId && zeroCount >= REFUSED_ZERO_COUNT) {
-            throw new IOException(
-                    firstOccurrence
-                            + " may have lost digits: like the numbers of a spreadsheet or of JavaScript, all IDs of the column have"
-                            + " only zeros after 15 digits or after those of a float64; export the column as text, or pass --verbatim-ids if the IDs are exact");
-        }
-        if (!hasExactId && zeroCount > 0) {
-            notices.recordOccurrence(
-                    "columns whose IDs have only zeros after 15 digits or after those of a float64, as if they were rounded",
-                    () -> firstOccurrence);
-        }
-        roundedIds.clear();
-        zeroCount = 0;
-        hasExactId = false;
+    void finishFile() {
+        withinFiles.finishSample();
     }
 
-    /** The exact value of a float64 is no evidence, because IDs with a sequence number of 0 in their low bits have one too. */
-    private static boolean isRoundedToFloat64(String digits) {
-        double value = Double.parseDouble(digits);
-        return value > 0x1p53
-                && Double.isFinite(value)
-                && BigDecimal.valueOf(value).compareTo(new BigDecimal(digits)) == 0;
+    void finishInput(Notices notices) throws IOException {
+        acrossFiles.finishSample();
+        for (SampleSeries series : List.of(withinFiles, acrossFiles)) {
+            if (series.computePValue() < REFUSED_P_VALUE) {
+                throw new IOException(series.description
+                        + "; export the column as text, or pass --verbatim-ids if the IDs are exact");
+            }
+        }
+        SampleSeries series = withinFiles.computePValue() < NOTED_P_VALUE ? withinFiles : acrossFiles;
+        if (series.computePValue() < NOTED_P_VALUE) {
+            notices.addStatement(series.description);
+        }
     }
 }

@@ -3,6 +3,7 @@ package dev.tuvalu.dataset;
 import static dev.tuvalu.api.ErrorMessages.quoteValue;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -10,11 +11,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * Detects a column of string lists that has another separator than the assumed one. {@code a/b} alone may be one ID or
  * two, so the evidence is the whole column. A character inside unquoted elements is taken for a separator if no list
- * has the assumed separator, or if more lists have the character and its neighbors also occur as elements.
+ * has the assumed separator, or if the parts that it joins also occur alone or in the opposite position.
  */
 final class SeparatorDetector {
     private static final int MAX_SAMPLE_SIZE = 4096;
@@ -34,6 +36,8 @@ final class SeparatorDetector {
             this.firstOccurrence = firstOccurrence;
         }
     }
+
+    private record EndParts(String first, String last) {}
 
     private final char assumedSeparator;
     private final Map<Character, Candidate> candidates = new LinkedHashMap<>();
@@ -60,8 +64,12 @@ final class SeparatorDetector {
             boolean joinsWords = WORD_JOINERS.matches(character);
             String remedy = "--list-separator '%s' splits it, and --list-separator '%s' keeps it"
                     .formatted(character, assumedSeparator);
-            if ((separatedListCount == 0 && !joinsWords)
-                    || (candidate.listCount > separatedListCount && separatesElements(character))) {
+            // Lists of slugs share words too, so a word joiner needs more evidence where lists have the assumed
+            // separator.
+            boolean isSeparator = joinsWords
+                    ? candidate.listCount > separatedListCount && separatesElements(character, separatedListCount == 0)
+                    : separatedListCount == 0 || separatesElements(character, true);
+            if (isSeparator) {
                 throw new IOException("%s may be one ID, or several that are separated by %s; %s"
                         .formatted(candidate.firstOccurrence, quoteValue(String.valueOf(character)), remedy));
             }
@@ -87,20 +95,29 @@ final class SeparatorDetector {
         }
     }
 
-    /** Tests whether at least two, and half, of the elements with the character begin and end with other elements. */
-    private boolean separatesElements(char character) {
-        List<String> elements = sampledElements.stream()
+    /**
+     * Tests whether at least two, and half, of the elements with the character begin and end with other elements.
+     *
+     * @param countsOppositeEnds also takes a part for an element if it occurs both first and last
+     */
+    private boolean separatesElements(char character, boolean countsOppositeEnds) {
+        List<EndParts> elements = sampledElements.stream()
                 .filter(element -> element.indexOf(character) > 0)
+                .map(element -> new EndParts(
+                        element.substring(0, element.indexOf(character)).strip(),
+                        element.substring(element.lastIndexOf(character) + 1).strip()))
                 .toList();
+        Set<String> knownParts = new HashSet<>(sampledElements);
+        if (countsOppositeEnds) {
+            knownParts.addAll(Sets.intersection(
+                    elements.stream().map(EndParts::first).collect(Collectors.toSet()),
+                    elements.stream().map(EndParts::last).collect(Collectors.toSet())));
+        }
+        knownParts.remove("");
         long compositeCount = elements.stream()
-                .filter(element -> isSampled(element.substring(0, element.indexOf(character)))
-                        && isSampled(element.substring(element.lastIndexOf(character) + 1)))
+                .filter(element -> knownParts.contains(element.first()) && knownParts.contains(element.last()))
                 .count();
         return compositeCount >= 2 && 2 * compositeCount >= elements.size();
-    }
-
-    private boolean isSampled(String text) {
-        return !text.isBlank() && sampledElements.contains(text.strip());
     }
 
     private static boolean isPossibleSeparator(char character) {

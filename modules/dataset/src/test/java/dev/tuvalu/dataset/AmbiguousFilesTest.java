@@ -1,17 +1,29 @@
 package dev.tuvalu.dataset;
 
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import com.google.common.base.Splitter;
 import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.MathContext;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.UUID;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Ambiguous files that the readers accept, although they should refuse them. */
+/** Ambiguous files that the readers refuse, and similar ordinary files that they accept. */
 class AmbiguousFilesTest {
     private static final EventSchema SCHEMA = TestSchemas.parseSchema("""
             model.features = [user, tags]
@@ -21,46 +33,190 @@ class AmbiguousFilesTest {
     @TempDir
     Path directory;
 
+    private final Random random = new Random(1);
+
     @Test
-    @ExpectedToFail(value = "One exact long ID clears its whole column", withExceptions = AssertionError.class)
     void refusesRoundedIdsBesideAnExactOne() {
-        assertRefusal("""
+        assertRefusal("may have lost digits", """
                 user,action
                 7301234567890120000,like
                 7301234567890130000,like
                 7301234567890140000,like
                 7301234567890120901,like
-                """, false);
+                """);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "spreadsheet, 16, 2, after 15 digits",
+        "spreadsheet, 19, 50, after 15 digits",
+        "shortest, 17, 1, shortest decimals",
+        "shortest, 19, 10, shortest decimals",
+        "cast, 17, 1, exact values",
+        "cast, 19, 1, exact values",
+        "cast, 19, 10, exact values"
+    })
+    void refusesEachKindOfRoundingAmongExactIds(String kind, int digitCount, int period, String expectedMessage) {
+        assertRefusal(expectedMessage, formatUsers(3000, index -> {
+            long id = drawId(digitCount);
+            BigDecimal rounded = switch (kind) {
+                case "spreadsheet" -> new BigDecimal(id).round(new MathContext(15));
+                case "shortest" -> BigDecimal.valueOf((double) id);
+                default -> new BigDecimal((double) id);
+            };
+            return index % period == 0 ? rounded.toBigInteger() : id;
+        }));
     }
 
     @Test
-    @ExpectedToFail(value = "A required last column is assumed to have a value", withExceptions = AssertionError.class)
+    void refusesARoundedPartAfterManyExactIds() {
+        assertRefusal(
+                "after 15 digits",
+                formatUsers(50_000, index -> index < 49_800 ? drawId(19) : drawId(19) / 10_000 * 10_000));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {16, 17, 18, 19})
+    void acceptsRandomSequentialAndSnowflakeIds(int digitCount) throws IOException {
+        long firstId = drawId(digitCount);
+        List<IntFunction<Object>> generators = List.of(
+                _ -> drawId(digitCount),
+                index -> firstId + index,
+                index -> index % 2 == 0 ? firstId / 10_000 * 10_000 : drawId(digitCount),
+                _ -> drawId(digitCount) & -4096,
+                _ -> (drawId(digitCount) & -4096) + random.nextInt(3),
+                index -> drawId(digitCount) / 1000 * 1000 + (index % 20 == 0 ? 1 : 0));
+        for (IntFunction<Object> generator : generators) {
+            assertThat(loadTexts(formatUsers(10_000, generator)).eventCount()).isEqualTo(10_000);
+        }
+    }
+
+    @Test
+    void judgesTheIdsOfAllPartitionsTogether() throws IOException {
+        String[] texts = new String[50];
+        for (int index = 0; index < texts.length; index++) {
+            texts[index] = formatUsers(1, _ -> drawId(19));
+        }
+        texts[7] = formatUsers(3, _ -> 7301234567890120000L);
+        assertThat(loadTexts(texts).eventCount()).isEqualTo(52);
+
+        for (int index = 0; index < texts.length; index++) {
+            texts[index] = formatUsers(1, _ -> drawId(18) / 1000 * 1000);
+        }
+        assertRefusal("50 of 50", texts);
+    }
+
+    @Test
     void refusesASurplusDelimiterInARowThatLacksItsRequiredLastValue() {
-        assertRefusal("action,title,user\nlike,Waves,ann\nlike,Sun, sea,\n", false);
+        String text = "action,title,user\nlike,Waves,ann\nlike,Sun, sea,\n";
+
+        assertThatIOException().isThrownBy(() -> loadTexts(false, text)).withMessageContaining("line 3 has 4 values");
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A hyphen is a separator only if its neighbors recur",
-            withExceptions = AssertionError.class)
-    void refusesListsThatAreJoinedByHyphens() {
-        assertRefusal("user,tags,action\nann,surf-jazz,like\nbob,jazz-pasta-surf,like\n", false);
+    void acceptsATrailingDelimiterAfterAValueThatFitsNoEarlierColumn() throws IOException {
+        assertThat(loadTexts("action,user\nlike,ann\nlike,bob,\n").eventCount()).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "surf-jazz%jazz-pasta-surf",
+                "surf_jazz%jazz_pasta%pasta_surf",
+                "[surf.jazz]%[jazz.surf]",
+                "surf/jazz%jazz/surf%live set%hip hop%new york"
+            })
+    void refusesListsWhosePartsOccurInBothPositions(String column) {
+        assertRefusal("--list-separator", formatTags(Splitter.on('%').splitToList(column)));
     }
 
     @Test
-    @ExpectedToFail(value = "A later header needs two known names", withExceptions = AssertionError.class)
-    void refusesARenamedAndReorderedHeaderEvenWhenSkipping() {
-        assertRefusal("user,tags,action\nann,surf,like\ntag_ids,user_id,action\njazz,bob,like\n", true);
+    void acceptsUuidsAndSlugsInAListColumn() throws IOException {
+        List<String> uuids = IntStream.range(0, 1000)
+                .mapToObj(_ -> new UUID(random.nextLong(), random.nextLong()).toString())
+                .toList();
+        for (List<String> column : List.of(
+                uuids,
+                List.of("hip-hop", "trip-hop", "indie-pop", "pop-rock", "hard-rock", "rock-and-roll", "sci-fi"),
+                List.of("pop-rock", "rock-pop", "pop-rock hip-hop"))) {
+            assertThat(loadTexts(formatTags(column)).eventCount()).isEqualTo(column.size());
+        }
     }
 
-    private void assertRefusal(String text, boolean skipInvalid) {
-        assertThatIOException().isThrownBy(() -> loadText(text, skipInvalid));
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "user,tags,action\nann,surf,like\ntag_ids,user_id,action\njazz,bob,like\n",
+                "user,tags,action,day\nann,surf,like,Mon\nt,u,kind,day\njazz,bob,like,Tue\n",
+                "user,tags,action\n1,2,like\ntag_ids,uid,event\n3,4,like\n"
+            })
+    void refusesARenamedAndReorderedHeaderEvenWhenSkipping(String text) {
+        assertRefusal("line 3 is a header that lacks", text);
     }
 
-    private void loadText(String text, boolean skipInvalid) throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"bob,jazz,oops", "NULL,user,like", "Total,,", "user,7,oops"})
+    void skipsAnInvalidRowThatIsNoHeader(String row) throws IOException {
+        assertThat(loadTexts("user,tags,action\nann,surf,like\n" + row).skippedCount())
+                .isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "user,tags,action\nann,x,like%user,tags,topics,action\nann,x,y,like",
+                "user,tags,topics,action\nann,x,x,like",
+                "user,tags,topics,action\nann,x,,like\nann,,x,like",
+                "{'user':'ann','tags':'x','topics':'x','action':'like'}",
+                "{'user':'ann','tags':['x'],'action':'like'}\n{'user':'ann','topics':['x'],'action':'like'}"
+            })
+    void refusesARenamedColumnAlthoughAFileHasBothNames(String earlierFiles) {
+        assertRefusal(
+                "lacks the columns [tags]",
+                (earlierFiles.replace('\'', '"') + "%user,topics,action\nbob,x,like").split("%"));
+    }
+
+    @Test
+    void acceptsAnAddedColumnBesideUnusedOnes() throws IOException {
+        assertThat(loadTexts(
+                                "user,page,remark,action\nann,home,,like",
+                                "user,tags,page,remark,action\nann,x,home,,like")
+                        .eventCount())
+                .isEqualTo(2);
+    }
+
+    private long drawId(int digitCount) {
+        long scale = (long) Math.pow(10, digitCount - 1);
+        return random.nextLong(2 * scale, 9 * scale);
+    }
+
+    private static String formatUsers(int rowCount, IntFunction<Object> ids) {
+        return IntStream.range(0, rowCount)
+                .mapToObj(index -> ids.apply(index) + ",like\n")
+                .collect(joining("", "user,action\n", ""));
+    }
+
+    private static String formatTags(List<String> column) {
+        return column.stream().map("ann,%s,like\n"::formatted).collect(joining("", "user,tags,action\n", ""));
+    }
+
+    private void assertRefusal(String expectedMessage, String... texts) {
+        assertThatIOException().isThrownBy(() -> loadTexts(texts)).withMessageContaining(expectedMessage);
+    }
+
+    private SortedEvents.Summary loadTexts(String... texts) throws IOException {
+        return loadTexts(true, texts);
+    }
+
+    private SortedEvents.Summary loadTexts(boolean skipInvalid, String... texts) throws IOException {
         var options = new InputOptions(
                 Map.of(), List.of(), true, skipInvalid, InputOptions.Values.DEFAULTS, InputOptions.Events.DEFAULTS);
-        SortedEvents.loadFiles(List.of(Files.writeString(directory.resolve("events"), text)), SCHEMA, options)
-                .close();
+        var files = new ArrayList<Path>();
+        for (String text : texts) {
+            files.add(Files.writeString(directory.resolve("part-" + files.size()), text));
+        }
+        try (var events = SortedEvents.loadFiles(files, SCHEMA, options)) {
+            return events.getSummary();
+        }
     }
 }

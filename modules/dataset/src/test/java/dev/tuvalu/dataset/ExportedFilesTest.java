@@ -138,7 +138,7 @@ class ExportedFilesTest {
         writeFile("days/1", "user,clip,action\n1,730123456789012345,like\n1,730123456789012000,like");
         writeFile("days/2", "user,clip,action\n1000000000000000000,730123456789012000,like");
         loadPath("days", InputOptions.DEFAULTS);
-        assertThat(summary.notices()).anyMatch(notice -> notice.matches(".*after 15 digits.*days/2.*clip.*"));
+        assertThat(summary.notices()).anyMatch(notice -> notice.matches(".*days/2.*clip.*after 15 digits.*"));
 
         writeFile("days/3", "user,clip,action\n1,730123456789012000,like\n1,5,like\n1,730123456789013000,like");
 
@@ -257,12 +257,13 @@ class ExportedFilesTest {
     @Test
     void readsJsonPartsThatOmitNullFields() throws IOException {
         writeFile("parts/0", "{\"user\":\"ann\",\"tags\":[],\"like\":1}\n{\"tags\":[],\"like\":0,\"referrer\":1}");
+        writeFile("parts/3", "{\"user\":\"eve\",\"tags\":[],\"like\":1,\"referrer\":1}");
         writeFile("parts/1", "{\"tags\":[],\"like\":0,\"referrer\":1,\"device\":1}");
         writeFile("parts/2", "{\"user\":\"bob\",\"tags\":[],\"like\":1,\"Device\":1}");
 
         loadPath("parts", InputOptions.DEFAULTS);
 
-        assertThat(summary.eventCount()).isEqualTo(4);
+        assertThat(summary.eventCount()).isEqualTo(5);
     }
 
     @Test

@@ -1,0 +1,9 @@
+# One file with both names hid a renamed column
+
+- **Found by** a reviewing model, in the fix for sparse JSON parts. After a file with both `tags` and `topics`, the files with only `topics` trained without tags, with a note.
+- **Cause.** Any file with both names proved them distinct, although a migration writes both for a while.
+- **Fix.** Two names are distinct only if a record has different values in them, and no header has the used name without the other. An unused column without values replaces nothing.
+- **Cost.** The readers convert the unused scalar values to text. JSON parts are refused if one lacks a used field and has a field that never occurs beside it.
+  `ExportedFilesTest.readsJsonPartsThatOmitNullFields` had that form, which a renaming has too, and got a record with both fields.
+  Parquet's unused columns are not decoded, so there the headers alone decide.
+- **Tests.** `AmbiguousFilesTest.refusesARenamedColumnAlthoughAFileHasBothNames` and `acceptsAnAddedColumnBesideUnusedOnes`.
