@@ -23,7 +23,7 @@ class ReplicationAuditIT extends StorageNodeFixture {
 
     @BeforeEach
     void disableAutoRecovery() throws Exception {
-        cluster.disableAutoRecovery();
+        cluster.setAutoRecoveryEnabled(false);
     }
 
     @Test
@@ -77,6 +77,36 @@ class ReplicationAuditIT extends StorageNodeFixture {
         waitUntilReplicated(ledgers);
 
         killAndReadEntries(ensemble.subList(1, 3), writer, 200);
+    }
+
+    /** Auto-recovery keeps the mark of an open ledger for the whole {@code storage.repair_delay}. */
+    @Test
+    void statusIsHealthyOnceTheMissingNodeOfAMarkedLedgerHasReturned() throws Exception {
+        LedgerWriter writer = createLedger(ledgers, 100);
+        List<NodeProcess> ensemble = cluster.readEnsemble(writer.getLedgerId());
+        for (NodeProcess node : cluster.getStorageNodes()) {
+            node.stop();
+        }
+        cluster.setAutoRecoveryEnabled(true);
+        // The new auditor marks the ledger at once.
+        for (NodeProcess node : cluster.getStorageNodes()) {
+            if (node != ensemble.getFirst()) {
+                node.start();
+            }
+        }
+        waitUntil(() -> {
+            StorageStatus status = ledgers.getStatus();
+            assertThat(status.getNodesList())
+                    .extracting(StorageStatus.Node::getState)
+                    .containsExactlyInAnyOrder("writable", "writable", "writable", "missing");
+            assertThat(cluster.isLedgerLockedForRepair(writer.getLedgerId())).isTrue();
+            assertThat(status.getUnderReplicatedLedgerCount()).isOne();
+        });
+
+        cluster.startAll();
+        waitUntilReplicated(ledgers);
+
+        killAndReadEntries(ensemble.subList(1, 3), writer, 100);
     }
 
     @Test

@@ -184,11 +184,19 @@ final class TestCluster implements AutoCloseable {
     }
 
     /** A new auditor ignores {@code storage.repair_delay}, so a long delay does not keep auto-recovery from acting. */
-    void disableAutoRecovery() throws Exception {
+    void setAutoRecoveryEnabled(boolean isEnabled) throws Exception {
         try (var marks = getInspector().getLedgerManagerFactory().newLedgerUnderreplicationManager()) {
-            if (marks.isLedgerReplicationEnabled()) {
+            if (isEnabled && !marks.isLedgerReplicationEnabled()) {
+                marks.enableLedgerReplication();
+            } else if (!isEnabled && marks.isLedgerReplicationEnabled()) {
                 marks.disableLedgerReplication();
             }
+        }
+    }
+
+    boolean isLedgerLockedForRepair(long ledgerId) throws Exception {
+        try (var marks = getInspector().getLedgerManagerFactory().newLedgerUnderreplicationManager()) {
+            return marks.isLedgerBeingReplicated(ledgerId);
         }
     }
 

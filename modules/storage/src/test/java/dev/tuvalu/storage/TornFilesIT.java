@@ -122,6 +122,32 @@ class TornFilesIT extends StorageNodeFixture {
     }
 
     @Test
+    void ledgerThatWasClosedWithoutAReplacedDiskIsReportedWhenTheDiskReturns() throws Exception {
+        // A spare node would take over the copy, and remove the replaced disk from the ledger.
+        for (NodeProcess node : cluster.getStorageNodes()) {
+            node.kill();
+        }
+        NodeProcess replaced = ensemble.getLast();
+        replaced.backUpDisk();
+        replaced.wipeDisk();
+        replaced.start().waitUntilReady();
+        replaced.stop();
+        for (NodeProcess node : ensemble.subList(0, 2)) {
+            zeroJournal(node, secondEntry, BLOCK_BYTES, Integer.MAX_VALUE);
+            tearOtherFiles(node);
+            node.start();
+        }
+
+        assertThat(TestCluster.retryUntilSuccess(() -> ledgers.recover(ledgerId)))
+                .isEqualTo(11);
+        assertHasEntries(ledgers, ledgerId, 10);
+        assertThat(ledgers.read(ledgerId, 10, 1, 1).join()).containsExactly(firstEntry);
+
+        replaced.restoreBackup();
+        replaced.start().waitForLog("Ledger %d was closed without this node's entries".formatted(ledgerId));
+    }
+
+    @Test
     void zeroedJournalTailDoesNotOutvoteASlowIntactNode() throws Exception {
         zeroJournal(ensemble.get(0), firstEntry, -RECORD_HEADER_BYTES, Integer.MAX_VALUE);
         zeroJournal(ensemble.get(1), firstEntry, -RECORD_HEADER_BYTES, Integer.MAX_VALUE);

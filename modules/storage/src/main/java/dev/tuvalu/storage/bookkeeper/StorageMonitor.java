@@ -156,13 +156,17 @@ public final class StorageMonitor implements AutoCloseable {
         }
     }
 
-    /** The nodes' audits and BookKeeper's marks overlap, so the largest count is a lower bound. */
+    /**
+     * The nodes' audits and BookKeeper's marks overlap, so the largest count is a lower bound. The marks count only for
+     * nodes that cannot audit, because an open ledger's mark outlasts its node's return by {@code storage.repair_delay}.
+     */
     private StorageStatus.Builder describeReplication(Metadata latest, Set<BookieId> registered) {
-        long ledgerCount = latest.markCount();
+        long ledgerCount = usesBundledBookies ? 0 : latest.markCount();
         List<String> unauditedNames = new ArrayList<>();
         for (StorageMember member : latest.members()) {
             BookieId bookie = BookieId.parse(member.getBookieId());
             if (!registered.contains(bookie)) {
+                ledgerCount = Math.max(ledgerCount, latest.markCount());
                 continue;
             }
             ledgerCount = Math.max(ledgerCount, member.getUnderReplicatedLedgerCount());
