@@ -32,10 +32,11 @@ def reserve_base_port() -> int:
     base_ports = range(10_000, 20_000, _PORT_COUNT)
     for base_port in random.sample(base_ports, len(base_ports)):
         with contextlib.suppress(OSError):
-            # No node uses the last port, and binding it keeps concurrent runs out of the range.
-            last_port = base_port + _PORT_COUNT - 1
-            atexit.register(socket.create_server(("127.0.0.1", last_port)).close)
-            for port in range(base_port, last_port):
+            # The range's first UDP port is its lock, as in PortRanges.java.
+            lock = socket.socket(type=socket.SOCK_DGRAM)
+            atexit.register(lock.close)
+            lock.bind(("127.0.0.1", base_port))
+            for port in range(base_port, base_port + _PORT_COUNT):
                 socket.create_server(("127.0.0.1", port)).close()
             return base_port
     raise CheckerError(f"no {_PORT_COUNT} consecutive ports are free from {base_ports.start} to {base_ports.stop}")

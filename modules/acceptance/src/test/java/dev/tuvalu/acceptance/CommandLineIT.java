@@ -5,6 +5,7 @@ import static dev.tuvalu.acceptance.CommandResult.runProcess;
 import static dev.tuvalu.acceptance.CommandResult.runTuvalu;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tuvalu.cli.local.PortRanges;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -106,7 +107,7 @@ class CommandLineIT {
 
     @Test
     void startsNothingWhenAPortIsInUse() throws IOException {
-        int basePort = TestCluster.selectBasePort();
+        int basePort = PortRanges.reserveBasePort();
         try (var _ = new ServerSocket(basePort + 81, 1, InetAddress.getLoopbackAddress())) {
             runTuvalu("up", "--dir", directory, "--base-port", basePort)
                     .assertFailure("Port %d of replica-0 is in use".formatted(basePort + 81));
@@ -117,7 +118,7 @@ class CommandLineIT {
 
     @Test
     void reportsWhyANodeExitedAndUndoesTheCreation() throws IOException {
-        ProcessBuilder builder = prepareTuvalu("up", "--dir", directory, "--base-port", TestCluster.selectBasePort());
+        ProcessBuilder builder = prepareTuvalu("up", "--dir", directory, "--base-port", PortRanges.reserveBasePort());
         builder.environment().put("TUVALU_TRAINER_JAVA_OPTS", "-XX:+NoSuchFlag");
 
         runProcess(builder).assertFailure("exited before it was ready", "NoSuchFlag");

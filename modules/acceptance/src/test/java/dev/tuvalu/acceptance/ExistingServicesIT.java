@@ -3,6 +3,7 @@ package dev.tuvalu.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.tuvalu.cli.local.PortRanges;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -48,7 +49,7 @@ class ExistingServicesIT {
 
     @Test
     void anEventReachesAReplicaAndTheMetadataStaysUnderTheConfiguredRoots() throws Exception {
-        int basePort = TestCluster.selectBasePort();
+        int basePort = PortRanges.reserveBasePort();
         ZooKeeperServer zooKeeper = startZooKeeper();
         String zooKeeperAddress = HOST + ":" + zooKeeper.getClientPort();
         for (int index = 0; index < BOOKIE_COUNT; index++) {

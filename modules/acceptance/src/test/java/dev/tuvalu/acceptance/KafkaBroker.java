@@ -2,6 +2,7 @@ package dev.tuvalu.acceptance;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tuvalu.cli.local.PortRanges;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -33,7 +34,7 @@ final class KafkaBroker implements AutoCloseable {
 
     KafkaBroker(Path directory) throws IOException {
         this.directory = Files.createDirectories(directory);
-        int port = TestCluster.selectBasePort();
+        int port = PortRanges.reserveBasePort();
         address = "127.0.0.1:" + port;
         Files.writeString(directory.resolve("server.properties"), """
                 process.roles=broker,controller

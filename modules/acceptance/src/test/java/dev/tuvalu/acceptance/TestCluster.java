@@ -8,15 +8,12 @@ import dev.tuvalu.api.v1.RowsResponse;
 import dev.tuvalu.cli.local.ClusterEndpoint;
 import dev.tuvalu.cli.local.LocalCluster;
 import dev.tuvalu.cli.local.LocalNode;
-import dev.tuvalu.cli.local.TemporaryCluster;
+import dev.tuvalu.cli.local.PortRanges;
 import dev.tuvalu.client.NodeClient;
 import dev.tuvalu.client.TuvaluClient;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.BindException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -24,7 +21,6 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -34,11 +30,6 @@ import java.util.stream.Stream;
  * in a {@code @TempDir(cleanup = CleanupMode.ON_SUCCESS)} to keep the logs of a failed test.
  */
 public final class TestCluster implements AutoCloseable {
-    /** The last port of a cluster's range, which only its sixtieth replica would use. */
-    private static final int RESERVATION_PORT_OFFSET = 199;
-
-    private static final List<ServerSocket> RESERVATIONS = new ArrayList<>();
-
     private static final Duration EXIT_TIMEOUT = Duration.ofMinutes(1);
 
     private final Path directory;
@@ -52,23 +43,13 @@ public final class TestCluster implements AutoCloseable {
         var cluster = new TestCluster(directory);
         // The nodes are detached, and would outlive an interrupted test run.
         Runtime.getRuntime().addShutdownHook(new Thread(cluster::close));
-        CommandResult result = cluster.runCommand("up", prependArguments(options, "--base-port", selectBasePort()));
+        CommandResult result =
+                cluster.runCommand("up", prependArguments(options, "--base-port", PortRanges.reserveBasePort()));
         if (result.exitStatus() != 0) {
             cluster.close();
         }
         result.assertSuccess();
         return cluster;
-    }
-
-    /** Returns a free range of ports, and keeps concurrent test processes out of it until this one exits. */
-    public static synchronized int selectBasePort() throws IOException {
-        int basePort = TemporaryCluster.findFreeBasePort();
-        try {
-            RESERVATIONS.add(new ServerSocket(basePort + RESERVATION_PORT_OFFSET, 1, InetAddress.getLoopbackAddress()));
-            return basePort;
-        } catch (BindException _) {
-            return selectBasePort();
-        }
     }
 
     /** Runs {@code tuvalu COMMAND --dir DIRECTORY ARGUMENTS}. */
