@@ -54,9 +54,10 @@ public final class BookKeeperConfigurations {
         client.setBookieErrorThresholdPerInterval(1);
 
         // Recovery reads from all three bookies, so that it never waits for the slowest, and takes the entries that a
-        // writer had in flight in one round trip.
+        // writer had in flight in one round trip. External bookies forget fences, and the writer's check for that
+        // requires that no bookie denies an entry before the previous entry was sent.
         client.setEnableParallelRecoveryRead(true);
-        client.setRecoveryReadBatchSize(8);
+        client.setRecoveryReadBatchSize(settings.usesBundledZooKeeper() ? 8 : 1);
         client.setReorderReadSequenceEnabled(true);
         client.setFirstSpeculativeReadTimeout(150);
 
