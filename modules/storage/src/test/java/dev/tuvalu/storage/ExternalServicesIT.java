@@ -76,6 +76,18 @@ class ExternalServicesIT {
         assertRecoversEntries(ledgers, writer.getLedgerId(), entryCount);
     }
 
+    /** Bookies before release 4.17 close the connection on a batch read. These return one entry for it. */
+    @Test
+    void sendsNoBatchReadToExternalBookies() throws Exception {
+        String zooKeeper = startZooKeeper();
+        TestCluster cluster = createCluster("storage.zookeeper_servers = [\"" + zooKeeper + "\"]");
+        startBookies(cluster, zooKeeper);
+        LedgerStore ledgers = cluster.connect().ledgers();
+        LedgerWriter writer = createLedger(ledgers, 10);
+
+        assertThat(ledgers.read(writer.getLedgerId(), 0, 10, 1 << 20).join()).hasSize(10);
+    }
+
     @Test
     void clientOfBundledStorageSendsNothingToABookieWithoutTheSecret() throws Exception {
         TestCluster cluster = createCluster();
@@ -141,6 +153,7 @@ class ExternalServicesIT {
                     .setAdvertisedAddress(HOST)
                     .setListeningInterface("default")
                     .setAllowLoopback(true)
+                    .setMaxBatchReadSize(1)
                     .setJournalDirsName(directories)
                     .setLedgerDirNames(directories)
                     .setDiskUsageThreshold(0.9999f)

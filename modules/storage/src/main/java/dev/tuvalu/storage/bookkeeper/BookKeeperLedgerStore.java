@@ -154,7 +154,10 @@ public final class BookKeeperLedgerStore implements LedgerStore {
                     }
                     try {
                         LedgerReader reader = new LedgerReader((LedgerHandle) handle, firstEntry, maxCount, maxBytes);
-                        return bookKeeper.supportsBatchReads() ? reader.readBatch() : reader.readSingly();
+                        // Bookies before release 4.17 answer a batch read by closing the connection.
+                        return usesBundledBookies && bookKeeper.supportsBatchReads()
+                                ? reader.readBatch()
+                                : reader.readSingly();
                     } catch (BKException e) {
                         readHandles.invalidate(ledgerId);
                         // GuardedLedgerStorage explains why that code means a missing entry.
