@@ -6,7 +6,7 @@
 
 **Fix.** It includes them, in microseconds, so that the unit of a file does not matter.
 
-**Cost.** Inputs with timestamps have new batch IDs, so a replay must not be resumed across the upgrade. The test of the first release's IDs keeps its values, for
+**Cost.** Inputs with timestamps have new batch IDs, so a replay [across the upgrade](replay-across-the-upgrade.md) needs an option. The test of the first release's IDs keeps its values, for
 the same events without timestamps.
 
 **Test.** `FileReplayerTest.countsAFileThatDiffersOnlyInItsTimestamps`.

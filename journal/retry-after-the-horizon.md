@@ -8,7 +8,7 @@
 also refuses a failed request object that its caller resends too late. `replay` records its progress in a local file: after the horizon it skips the acknowledged batches, and
 fails if others were sent without a response.
 
-**Not fixed.** Another client's late repetition equals a new request in every byte, so only unbounded memory could detect it. Such a client can use a `source`, which has no
+**Not fixed.** Another client's late repetition equals a new request in every byte, so only unbounded memory could detect it. Such a client can set [a deadline](request-delayed-by-a-proxy.md), or use a `source`, which has no
 horizon. A replay that is repeated on another machine has no progress file, and a changed input is a new replay.
 
 **Cost.** A replay of an unchanged input needs a new `--replay-id` to train again, also after the horizon. Each replay leaves a file of 40 bytes.

@@ -44,6 +44,11 @@ final class ReplayCommand extends Subcommand {
             description = "Replays of equal events and equal IDs count once. Set a new ID to train on a file again.")
     private String replayId = "";
 
+    @Option(
+            names = "--resume-legacy",
+            description = "Continues a replay of this input that release 0.2.0 or earlier began.")
+    private boolean resumesLegacyReplay;
+
     @Override
     public Integer call() throws IOException {
         checkArgument(eventRate > 0, "--event-rate is %s; expected a positive number", eventRate);
@@ -57,9 +62,15 @@ final class ReplayCommand extends Subcommand {
         }
         try (GrpcConnection connection = cluster.resolveEndpoint().openConnection();
                 SortedEvents history = input.loadEvents(files, EventSchema.fromTopology(connection.getTopology()))) {
+            checkArgument(
+                    resumesLegacyReplay
+                            || history.getSummary().timestampUnit() == null
+                            || connection.getTopology().getRetryHorizonMs() != 0,
+                    "The cluster runs release 0.2.0 or earlier, and cannot tell whether that release has replayed this input. Pass --resume-legacy for its batch IDs, which ignore timestamps");
             FileReplayer.Result result = new FileReplayer(
                             history, batch -> ReplaySender.sendBatch(listener -> connection.sendBatch(batch, listener)))
-                    .replayEvents(replayId, eventRate, createProgressSettings(connection.getTopology()));
+                    .replayEvents(
+                            replayId, resumesLegacyReplay, eventRate, createProgressSettings(connection.getTopology()));
             new Visibility(connection).waitForAcknowledgedEvents(VISIBILITY_TIMEOUT);
             SortedEvents.Summary summary = history.getSummary();
             getOutput()

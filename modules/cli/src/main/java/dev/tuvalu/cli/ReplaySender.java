@@ -39,6 +39,9 @@ final class ReplaySender implements CallListener {
     }
 
     private Delivery classifyResponse(TokenResponse response) {
+        if (response.getFenced()) {
+            return Delivery.ABSENT;
+        }
         if (!response.getDuplicate()) {
             return Delivery.SAVED;
         }

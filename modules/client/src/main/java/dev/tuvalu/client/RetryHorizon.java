@@ -3,6 +3,7 @@ package dev.tuvalu.client;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.collect.MapMaker;
+import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
@@ -10,6 +11,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
+import java.util.function.Supplier;
 
 /**
  * Keeps a write from being repeated once the cluster may have forgotten its first attempt, whether by the client or by a caller
@@ -20,30 +23,47 @@ final class RetryHorizon {
 
     private final ClientRuntime runtime;
     private final LongSupplier getHorizonMillis;
+    private final LongUnaryOperator estimateClusterTime;
 
     /** The requests whose outcome is unknown, by identity, for as long as their callers keep them. */
     private final Map<Message, FirstAttempt> failedRequests =
             new MapMaker().weakKeys().makeMap();
 
     /** {@code getHorizonMillis} returns 0 for a cluster that does not publish its horizon. */
-    RetryHorizon(ClientRuntime runtime, LongSupplier getHorizonMillis) {
+    RetryHorizon(ClientRuntime runtime, LongSupplier getHorizonMillis, LongUnaryOperator estimateClusterTime) {
+        this.estimateClusterTime = estimateClusterTime;
         this.runtime = runtime;
         this.getHorizonMillis = getHorizonMillis;
     }
 
-    /** {@code startCall} receives the check that must precede each of its attempts. */
-    <R> CompletableFuture<R> startWrite(Message request, Function<Runnable, CompletableFuture<R>> startCall) {
+    /**
+     * {@code startCall} receives the supplier of each attempt's request, which throws once it is too late. The attempts have
+     * deadlines, so that the cluster refuses one that a proxy has delayed.
+     */
+    <Q extends Message, R> CompletableFuture<R> startWrite(
+            Q request, Function<Supplier<Q>, CompletableFuture<R>> startCall) {
         FirstAttempt first = failedRequests.getOrDefault(
                 request, new FirstAttempt(runtime.getNanos(), runtime.getWallClockMillis()));
-        if (hasPassed(first)) {
+        FieldDescriptor deadlineField = request.getDescriptorForType().findFieldByName("deadline_unix_ms");
+        long callerDeadline = (Long) request.getField(deadlineField);
+        if (computeRemainingMillis(first, callerDeadline) < 0) {
             return CompletableFuture.failedFuture(createError(ErrorCode.INVALID_ARGUMENT));
         }
         var result = new CompletableFuture<R>();
         var unused = startCall
                 .apply(() -> {
-                    if (hasPassed(first)) {
+                    long remainingMillis = computeRemainingMillis(first, callerDeadline);
+                    if (remainingMillis < 0) {
                         throw createError(ErrorCode.UNAVAILABLE);
                     }
+                    // Half of the horizon tolerates the most difference between the nodes' clocks, in both directions.
+                    long deadline = estimateClusterTime.applyAsLong(
+                            Math.min(remainingMillis, getHorizonMillis.getAsLong() / 2));
+                    @SuppressWarnings("unchecked") // A builder builds its message's type.
+                    Q attempt = (Q) request.toBuilder()
+                            .setField(deadlineField, deadline)
+                            .build();
+                    return attempt;
                 })
                 .whenComplete((response, error) -> {
                     if (error == null) {
@@ -61,18 +81,21 @@ final class RetryHorizon {
         return result;
     }
 
-    private boolean hasPassed(FirstAttempt first) {
+    /** {@code callerDeadline} is an unsigned time of this process's wall clock, or 0. */
+    private long computeRemainingMillis(FirstAttempt first, long callerDeadline) {
         long horizonMillis = getHorizonMillis.getAsLong();
-        long ageMillis = Math.max(
-                NANOSECONDS.toMillis(runtime.getNanos() - first.nanos()),
-                runtime.getWallClockMillis() - first.wallClockMillis());
-        return horizonMillis > 0 && ageMillis > horizonMillis;
+        long nowMillis = runtime.getWallClockMillis();
+        long ageMillis =
+                Math.max(NANOSECONDS.toMillis(runtime.getNanos() - first.nanos()), nowMillis - first.wallClockMillis());
+        return Math.min(
+                horizonMillis > 0 ? horizonMillis - ageMillis : Long.MAX_VALUE,
+                callerDeadline > 0 ? callerDeadline - nowMillis : Long.MAX_VALUE);
     }
 
     private TuvaluException createError(ErrorCode code) {
         return new TuvaluException(
                 code,
-                "The request may have been saved. It is not sent again, because its first attempt is older than ingest.retry_horizon (%d ms) and it could take effect twice"
+                "The request may have been saved. It is not sent again, because its first attempt is older than ingest.retry_horizon (%d ms), or its deadline_unix_ms has passed, and it could take effect twice"
                         .formatted(getHorizonMillis.getAsLong()));
     }
 }

@@ -1,6 +1,7 @@
 package dev.tuvalu.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
@@ -8,6 +9,7 @@ import dev.tuvalu.api.v1.Topology;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -21,6 +23,9 @@ final class TopologyTracker implements AutoCloseable {
     private final CallPolicy<Topology> refreshPolicy;
     private final Map<String, Endpoint> endpointsByUrl = new HashMap<>();
     private volatile ResolvedTopology resolved;
+    /** The cluster's Unix time minus the monotonic clock. Absent for a cluster that does not publish its time. */
+    private volatile OptionalLong clockOffsetMillis = OptionalLong.empty();
+
     private boolean closed;
 
     TopologyTracker(List<String> seedUrls, ClientSettings settings, ClientRuntime runtime) {
@@ -44,6 +49,12 @@ final class TopologyTracker implements AutoCloseable {
 
     ResolvedTopology getResolvedTopology() {
         return resolved;
+    }
+
+    /** Returns the cluster's Unix time after {@code delayMillis}, or 0 if it is unknown. A delayed response makes it earlier. */
+    long estimateClusterTime(long delayMillis) {
+        OptionalLong offset = clockOffsetMillis;
+        return offset.isEmpty() ? 0 : offset.getAsLong() + NANOSECONDS.toMillis(runtime.getNanos()) + delayMillis;
     }
 
     @Override
@@ -72,7 +83,11 @@ final class TopologyTracker implements AutoCloseable {
         }
     }
 
-    private synchronized void updateTopology(Topology topology) {
+    private synchronized void updateTopology(Topology response) {
+        if (response.getUnixMs() != 0) {
+            clockOffsetMillis = OptionalLong.of(response.getUnixMs() - NANOSECONDS.toMillis(runtime.getNanos()));
+        }
+        Topology topology = response.toBuilder().clearUnixMs().build();
         if (closed || topology.equals(resolved.topology())) {
             return;
         }

@@ -30,7 +30,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,7 +70,7 @@ public final class TuvaluClient implements AutoCloseable {
         tracker = new TopologyTracker(seedUrls, settings, runtime);
         ingestBytes = new ByteBudget("maxInFlightBytes", settings.maxInFlightBytes());
         readBytes = new ByteBudget("maxInFlightBytes", settings.maxInFlightBytes());
-        retryHorizon = new RetryHorizon(runtime, () -> getTopology().getRetryHorizonMs());
+        retryHorizon = new RetryHorizon(runtime, () -> getTopology().getRetryHorizonMs(), tracker::estimateClusterTime);
         batcher = new ScoreBatcher(runtime);
         scoreRouter = new ReadRouter<>(
                 runtime, settings, () -> tracker.getResolvedTopology().replicas(), ScoreResponse::getAgeMs);
@@ -123,7 +125,7 @@ public final class TuvaluClient implements AutoCloseable {
         }
         CallPolicy<TokenResponse> policy =
                 createIngestPolicy(request, (previous, pending) -> selectLeader(routingHash, previous, pending));
-        return startWrite(policy, listener, request, node -> node.sendEvents(request));
+        return startWrite(policy, listener, request, NodeCalls::sendEvents);
     }
 
     /** Returns the offset of every source, such as a Kafka partition. */
@@ -133,7 +135,7 @@ public final class TuvaluClient implements AutoCloseable {
 
     /** Sets and removes offsets of sources. Retries are as for {@link #deleteRows}. */
     public CompletableFuture<TokenResponse> updateSources(UpdateSourcesRequest request) {
-        return startWrite(request, node -> node.updateSources(request));
+        return startWrite(request, NodeCalls::updateSources);
     }
 
     /** Returns a token that covers every event acknowledged before this call. */
@@ -146,12 +148,12 @@ public final class TuvaluClient implements AutoCloseable {
      * failure, sending the same request again is safe within the retry horizon.
      */
     public CompletableFuture<TokenResponse> deleteRows(DeleteRowsRequest request) {
-        return startWrite(request, node -> node.deleteRows(request));
+        return startWrite(request, NodeCalls::deleteRows);
     }
 
     /** Saves one row operation of a restore or an import. Retries are as for {@link #deleteRows}. */
     public CompletableFuture<TokenResponse> sendOperation(SendOperationRequest request) {
-        return startWrite(request, node -> node.sendOperation(request));
+        return startWrite(request, NodeCalls::sendOperation);
     }
 
     public CompletableFuture<ScoreResponse> scoreCandidates(ScoreRequest request) {
@@ -235,29 +237,30 @@ public final class TuvaluClient implements AutoCloseable {
         return startCall(ingestBytes, policy, CallListener.NONE, request, endpoint -> call.apply(endpoint.getNode()));
     }
 
-    private CompletableFuture<TokenResponse> startWrite(
-            Message request, Function<NodeCalls, CompletableFuture<TokenResponse>> call) {
+    private <Q extends Message> CompletableFuture<TokenResponse> startWrite(
+            Q request, BiFunction<NodeCalls, Q, CompletableFuture<TokenResponse>> call) {
         return startWrite(createIngestPolicy(request, this::selectIngestNode), CallListener.NONE, request, call);
     }
 
-    private CompletableFuture<TokenResponse> startWrite(
+    private <Q extends Message> CompletableFuture<TokenResponse> startWrite(
             CallPolicy<TokenResponse> policy,
             CallListener listener,
-            Message request,
-            Function<NodeCalls, CompletableFuture<TokenResponse>> call) {
+            Q request,
+            BiFunction<NodeCalls, Q, CompletableFuture<TokenResponse>> call) {
         try {
             RequestStrings.validateStrings(request);
         } catch (TuvaluException error) {
             return CompletableFuture.failedFuture(error);
         }
-        Function<Runnable, CompletableFuture<TokenResponse>> startAttempts =
-                checkAge -> startCall(ingestBytes, policy, listener, request, endpoint -> {
-                    checkAge.run();
-                    return call.apply(endpoint.getNode());
-                });
+        Function<Supplier<Q>, CompletableFuture<TokenResponse>> startAttempts = createAttempt -> startCall(
+                ingestBytes,
+                policy,
+                listener,
+                request,
+                endpoint -> call.apply(endpoint.getNode(), createAttempt.get()));
         // A source's offset never expires.
         return request instanceof SendEventsRequest batch && batch.hasSource()
-                ? startAttempts.apply(() -> {})
+                ? startAttempts.apply(() -> request)
                 : retryHorizon.startWrite(request, startAttempts);
     }
 

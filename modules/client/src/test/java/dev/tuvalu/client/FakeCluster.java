@@ -44,6 +44,7 @@ final class FakeCluster implements AutoCloseable {
     final List<Node> nodes = new CopyOnWriteArrayList<>();
     volatile List<String> partitionLeaders = List.of();
 
+    volatile long unixMillis;
     volatile List<String> actions = List.of("view");
 
     Node addNode(String name, String role) {
@@ -92,6 +93,7 @@ final class FakeCluster implements AutoCloseable {
         var topology = Topology.newBuilder()
                 .addAllPartitionLeaders(partitionLeaders)
                 .setRetryHorizonMs(RETRY_HORIZON.toMillis())
+                .setUnixMs(unixMillis)
                 .setMaxEvents(Limits.MAX_EVENTS);
         actions.forEach(action -> topology.putActionLabels(action, true));
         FEATURES.forEach(feature -> topology.addFeaturesBuilder().setName(feature));

@@ -4,6 +4,7 @@ import static dev.tuvalu.client.FakeCluster.TIMEOUT;
 import static dev.tuvalu.client.FakeCluster.createSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
 import static org.awaitility.Awaitility.await;
 
 import dev.tuvalu.api.ErrorCode;
@@ -83,6 +84,31 @@ class TuvaluClientTest {
                     .havingCause()
                     .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_ARGUMENT);
             assertThat(client.sendEvents(createBatch("new"))).succeedsWithin(TIMEOUT);
+        }
+    }
+
+    @Test
+    void givesEachAttemptADeadlineByTheClustersClock() {
+        cluster.unixMillis = Duration.ofDays(1000).toMillis();
+        long horizonMillis = FakeCluster.RETRY_HORIZON.toMillis();
+        try (var client = cluster.connectClientWithWallClock(new AtomicLong(1000))) {
+            client.sendEvents(BATCH).join();
+            client.sendEvents(createBatch("early").toBuilder()
+                            .setDeadlineUnixMs(1000 + horizonMillis / 10)
+                            .build())
+                    .join();
+
+            assertThat(cluster.nodes.stream().flatMap(node -> node.batches.stream()))
+                    .isNotEmpty()
+                    .allSatisfy(batch -> assertThat(batch.getDeadlineUnixMs() - cluster.unixMillis)
+                            .isCloseTo(
+                                    horizonMillis / (batch.getBatchId().equals("early") ? 10 : 2),
+                                    within(TIMEOUT.toMillis())));
+            assertThat(client.sendEvents(
+                            BATCH.toBuilder().setDeadlineUnixMs(999).build()))
+                    .failsWithin(TIMEOUT)
+                    .withThrowableThat()
+                    .withMessageContaining("deadline_unix_ms");
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.tuvalu.dataset;
 
+import com.google.common.collect.Lists;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.common.util.concurrent.RateLimiter;
@@ -14,6 +15,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
  * Sends events in time order so that each is trained once, however often the replay is interrupted and restarted.
@@ -22,6 +24,9 @@ import java.util.function.Function;
  * hash and its index. A restart therefore repeats the same batches, which ingest deduplicates, while equal events at
  * other positions or in other inputs have other IDs. Changing the batch size or the hash would make a replay that is
  * resumed after an upgrade count events twice. Beyond the retry horizon, the {@link ReplayProgress} replaces that deduplication.
+ *
+ * <p>The legacy hash, of releases up to 0.2.0, omits the timestamps. If the cluster knows a batch with such an ID, only the user
+ * can tell whether it was of this input.
  */
 public final class FileReplayer {
     private static final int BATCH_SIZE = 500;
@@ -33,7 +38,9 @@ public final class FileReplayer {
         /** An earlier replay had saved it. */
         DUPLICATE,
         /** Either an earlier attempt of this replay or an earlier replay had saved it. */
-        RESENT
+        RESENT,
+        /** The request had {@code check_only}, and the cluster does not know the batch. */
+        ABSENT
     }
 
     /** The numbers of events by {@link Delivery}. */
@@ -54,54 +61,103 @@ public final class FileReplayer {
      * Returns once all events are acknowledged.
      *
      * @param replayId distinguishes deliberate repetitions of one input
+     * @param resumesLegacyReplay uses the batch IDs of the legacy hash
      * @param eventsPerSecond limits the sending rate; may be infinite
      */
-    public Result replayEvents(String replayId, double eventsPerSecond, ReplayProgress.Settings progressSettings)
+    public Result replayEvents(
+            String replayId,
+            boolean resumesLegacyReplay,
+            double eventsPerSecond,
+            ReplayProgress.Settings progressSettings)
             throws IOException {
-        String hash = hashEvents(replayId);
+        HashedInput input = hashEvents(replayId);
+        String hash = resumesLegacyReplay ? input.legacyHash() : input.hash();
         try (var progress = ReplayProgress.openFile(progressSettings, hash)) {
-            var batcher = new Batcher("replay-" + hash + "-", RateLimiter.create(eventsPerSecond), progress);
+            // A cluster that publishes no horizon would save the batches of the check.
+            if (!input.hash().equals(input.legacyHash())
+                    && !progress.wasSentEarlier(0)
+                    && !progressSettings.retryHorizon().isZero()) {
+                checkLegacyReplay(input, resumesLegacyReplay);
+            }
+            var batcher = new Batcher(hash, RateLimiter.create(eventsPerSecond), progress);
             history.forEachEvent("Sending", batcher::addEvent);
             return batcher.finishBatches();
         }
     }
 
-    private String hashEvents(String replayId) throws IOException {
-        Hasher hasher =
-                Hashing.murmur3_128().newHasher().putInt(replayId.length()).putUnencodedChars(replayId);
+    private void checkLegacyReplay(HashedInput input, boolean isExpected) throws IOException {
+        List<List<Event>> batches = Lists.partition(input.firstEvents(), getBatchSize());
+        List<CompletableFuture<Delivery>> checks = IntStream.range(0, batches.size())
+                .mapToObj(index -> sender.apply(encodeBatch(input.legacyHash(), index, batches.get(index))
+                        .setCheckOnly(true)
+                        .build()))
+                .toList();
+        boolean isKnown = checks.stream().anyMatch(check -> check.join() != Delivery.ABSENT);
+        if (isKnown && !isExpected) {
+            throw new IOException(
+                    "Nothing was sent, because the same events were replayed within ingest.retry_horizon without regard to timestamps,"
+                            + " as release 0.2.0 does. If that replay was of this input, pass --resume-legacy to train each event once."
+                            + " If its timestamps were others, pass a new --replay-id");
+        }
+        if (!isKnown && isExpected) {
+            throw new IOException(
+                    "Nothing was sent, because --resume-legacy finds no such replay that began within ingest.retry_horizon."
+                            + " Omit the option to train all events, or replay a file with the remaining ones");
+        }
+    }
+
+    private HashedInput hashEvents(String replayId) throws IOException {
+        Hasher hasher = createHasher(replayId);
+        Hasher legacyHasher = createHasher(replayId);
+        var firstEvents = new ArrayList<Event>();
         List<String> actionNames = schema.getActionNames();
         TimestampUnit unit = history.getSummary().timestampUnit();
         history.forEachEvent("Hashing", event -> {
             if (unit != null) {
                 hasher.putLong(unit.convertToMicros(event.getTimestamp()));
             }
-            for (long id : event.getIds()) {
-                hasher.putLong(id);
-            }
-            // An event without a timestamp, lists, missing values, labels and a weight keeps the hash that release
-            // 0.1.0 gave it.
-            for (int feature = 0; feature < schema.features().size(); feature++) {
-                if (event.getIdCount(feature) != 1) {
-                    hasher.putInt(feature).putInt(event.getIdCount(feature));
-                }
-            }
-            Event.Outcome outcome = event.getOutcome();
-            if (outcome.actionIndex() >= 0) {
-                hasher.putUnencodedChars(actionNames.get(outcome.actionIndex()));
-            } else {
-                hasher.putInt(outcome.positiveMask()).putInt(outcome.omittedMask());
-            }
-            if (outcome.weight() != 1) {
-                hasher.putFloat(outcome.weight());
+            hashEvent(hasher, event, actionNames);
+            hashEvent(legacyHasher, event, actionNames);
+            if (firstEvents.size() < MAX_PENDING_BATCHES * getBatchSize()) {
+                firstEvents.add(event);
             }
         });
-        return hasher.hash().toString();
+        return new HashedInput(hasher.hash().toString(), legacyHasher.hash().toString(), firstEvents);
     }
 
-    private SendEventsRequest encodeBatch(String batchId, List<Event> events) {
+    private static Hasher createHasher(String replayId) {
+        return Hashing.murmur3_128().newHasher().putInt(replayId.length()).putUnencodedChars(replayId);
+    }
+
+    private void hashEvent(Hasher hasher, Event event, List<String> actionNames) {
+        for (long id : event.getIds()) {
+            hasher.putLong(id);
+        }
+        // An event without lists, missing values, labels and a weight keeps the hash that release 0.1.0 gave it.
+        for (int feature = 0; feature < schema.features().size(); feature++) {
+            if (event.getIdCount(feature) != 1) {
+                hasher.putInt(feature).putInt(event.getIdCount(feature));
+            }
+        }
+        Event.Outcome outcome = event.getOutcome();
+        if (outcome.actionIndex() >= 0) {
+            hasher.putUnencodedChars(actionNames.get(outcome.actionIndex()));
+        } else {
+            hasher.putInt(outcome.positiveMask()).putInt(outcome.omittedMask());
+        }
+        if (outcome.weight() != 1) {
+            hasher.putFloat(outcome.weight());
+        }
+    }
+
+    private int getBatchSize() {
+        return Math.min(BATCH_SIZE, schema.maxEvents());
+    }
+
+    private SendEventsRequest.Builder encodeBatch(String hash, long batchIndex, List<Event> events) {
         var outcomes = new EventOutcomes();
         events.forEach(event -> addOutcome(outcomes, event.getOutcome()));
-        SendEventsRequest.Builder batch = outcomes.buildRequest().setBatchId(batchId);
+        SendEventsRequest.Builder batch = outcomes.buildRequest().setBatchId("replay-" + hash + "-" + batchIndex);
         var nextIdIndexes = new int[events.size()];
         for (int feature = 0; feature < schema.features().size(); feature++) {
             Column.Builder column = Column.newBuilder()
@@ -116,7 +172,7 @@ public final class FileReplayer {
             batch.addColumns(
                     column.getIdCountsList().stream().allMatch(count -> count == 1) ? column.clearIdCounts() : column);
         }
-        return batch.build();
+        return batch;
     }
 
     private void addOutcome(EventOutcomes outcomes, Event.Outcome outcome) {
@@ -133,11 +189,14 @@ public final class FileReplayer {
         outcomes.finishEvent(outcomes.addActionName(action), outcome.weight());
     }
 
+    /** A replay that has saved any batch has saved one of those of {@code firstEvents}. */
+    private record HashedInput(String hash, String legacyHash, List<Event> firstEvents) {}
+
     private record PendingBatch(
             long index, int eventCount, long firstSendMillis, CompletableFuture<Delivery> delivery) {}
 
     private final class Batcher {
-        private final String batchIdPrefix;
+        private final String hash;
         private final RateLimiter rateLimiter;
         private final ReplayProgress progress;
         private final List<Event> events = new ArrayList<>();
@@ -146,8 +205,8 @@ public final class FileReplayer {
         private long duplicateCount;
         private long resentCount;
 
-        Batcher(String batchIdPrefix, RateLimiter rateLimiter, ReplayProgress progress) {
-            this.batchIdPrefix = batchIdPrefix;
+        Batcher(String hash, RateLimiter rateLimiter, ReplayProgress progress) {
+            this.hash = hash;
             this.rateLimiter = rateLimiter;
             this.progress = progress;
         }
@@ -165,10 +224,6 @@ public final class FileReplayer {
             }
             waitForBatches(0);
             return new Result(duplicateCount, resentCount);
-        }
-
-        private int getBatchSize() {
-            return Math.min(BATCH_SIZE, schema.maxEvents());
         }
 
         private void sendBatch() throws IOException {
@@ -189,7 +244,9 @@ public final class FileReplayer {
                         index,
                         events.size(),
                         firstSendMillis,
-                        sender.apply(encodeBatch(batchIdPrefix + index, events))));
+                        sender.apply(encodeBatch(hash, index, events)
+                                .setDeadlineUnixMs(progress.getDeadlineMillis(index))
+                                .build())));
             } else if (progress.wasAcknowledgedEarlier(index)) {
                 duplicateCount += events.size();
             } else {

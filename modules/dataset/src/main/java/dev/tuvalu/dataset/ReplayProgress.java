@@ -23,7 +23,7 @@ public final class ReplayProgress implements Closeable {
     private static final long FORMAT_VERSION = 1;
     private static final int FILE_BYTES = 5 * Long.BYTES;
 
-    /** Leaves the last tenth of the horizon for a batch's retries. */
+    /** An acknowledged batch is skipped in the last tenth of the horizon, in which its repetition could miss the deadline. */
     private static final double USABLE_HORIZON_FRACTION = 0.9;
 
     /**
@@ -67,15 +67,27 @@ public final class ReplayProgress implements Closeable {
         return new ReplayProgress(settings, file);
     }
 
+    boolean wasSentEarlier(long batchIndex) {
+        return batchIndex < earlier.sentCount();
+    }
+
     boolean wasAcknowledgedEarlier(long batchIndex) {
         return batchIndex < earlier.acknowledgedCount();
     }
 
     /** Returns whether the cluster would detect it if an earlier run has saved the batch. */
     boolean isSafeToSend(long batchIndex) {
+        double fraction = wasAcknowledgedEarlier(batchIndex) ? USABLE_HORIZON_FRACTION : 1;
         return settings.retryHorizon().isZero()
                 || settings.clock().millis() - getFirstSendMillis(batchIndex)
-                        <= settings.retryHorizon().toMillis() * USABLE_HORIZON_FRACTION;
+                        <= settings.retryHorizon().toMillis() * fraction;
+    }
+
+    /** Returns the time after which a batch of an earlier run could take effect twice, or 0 for no limit but the client's. */
+    long getDeadlineMillis(long batchIndex) {
+        return wasSentEarlier(batchIndex) && !settings.retryHorizon().isZero()
+                ? getFirstSendMillis(batchIndex) + settings.retryHorizon().toMillis()
+                : 0;
     }
 
     /** Returns a time that is not after the first attempt of a batch that this run is about to send. */
@@ -83,7 +95,7 @@ public final class ReplayProgress implements Closeable {
         if (wasAcknowledgedEarlier(batchIndex)) {
             return earlier.startMillis();
         }
-        return batchIndex < earlier.sentCount()
+        return wasSentEarlier(batchIndex)
                 ? earlier.pendingSinceMillis()
                 : settings.clock().millis();
     }

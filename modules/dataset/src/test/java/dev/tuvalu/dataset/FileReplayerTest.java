@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ImmutableSortedMap;
+import com.google.protobuf.ByteString;
 import dev.tuvalu.api.Fingerprint;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.dataset.FileReplayer.Delivery;
@@ -24,7 +25,6 @@ import java.util.stream.LongStream;
 import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FileReplayerTest {
     /** Every full batch of this file has the same events. */
@@ -34,6 +34,8 @@ class FileReplayerTest {
 
     private Instant now = Instant.EPOCH;
     private boolean losesResponses;
+    private boolean resumesLegacyReplay;
+    private final List<Long> savedDeadlines = new ArrayList<>();
     private FileReplayer.Result result = new FileReplayer.Result(0, 0);
     private final Set<Fingerprint> savedBatches = new HashSet<>();
     private final List<Long> savedUsers = new ArrayList<>();
@@ -142,15 +144,54 @@ class FileReplayerTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Batch IDs cover the timestamps, unlike those of earlier releases",
-            withExceptions = AssertionError.class)
     void keepsBatchIdsOfFirstRelease() throws IOException {
-        replayText(formatTimedEvents(LongStream.range(0, 501).boxed().toList()), "april");
+        String text = formatTimedEvents(LongStream.range(0, 501).boxed().toList());
+        saveLegacyBatch(1, 500, 501);
 
+        assertThatIOException().isThrownBy(() -> replayText(text, "april")).withMessageContaining("--resume-legacy");
+        assertThat(savedEventCount).isEqualTo(1);
+        resumesLegacyReplay = true;
+        replayText(text, "april");
+
+        assertThat(savedEventCount).isEqualTo(501);
         assertThat(savedBatchIds)
                 .containsExactly(
-                        "replay-fe4c1e5b06ec76f96a89c5c604617dd3-0", "replay-fe4c1e5b06ec76f96a89c5c604617dd3-1");
+                        "replay-fe4c1e5b06ec76f96a89c5c604617dd3-1", "replay-fe4c1e5b06ec76f96a89c5c604617dd3-0");
+    }
+
+    @Test
+    void refusesToResumeALegacyReplayAfterTheRetryHorizon() {
+        saveLegacyBatch(0, 0, 500);
+        passRetryHorizon();
+        resumesLegacyReplay = true;
+
+        assertThatIOException()
+                .isThrownBy(() -> replayText(
+                        formatTimedEvents(LongStream.range(0, 501).boxed().toList()), "april"))
+                .withMessageContaining("finds no such replay");
+        assertThat(savedEventCount).isEqualTo(500);
+    }
+
+    @Test
+    void resumesJustBeforeTheRetryHorizonWithThatDeadline() throws IOException {
+        batchLimit = 2;
+        assertThatThrownBy(() -> replayText(REPEATED_EVENTS, "")).isInstanceOf(CompletionException.class);
+        batchLimit = Integer.MAX_VALUE;
+        now = now.plus(RETRY_HORIZON).minusSeconds(1);
+
+        replayText(REPEATED_EVENTS, "");
+
+        assertThat(savedEventCount).isEqualTo(2_200);
+        assertThat(savedDeadlines).containsExactly(0L, 0L, RETRY_HORIZON.toMillis(), 0L, 0L);
+    }
+
+    private void saveLegacyBatch(int index, long firstUser, long endUser) {
+        var batch = SendEventsRequest.newBuilder()
+                .setBatchId("replay-fe4c1e5b06ec76f96a89c5c604617dd3-" + index)
+                .addActionNames("skip")
+                .setActions(ByteString.copyFrom(new byte[(int) (endUser - firstUser)]));
+        LongStream.range(firstUser, endUser).forEach(batch.addColumnsBuilder().setFeature("user")::addIds);
+        saveBatch(batch.build()).join();
     }
 
     private void passRetryHorizon() {
@@ -171,6 +212,7 @@ class FileReplayerTest {
             result = new FileReplayer(history, this::saveBatch)
                     .replayEvents(
                             replayId,
+                            resumesLegacyReplay,
                             Double.POSITIVE_INFINITY,
                             new ReplayProgress.Settings(
                                     directory.resolve("progress"), RETRY_HORIZON, () -> now, Assertions::fail));
@@ -179,12 +221,17 @@ class FileReplayerTest {
     }
 
     private CompletableFuture<Delivery> saveBatch(SendEventsRequest batch) {
+        if (batch.getCheckOnly()) {
+            return CompletableFuture.completedFuture(
+                    savedBatches.contains(Fingerprint.compute(batch)) ? Delivery.DUPLICATE : Delivery.ABSENT);
+        }
         if (savedBatches.size() >= batchLimit) {
             return CompletableFuture.failedFuture(new IOException("unreachable"));
         }
         if (savedBatches.add(Fingerprint.compute(batch))) {
             savedEventCount += batch.getActions().size();
             savedUsers.addAll(batch.getColumns(0).getIdsList());
+            savedDeadlines.add(batch.getDeadlineUnixMs());
             savedBatchIds.add(batch.getBatchId());
             return CompletableFuture.completedFuture(losesResponses ? Delivery.RESENT : Delivery.SAVED);
         }

@@ -26,7 +26,7 @@ final class ReplayedBatches {
                     batches.add(batch);
                     return CompletableFuture.completedFuture(FileReplayer.Delivery.SAVED);
                 })
-                .replayEvents("", Double.POSITIVE_INFINITY, settings);
+                .replayEvents("", false, Double.POSITIVE_INFINITY, settings);
         return batches;
     }
 }

@@ -207,6 +207,10 @@ public final class IngestNode implements IngestService {
 
     @Override
     public CompletableFuture<TokenResponse> sendEvents(SendEventsRequest request) {
+        return deadlines.startBeforeDeadline(request.getDeadlineUnixMs(), () -> saveEvents(request));
+    }
+
+    private CompletableFuture<TokenResponse> saveEvents(SendEventsRequest request) {
         Token previousToken;
         try {
             // The labels in effect arrive with the placement.
@@ -219,19 +223,22 @@ public final class IngestNode implements IngestService {
         hasReceivedEvents.set(true);
         StoredBatch batch = deadlines.addDeadline(BatchEncoder.encodeBatch(context.schema(), request));
         int index = selectPartition(batch);
-        return routeBatch(SourceRequests.addObservedOffset(
-                        batch, index, request.getSource().getObservedToken()))
-                .thenCompose(appended -> {
-                    if (appended.getFenced()) {
-                        return CompletableFuture.completedFuture(FENCED_RESPONSE);
-                    }
-                    refuseGap(batch, appended);
-                    return tokenMerger
-                            .mergeToken(index, appended.getOffset(), previousToken)
-                            .thenApply(token -> appended.getDuplicate() && !request.hasSource()
-                                    ? createDuplicateResponse(token, appended.getRetried())
-                                    : createResponse(token, appended.getSourceOffset()));
-                });
+        // A leader fences an offset beyond its log's end, unless the batch is a duplicate.
+        StoredBatch routed = request.getCheckOnly()
+                ? batch.toBuilder().setObservedOffset(Long.MAX_VALUE).build()
+                : SourceRequests.addObservedOffset(
+                        batch, index, request.getSource().getObservedToken());
+        return routeBatch(routed).thenCompose(appended -> {
+            if (appended.getFenced()) {
+                return CompletableFuture.completedFuture(FENCED_RESPONSE);
+            }
+            refuseGap(batch, appended);
+            return tokenMerger
+                    .mergeToken(index, appended.getOffset(), previousToken)
+                    .thenApply(token -> appended.getDuplicate() && !request.hasSource()
+                            ? createDuplicateResponse(token, appended.getRetried())
+                            : createResponse(token, appended.getSourceOffset()));
+        });
     }
 
     @Override
@@ -241,6 +248,10 @@ public final class IngestNode implements IngestService {
 
     @Override
     public CompletableFuture<TokenResponse> updateSources(UpdateSourcesRequest request) {
+        return deadlines.startBeforeDeadline(request.getDeadlineUnixMs(), () -> saveSourceUpdate(request));
+    }
+
+    private CompletableFuture<TokenResponse> saveSourceUpdate(UpdateSourcesRequest request) {
         return callPartitions(index -> routeBatch(
                         deadlines.addDeadline(SourceRequests.encodeUpdate(request, index, partitions.size()))))
                 .thenApply(responses -> responses.stream().anyMatch(AppendBatchResponse::getFenced)
@@ -260,6 +271,10 @@ public final class IngestNode implements IngestService {
 
     @Override
     public CompletableFuture<TokenResponse> deleteRows(DeleteRowsRequest request) {
+        return deadlines.startBeforeDeadline(request.getDeadlineUnixMs(), () -> saveDeletion(request));
+    }
+
+    private CompletableFuture<TokenResponse> saveDeletion(DeleteRowsRequest request) {
         return sequencer
                 .sendDeletion(request.getBatchId(), RowOperations.createDeletion(context.schema(), request))
                 .thenApply(IngestNode::createResponse);
@@ -267,6 +282,10 @@ public final class IngestNode implements IngestService {
 
     @Override
     public CompletableFuture<TokenResponse> sendOperation(SendOperationRequest request) {
+        return deadlines.startBeforeDeadline(request.getDeadlineUnixMs(), () -> saveOperation(request));
+    }
+
+    private CompletableFuture<TokenResponse> saveOperation(SendOperationRequest request) {
         try {
             cluster.requireView();
             OperationValidator.validateOperation(context.schema(), context.config(), request.getOperation());

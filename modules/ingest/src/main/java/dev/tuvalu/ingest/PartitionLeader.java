@@ -6,7 +6,9 @@ import com.google.protobuf.ByteString;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.ErrorMessages;
 import dev.tuvalu.api.Fingerprint;
+import dev.tuvalu.api.SourceNames;
 import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.api.v1.Source;
 import dev.tuvalu.api.v1.UpdateSourcesRequest;
 import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.core.runtime.Scope;
@@ -35,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>A batch is appended only if it is neither committed within the retry horizon nor waiting for its commit.
  *   <li>A batch is accepted only before its {@link RequestDeadlines deadline}.
  *   <li>A batch of a source is appended only if it starts at that source's committed offset, which no pending batch changes.
+ *   <li>An update of sources is appended only if its expected offsets are the committed ones, which no pending batch changes.
  *   <li>No batch of a source is appended during a {@link SourceHolds hold}.
  *   <li>A batch with an observed offset is appended only if that offset covers every fence that applies to it.
  *   <li>A batch and its duplicates are acknowledged only after its commit.
@@ -106,7 +109,7 @@ final class PartitionLeader {
     CompletableFuture<AppendBatchResponse> appendBatch(StoredBatch batch) {
         Fingerprint fingerprint = BatchEncoder.getFingerprint(batch);
         UncommittedBatch original = uncommittedBatches.get(fingerprint);
-        CompletableFuture<?> offsetChange = original != null ? original.response() : latestSourceUpdate;
+        CompletableFuture<?> offsetChange = getOffsetChange(fingerprint);
         if (SourceOffsets.hasSource(batch) && !offsetChange.isDone()) {
             // The offset after that commit decides about this batch.
             return offsetChange.thenCompose(_ -> appendBatch(batch));
@@ -132,7 +135,15 @@ final class PartitionLeader {
             return CompletableFuture.completedFuture(
                     AppendBatchResponse.newBuilder().setFenced(true).build());
         }
-        TuvaluException refusal = checkBudgets(batch);
+        List<Source> expectedSources = batch.getSourceUpdate().getExpectedSourcesList();
+        for (Source source : expectedSources) {
+            CompletableFuture<?> change = getOffsetChange(SourceNames.getFingerprint(source.getName()));
+            if (!change.isDone()) {
+                return change.thenCompose(_ -> appendBatch(batch));
+            }
+        }
+        TuvaluException mismatch = state.sources().checkOffsets(expectedSources);
+        TuvaluException refusal = mismatch != null ? mismatch : checkBudgets(batch);
         if (refusal != null) {
             return CompletableFuture.failedFuture(refusal);
         }
@@ -142,6 +153,9 @@ final class PartitionLeader {
                 .clearObservedOffset()
                 .clearSourceFence()
                 .clearDeadlineNanos();
+        if (batch.hasSourceUpdate()) {
+            builder.getSourceUpdateBuilder().clearExpectedSources();
+        }
         state.deletions().applyAnnouncement(fingerprint, builder);
         StoredBatch logged = builder.build();
         var response = new CompletableFuture<AppendBatchResponse>();
@@ -187,6 +201,12 @@ final class PartitionLeader {
                 .build();
     }
 
+    /** Returns an incomplete future while an uncommitted batch or update may change the offset of {@code source}. */
+    private CompletableFuture<?> getOffsetChange(Fingerprint source) {
+        UncommittedBatch batch = uncommittedBatches.get(source);
+        return batch != null ? batch.response() : latestSourceUpdate;
+    }
+
     /** An announcement must not follow its deletion, which would then be completed a second time. */
     private boolean isLogged(StoredBatch batch) {
         if (batch.hasAnnouncedDeletion()) {
@@ -204,6 +224,13 @@ final class PartitionLeader {
                     ErrorCode.OVERLOADED,
                     "The unfinished deletions of partition=%d have reached their limit of %d bytes"
                             .formatted(context.partition(), PendingDeletions.MAX_SIZE_BYTES));
+        }
+        if (batch.hasSourceUpdate() && holds.exceedsLimit(batch.getSourceUpdate())) {
+            return ErrorMessages.createTooLarge(
+                    "sources", "would exceed the limit of %d holds".formatted(SourceHolds.MAX_HOLD_COUNT));
+        }
+        if (SourceRequests.isHoldUpdate(batch)) {
+            return null;
         }
         IngestSettings settings = context.settings();
         long fingerprintCount = state.fingerprints().getSize() + uncommittedBatches.size();

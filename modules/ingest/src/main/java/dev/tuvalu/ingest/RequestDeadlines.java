@@ -8,6 +8,7 @@ import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.PauseDetector;
 import dev.tuvalu.core.service.IngestService;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
@@ -65,6 +66,18 @@ final class RequestDeadlines {
         return remainingNanos <= 0
                 || remainingNanos > timeoutNanos
                 || pauses.hasPausedSince(batch.getDeadlineNanos() - timeoutNanos);
+    }
+
+    /** Starts {@code request} unless its sender's deadline has passed, as after a delay in a proxy. 0 is no deadline. */
+    <R> CompletableFuture<R> startBeforeDeadline(long deadlineUnixMillis, Supplier<CompletableFuture<R>> request) {
+        long nowMillis = loop.getUnixMillis();
+        if (deadlineUnixMillis != 0 && Long.compareUnsigned(nowMillis, deadlineUnixMillis) > 0) {
+            return CompletableFuture.failedFuture(new TuvaluException(
+                    ErrorCode.UNAVAILABLE,
+                    "deadline_unix_ms is %d, and this node's clock is at %d, so this attempt was not executed"
+                            .formatted(deadlineUnixMillis, nowMillis)));
+        }
+        return request.get();
     }
 
     TuvaluException createExpiryError() {

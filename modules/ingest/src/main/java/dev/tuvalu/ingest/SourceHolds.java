@@ -14,6 +14,8 @@ import java.util.Map;
  * stored among the sources, and so survives a takeover. Its deadline is not stored, and depends on no other node's clock.
  */
 final class SourceHolds {
+    static final int MAX_HOLD_COUNT = 64;
+
     private final Map<String, Long> deadlinesNanos = new LinkedHashMap<>();
 
     SourceHolds(SourceList storedSources, long nowNanos) {
@@ -23,6 +25,14 @@ final class SourceHolds {
     void applyUpdate(UpdateSourcesRequest update, long nowNanos) {
         renewHolds(update.getSourcesList(), nowNanos);
         update.getRemovedNamesList().forEach(deadlinesNanos::remove);
+    }
+
+    boolean exceedsLimit(UpdateSourcesRequest update) {
+        long addedCount = update.getSourcesList().stream()
+                .map(Source::getName)
+                .filter(name -> SourceNames.isHold(name) && !deadlinesNanos.containsKey(name))
+                .count();
+        return addedCount > 0 && deadlinesNanos.size() + addedCount > MAX_HOLD_COUNT;
     }
 
     boolean isHeld() {

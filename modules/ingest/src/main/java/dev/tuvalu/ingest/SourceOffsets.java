@@ -1,7 +1,9 @@
 package dev.tuvalu.ingest;
 
+import dev.tuvalu.api.ErrorMessages;
 import dev.tuvalu.api.Fingerprint;
 import dev.tuvalu.api.SourceNames;
+import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.Source;
 import dev.tuvalu.api.v1.SourceList;
 import dev.tuvalu.api.v1.UpdateSourcesRequest;
@@ -47,12 +49,36 @@ final class SourceOffsets {
         return SourceList.newBuilder().addAllSources(sources.values()).build();
     }
 
+    /**
+     * Returns the error for a source that is not at its expected offset. Other partitions than a placeholder's own may have any
+     * offset for it, but its next batch replaces it with a name.
+     */
+    @Nullable
+    TuvaluException checkOffsets(List<Source> expectedSources) {
+        for (Source expected : expectedSources) {
+            Source stored =
+                    sources.getOrDefault(SourceNames.getFingerprint(expected.getName()), Source.getDefaultInstance());
+            boolean isComparable = !SourceNames.isPlaceholder(expected.getName())
+                    || !(stored.getName().isEmpty() || SourceNames.isPlaceholder(stored.getName()));
+            if (isComparable && stored.getOffset() != expected.getOffset()) {
+                return ErrorMessages.createInvalidArgument(
+                        "expected_sources",
+                        "the source %s moved from offset %d to %d. Stop its consumers"
+                                .formatted(
+                                        ErrorMessages.quoteValue(expected.getName()),
+                                        expected.getOffset(),
+                                        stored.getOffset()));
+            }
+        }
+        return null;
+    }
+
     /** Counts a source toward the limit before its first commit. Returns false for a new source at the limit. */
     boolean tryRegisterSource(Fingerprint source) {
         if (sources.containsKey(source)) {
             return true;
         }
-        if (sources.size() + uncommittedSources.size() < MAX_SOURCE_COUNT) {
+        if (countSources() < MAX_SOURCE_COUNT) {
             uncommittedSources.add(source);
         }
         return uncommittedSources.contains(source);
@@ -61,9 +87,11 @@ final class SourceOffsets {
     /** The same for all new sources of an update, whose removals make room for them. */
     boolean tryRegisterUpdate(UpdateSourcesRequest update) {
         Set<Fingerprint> removed = update.getRemovedNamesList().stream()
+                .filter(name -> !SourceNames.isHold(name))
                 .map(SourceNames::getFingerprint)
                 .collect(Collectors.toSet());
         Set<Fingerprint> added = update.getSourcesList().stream()
+                .filter(source -> !SourceNames.isHold(source.getName()))
                 .map(source -> SourceNames.getFingerprint(source.getName()))
                 .filter(source -> !sources.containsKey(source)
                         && !uncommittedSources.contains(source)
@@ -71,7 +99,7 @@ final class SourceOffsets {
                 .collect(Collectors.toSet());
         long growth =
                 added.size() - removed.stream().filter(sources::containsKey).count();
-        if (growth > 0 && sources.size() + uncommittedSources.size() + growth > MAX_SOURCE_COUNT) {
+        if (growth > 0 && countSources() + growth > MAX_SOURCE_COUNT) {
             return false;
         }
         uncommittedSources.addAll(added);
@@ -112,6 +140,14 @@ final class SourceOffsets {
                 stored.setEpoch(source.getEpoch());
             }
         });
+    }
+
+    /** Holds have their own limit in {@link SourceHolds}. */
+    private long countSources() {
+        return sources.values().stream()
+                        .filter(source -> !SourceNames.isHold(source.getName()))
+                        .count()
+                + uncommittedSources.size();
     }
 
     private void putSource(Fingerprint fingerprint, String name, long offset, @Nullable Integer epoch) {

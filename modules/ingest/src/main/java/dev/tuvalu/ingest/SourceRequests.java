@@ -32,11 +32,7 @@ final class SourceRequests {
     /** The partition of a placeholder is unknown, so every partition stores it. Each also stores every hold, and applies every removal. */
     static StoredBatch encodeUpdate(UpdateSourcesRequest request, int partition, int partitionCount) {
         var update = UpdateSourcesRequest.newBuilder()
-                .addAllSources(request.getSourcesList().stream()
-                        .filter(source -> SourceNames.isPlaceholder(source.getName())
-                                || SourceNames.isHold(source.getName())
-                                || computeRoutingHash(source).selectPartition(partitionCount) == partition)
-                        .toList())
+                .addAllSources(selectSources(request.getSourcesList(), partition, partitionCount))
                 .addAllRemovedNames(request.getRemovedNamesList())
                 .build();
         Fingerprint fingerprint = Fingerprint.computeForSourceUpdate(request.getBatchId(), update);
@@ -44,7 +40,9 @@ final class SourceRequests {
                 .setRoutingHashHigh(partition)
                 .setFingerprintHigh(fingerprint.high())
                 .setFingerprintLow(fingerprint.low())
-                .setSourceUpdate(update)
+                .setSourceUpdate(update.toBuilder()
+                        .addAllExpectedSources(
+                                selectSources(request.getExpectedSourcesList(), partition, partitionCount)))
                 .build();
         return addObservedOffset(batch, partition, request.getObservedToken());
     }
@@ -57,6 +55,22 @@ final class SourceRequests {
                         .setObservedOffset(
                                 Token.parse(observedToken, "observed_token").getOffset(partition))
                         .build();
+    }
+
+    /** Returns whether the batch only sets or removes holds, which must succeed whenever a source can advance. */
+    static boolean isHoldUpdate(StoredBatch batch) {
+        UpdateSourcesRequest update = batch.getSourceUpdate();
+        return update.getSourcesCount() + update.getRemovedNamesCount() > 0
+                && update.getSourcesList().stream().map(Source::getName).allMatch(SourceNames::isHold)
+                && update.getRemovedNamesList().stream().allMatch(SourceNames::isHold);
+    }
+
+    private static List<Source> selectSources(List<Source> sources, int partition, int partitionCount) {
+        return sources.stream()
+                .filter(source -> SourceNames.isPlaceholder(source.getName())
+                        || SourceNames.isHold(source.getName())
+                        || computeRoutingHash(source).selectPartition(partitionCount) == partition)
+                .toList();
     }
 
     private static RoutingHash computeRoutingHash(Source source) {

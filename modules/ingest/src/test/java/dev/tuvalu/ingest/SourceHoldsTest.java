@@ -14,9 +14,11 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 final class SourceHoldsTest {
+    private static final int MAX_FINGERPRINTS = 200;
     private static final int TIMEOUT_MILLIS = (int) SourceNames.HOLD_TIMEOUT.toMillis();
 
-    private final IngestCluster cluster = new IngestCluster(1, 2, "cluster.partitions = 1");
+    private final IngestCluster cluster =
+            new IngestCluster(1, 2, "cluster.partitions = 1, ingest.max_fingerprints = " + MAX_FINGERPRINTS);
     private final Node node = cluster.nodes.getLast();
     private int updateCount;
 
@@ -63,6 +65,17 @@ final class SourceHoldsTest {
         cluster.runForMillis(TIMEOUT_MILLIS + 2000);
         cluster.failOver(node);
 
+        assertReleased();
+    }
+
+    @Test
+    void holdIsRenewedAndRemovedAtTheFingerprintLimit() {
+        for (int renewal = 0; renewal < 2 * MAX_FINGERPRINTS; renewal++) {
+            renewHold("first");
+        }
+        assertHeld();
+
+        sendUpdate(UpdateSourcesRequest.newBuilder().addRemovedNames(SourceNames.formatHold("first")));
         assertReleased();
     }
 

@@ -72,6 +72,7 @@ record NodeAdmin(
         Schema schema = context.schema();
         Topology.Builder topology = schema.buildTopology()
                 .setClusterId(membership.getClusterId())
+                .setUnixMs(context.controlLoop().getUnixMillis())
                 .setRetryHorizonMs(
                         context.config().getDuration("ingest.retry_horizon").toMillis());
         for (Member member : view.getPlacement().getMembersList()) {

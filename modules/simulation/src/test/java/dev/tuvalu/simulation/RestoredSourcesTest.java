@@ -94,6 +94,23 @@ class RestoredSourcesTest {
     }
 
     @Test
+    void restoreFailsIfASourceAdvancesAfterItsHoldHasExpired() throws IOException {
+        SimulatedModel model = fixture.createModel();
+        model.beforeSourceUpdate = () -> {
+            fixture.scenario.simulator.runFor(SourceNames.HOLD_TIMEOUT.plusSeconds(2));
+            sendRecords(20, 30);
+        };
+
+        assertThatThrownBy(() -> fixture.restoreSnapshot(snapshot, model, REWIND))
+                .hasMessageContainingAll("moved from offset 20 to 30", "run the command again");
+
+        assertThat(model.listSources().getSources(0).getOffset()).isEqualTo(30);
+        fixture.restoreSnapshot(snapshot, fixture.createModel(), REWIND);
+        sendRecords(10, 30);
+        assertThat(fixture.readRows().values()).hasSize(120).allMatch(row -> row.eventCount() == 1);
+    }
+
+    @Test
     @ExpectedToFail(
             value = "A snapshot holds the sources, because it reads its rows at several versions",
             withExceptions = AssertionError.class)

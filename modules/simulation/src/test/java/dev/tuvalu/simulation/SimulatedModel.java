@@ -1,5 +1,6 @@
 package dev.tuvalu.simulation;
 
+import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.SourceNames;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.api.TuvaluException;
@@ -68,10 +69,8 @@ final class SimulatedModel implements ClusterModel {
     @Override
     public TokenResponse updateSources(UpdateSourcesRequest request) {
         beforeSourceUpdate.run();
-        // Only a fenced response has no token.
-        boolean isFenced = cluster.awaitResult(scenario.traffic.updateSources(request), Scenario.TIMEOUT)
-                .isEmpty();
-        return TokenResponse.newBuilder().setFenced(isFenced).build();
+        return retryCall(() -> cluster.drawNode(Role.INGEST)
+                .callService(services -> services.ingest().updateSources(request)));
     }
 
     /** It is never renewed, like that of a paused command. */
@@ -131,7 +130,7 @@ final class SimulatedModel implements ClusterModel {
             try {
                 return cluster.awaitResult(call.get(), Scenario.TIMEOUT);
             } catch (TuvaluException error) {
-                if (scenario.simulator.getNanos() > deadlineNanos) {
+                if (error.getCode() == ErrorCode.INVALID_ARGUMENT || scenario.simulator.getNanos() > deadlineNanos) {
                     throw error;
                 }
             }

@@ -15,10 +15,12 @@ import java.util.stream.Stream;
 
 /** Decodes JSON bodies into the columnar messages of the gRPC interface, without an object per row. Thread-safe. */
 public final class JsonRequests {
-    private static final List<String> BATCH_FIELDS = List.of("batch_id", "events", "previous_token");
+    private static final List<String> BATCH_FIELDS =
+            List.of("batch_id", "events", "previous_token", "deadline_unix_ms");
     private static final List<String> ROWS_FIELDS =
             List.of("feature", "ids", "min_token", "max_wait_ms", "allow_stale");
-    private static final List<String> DELETION_FIELDS = List.of("batch_id", "feature", "ids", "id_hashes");
+    private static final List<String> DELETION_FIELDS =
+            List.of("batch_id", "feature", "ids", "id_hashes", "deadline_unix_ms");
     private static final List<String> DIGEST_FIELDS = List.of("shard", "start_version", "active_row_limit");
 
     private final Schema schema;
@@ -52,6 +54,7 @@ public final class JsonRequests {
             switch (BATCH_FIELDS.get(field)) {
                 case "batch_id" -> header.setBatchId(reader.readString());
                 case "events" -> reader.readArray(limits.maxEvents(), _ -> events.readEvent(reader));
+                case "deadline_unix_ms" -> header.setDeadlineUnixMs(reader.readUnsignedLong());
                 default -> header.setPreviousToken(reader.readString());
             }
         });
@@ -104,6 +107,7 @@ public final class JsonRequests {
             switch (DELETION_FIELDS.get(field)) {
                 case "batch_id" -> request.setBatchId(reader.readString());
                 case "feature" -> request.setFeature(reader.readString());
+                case "deadline_unix_ms" -> request.setDeadlineUnixMs(reader.readUnsignedLong());
                 case "id_hashes" ->
                     reader.readArray(limits.maxRowIds(), _ -> request.addIds(reader.readUnsignedLong()));
                 default -> ids.readIds(reader, limits.maxRowIds());

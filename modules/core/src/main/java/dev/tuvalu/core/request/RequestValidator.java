@@ -43,6 +43,9 @@ public final class RequestValidator {
         int eventCount = EventOutcomes.countEvents(request);
         if (request.hasSource()) {
             validateSource(request.getSource(), eventCount);
+            if (request.getCheckOnly()) {
+                throw createInvalidArgument("check_only", "is set; expected a batch without a source");
+            }
             validateToken(request.getSource().getObservedToken(), "source.observed_token");
         } else {
             validateBatchId(request.getBatchId());
@@ -67,6 +70,10 @@ public final class RequestValidator {
             validateLength("sources.name", source.getName(), Limits.MAX_SOURCE_NAME_LENGTH);
             validateRange("sources.offset", source.getOffset(), Long.MAX_VALUE);
         }
+        validateRange("expected_sources", request.getExpectedSourcesCount(), Limits.MAX_UPDATED_SOURCES);
+        request.getExpectedSourcesList()
+                .forEach(source ->
+                        validateLength("expected_sources.name", source.getName(), Limits.MAX_SOURCE_NAME_LENGTH));
         request.getRemovedNamesList()
                 .forEach(name -> validateLength("removed_names", name, Limits.MAX_SOURCE_NAME_LENGTH));
     }

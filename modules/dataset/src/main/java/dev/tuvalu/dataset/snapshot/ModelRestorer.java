@@ -104,7 +104,7 @@ public final class ModelRestorer {
             setDenseModel(denseOperation);
             Result result = restoreRows();
             setDenseModel(denseOperation);
-            // Without a hold, a batch between the comparison of an offset and its update would be trained twice.
+            // Without a hold, a batch between the comparison of an offset and its update would fail the restore.
             try (var _ = cluster.holdSources()) {
                 restoreSources(initialSources);
             }
@@ -186,13 +186,15 @@ public final class ModelRestorer {
 
     private void restoreSources(SourceList initialSources) {
         String barrier = createOwnBarrier();
+        SourceList currentSources = cluster.listSources();
         List<Source> changes = snapshot.getSources()
-                .map(sources -> sources.listChangesOfIdleSources(initialSources, cluster.listSources(), rewindSources))
+                .map(sources -> sources.listChangesOfIdleSources(initialSources, currentSources, rewindSources))
                 .orElseGet(() -> List.of(SourceNames.createUnknownOffsetsMarker(snapshot.getCreationTime())));
         for (List<Source> sources : Lists.partition(changes, Limits.MAX_UPDATED_SOURCES)) {
             var request = UpdateSourcesRequest.newBuilder()
                     .setBatchId("restore-" + restoreId)
-                    .addAllSources(sources);
+                    .addAllSources(sources)
+                    .addAllExpectedSources(SnapshotSources.listExpectedSources(sources, currentSources));
             while (cluster.updateSources(request.setObservedToken(barrier).build())
                     .getFenced()) {
                 barrier = createOwnBarrier();

@@ -88,6 +88,21 @@ public record SnapshotSources(SourceList before, SourceList after) {
         return listChanges(current, rewinds);
     }
 
+    /** Returns the current offset of each source of {@code changes}, under its name if either list has that. */
+    static List<Source> listExpectedSources(List<Source> changes, SourceList current) {
+        Map<Fingerprint, Source> currentSources = SourceNames.indexSources(current.getSourcesList());
+        return changes.stream()
+                .map(change -> {
+                    Source source = currentSources.getOrDefault(
+                            SourceNames.getFingerprint(change.getName()),
+                            Source.newBuilder().setName(change.getName()).build());
+                    return SourceNames.isPlaceholder(source.getName())
+                            ? source.toBuilder().setName(change.getName()).build()
+                            : source;
+                })
+                .toList();
+    }
+
     private static Map<Fingerprint, Long> indexNonzeroOffsets(SourceList sources) {
         return Maps.filterValues(
                 Maps.transformValues(SourceNames.indexSources(sources.getSourcesList()), Source::getOffset),
