@@ -13,5 +13,7 @@ memory still sets the capacity.
 
 **Tests.** `DiskCapacityTest`, and `DormantRowsTest.nodeWithoutADiskDoesNotLowerTheRowCapacity`, which replaces a test that expected the lower capacity.
 
-**Open.** While most nodes of a role have no disk and no row is dormant, the cluster evicts at the capacity of its memory. Demoting would take the shards
-from those nodes. `DiskCapacityTest.newClusterUsesItsDisksAlthoughMostReplicasHaveNone` shows it, and is expected to fail.
+**Second fix.** With disks on fewer than half of a role's nodes, the cluster still evicted. One disk per role suffices, and the capacity with disks counts only the nodes that
+have one. Once rows are dormant, the others hand over their sparse shards, and a replica among them reads from its peers, also without `serving.copies`.
+The cost is that the nodes with disks do all of that work, and that [a single one has no substitute](only-trainer-with-a-disk.md).
+The tests are `DiskCapacityTest.newClusterUsesItsDisksAlthoughMostReplicasHaveNone` and `DiskPlacementTest.rowsSurviveAFailureAlthoughMostNodesHaveNoDisk`.

@@ -21,11 +21,13 @@ import java.util.stream.Stream;
 /**
  * Computes the rows per shard that one resource of the nodes holds, memory or disks, also after the loss of one machine.
  *
+ * @param trainerCopies the trainers that must hold each shard: 2, or 1 if the standbys may be given up
  * @param settingKey names the resource's limit, which the nodes give as {@code max_table_bytes}
  * @param countRows converts the bytes of one copy to rows
  */
 record CapacityCalculator(
         int shardCount,
+        int trainerCopies,
         int servingCopies,
         TableLayout trainerLayout,
         TableLayout replicaLayout,
@@ -51,25 +53,32 @@ record CapacityCalculator(
      * A trainer holds an equal part of the owners and standbys, or of the owners alone once the largest machine is lost,
      * and one more copy for a move. The standbys of a lost machine are replaced only as far as they fit.
      */
-    private Optional<Capacity> computeTrainerCapacity(List<NodeMemory> trainers) {
+    private int countTrainerShards(List<NodeMemory> trainers, int copies) {
         int largestMachineSize =
                 groupByMachine(trainers).stream().mapToInt(List::size).max().orElse(0);
         int survivorCount = trainers.size() - largestMachineSize;
-        return findSmallestCapacity(trainers, trainer -> {
-            int copyCount = Math.max(
-                    Math.ceilDiv(2 * shardCount, trainers.size()),
-                    survivorCount == 0 ? 0 : Math.ceilDiv(shardCount, survivorCount));
-            return computeNodeCapacity(trainer, Math.min(shardCount, copyCount + 1), trainerLayout);
-        });
+        int copyCount = Math.max(
+                Math.ceilDiv(copies * shardCount, Math.max(1, trainers.size())),
+                survivorCount == 0 ? 0 : Math.ceilDiv(shardCount, survivorCount));
+        return Math.min(shardCount, copyCount + 1);
     }
 
-    /** After the loss of several machines, an owner stops growing before it exceeds its node's memory. */
+    private Optional<Capacity> computeTrainerCapacity(List<NodeMemory> trainers) {
+        int copyCount = countTrainerShards(trainers, trainerCopies);
+        return findSmallestCapacity(trainers, trainer -> computeNodeCapacity(trainer, copyCount, trainerLayout));
+    }
+
+    /**
+     * After the loss of several machines, an owner stops growing before it exceeds its node's memory. A trainer that has only taken
+     * over the shards of which it was the standby does not lower the capacity.
+     */
     private Optional<Capacity> computeOwnerCapacity(List<NodeMemory> trainers, Placement placement) {
         Multiset<String> ownedCounts = HashMultiset.create(
                 Lists.transform(placement.getShardsList().subList(0, shardCount), ShardAssignment::getOwner));
+        int plannedCount = countTrainerShards(trainers, ShardPlanner.COPY_COUNT);
         return findSmallestCapacity(
                 trainers.stream()
-                        .filter(trainer -> ownedCounts.contains(trainer.getName()))
+                        .filter(trainer -> ownedCounts.count(trainer.getName()) > plannedCount)
                         .toList(),
                 trainer -> computeNodeCapacity(trainer, ownedCounts.count(trainer.getName()), trainerLayout));
     }
@@ -113,7 +122,7 @@ record CapacityCalculator(
                                 .formatted(node.getMaxTableBytes(), node.getName(), copyCount));
     }
 
-    private static List<NodeMemory> filterByRole(List<NodeMemory> nodes, Role role) {
+    static List<NodeMemory> filterByRole(List<NodeMemory> nodes, Role role) {
         return nodes.stream().filter(node -> node.getRole() == role).toList();
     }
 

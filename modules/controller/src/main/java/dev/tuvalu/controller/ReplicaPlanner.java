@@ -118,10 +118,16 @@ final class ReplicaPlanner {
 
     private ShardReplicas assignHolders(int shard, ShardAssignment previous) {
         if (!partitioned || shard == denseShard) {
+            // A replica without a disk cannot store dormant rows, and reads the sparse shards from its peers.
+            List<LiveNode> holders = replicas.stream()
+                    .filter(replica -> shard == denseShard
+                            || memory.shardDiskBytes() == 0
+                            || replica.getReport().getMaxDiskBytes() > 0)
+                    .toList();
             Predicate<LiveNode> isStaying = replica -> !replica.getMember().getDraining();
-            boolean isReplaced = replicas.stream().anyMatch(isStaying.and(replica -> replica.hasLoaded(shard)));
+            boolean isReplaced = holders.stream().anyMatch(isStaying.and(replica -> replica.hasLoaded(shard)));
             return new ShardReplicas(
-                    replicas, isReplaced ? replicas.stream().filter(isStaying).toList() : replicas);
+                    holders, isReplaced ? holders.stream().filter(isStaying).toList() : holders);
         }
         List<String> names = assignmentHolders.get(shard);
         List<LiveNode> holders = new ArrayList<>(names.stream()

@@ -10,11 +10,13 @@ import dev.tuvalu.table.TableLayout;
 import dev.tuvalu.table.TableSettings;
 import dev.tuvalu.table.dormant.FileLayout;
 import dev.tuvalu.table.dormant.RowShape;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntSupplier;
 import java.util.function.ToLongBiFunction;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /**
  * Computes the row count of a shard at which its owner starts to demote, and that at which it starts to evict: the highest at which the nodes of the {@link
@@ -44,29 +46,51 @@ final class RowCapacityPlanner {
     Plan addRowCapacity(Plan previous, Plan next, List<LiveNode> liveNodes, long nowNanos) {
         List<NodeMemory> nodes = registry.updateNodes(markRemovedNodes(previous), liveNodes, nowNanos);
         Placement.Builder placement = next.placement().toBuilder();
-        CapacityCalculator memory = createCalculator("table.max_memory", TableLayout::computeRowCapacity);
+        CapacityCalculator memory =
+                createCalculator("table.max_memory", ShardPlanner.COPY_COUNT, TableLayout::computeRowCapacity);
         memory.computeCapacity(nodes, next.placement())
                 .ifPresent(capacity -> placement
                         .setShardRowCapacity(capacity.shardRowCount())
                         .setRowCapacityReason(capacity.reason()));
+        // Once rows are dormant, only these nodes hold sparse shards.
+        List<NodeMemory> diskNodes =
+                nodes.stream().filter(node -> node.getMaxDiskBytes() > 0).toList();
         Optional<Capacity> resident = memory.computeCapacity(
-                replaceLimits(nodes, node -> node.getMaxTableBytes() - computeSummaryBytes(node)), next.placement());
+                replaceLimits(diskNodes, node -> node.getMaxTableBytes() - computeSummaryBytes(node)),
+                next.placement());
         if (resident.isPresent() && shouldUseDisks(previous.placement(), nodes, liveNodes, resident.get())) {
-            double excessFraction = computeExcessFraction(liveNodes, resident.get(), placement.getShardRowCapacity());
-            Optional<Capacity> dormant = createCalculator(
-                            "usable table.max_disk",
-                            (layout, bytes) ->
-                                    FileLayout.computeRowCapacity(layout.getRowShape(), layout.segmentCount(), bytes))
-                    .computeCapacity(
-                            replaceLimits(
-                                    nodes.stream()
-                                            .filter(node -> node.getMaxDiskBytes() > 0)
-                                            .toList(),
-                                    node -> computeUsableDiskBytes(node, excessFraction)),
-                            next.placement());
-            dormant.ifPresent(capacity -> addDisks(placement, resident.get(), capacity));
+            computeDormantCapacity(diskNodes, next.placement(), countAllocatedRows(liveNodes))
+                    .ifPresent(dormant -> addDisks(placement, resident.get(), dormant));
         }
         return new Plan(placement.build(), next.assignments(), nodes);
+    }
+
+    /**
+     * Returns the dormant rows for which the disks have space, and whose summaries fit beside the memory that {@code allocatedRowCount}
+     * rows have taken. Those can exceed their part of it, as after the removal of a trainer; standbys are then given up rather than rows.
+     */
+    private Optional<Capacity> computeDormantCapacity(
+            List<NodeMemory> diskNodes, Placement placement, long allocatedRowCount) {
+        CapacityCalculator files = createCalculator(
+                "usable table.max_disk",
+                ShardPlanner.COPY_COUNT,
+                (layout, bytes) -> FileLayout.computeRowCapacity(layout.getRowShape(), layout.segmentCount(), bytes));
+        CapacityCalculator summaries = createCalculator(
+                "file summaries beside the allocated rows, in table.max_memory",
+                /* trainerCopies= */ 1,
+                (layout, bytes) -> countSummarizedRows(layout, bytes, allocatedRowCount));
+        return Stream.of(
+                        files.computeCapacity(replaceLimits(diskNodes, this::computeUsableDiskBytes), placement),
+                        summaries.computeCapacity(diskNodes, placement))
+                .flatMap(Optional::stream)
+                .min(Comparator.comparingLong(Capacity::shardRowCount));
+    }
+
+    private static long countSummarizedRows(TableLayout layout, long copyBytes, long allocatedRowCount) {
+        double freeFraction = Math.max(0, 1 - (double) allocatedRowCount / layout.computeRowCapacity(copyBytes));
+        return (long) ((freeFraction + SPARE_MEMORY_FRACTION)
+                * copyBytes
+                / FileLayout.getSummaryBytesPerRow(layout.getRowShape()));
     }
 
     /**
@@ -79,28 +103,25 @@ final class RowCapacityPlanner {
                 || liveNodes.stream().anyMatch(node -> node.getReport().getHasDormantRows())) {
             return true;
         }
-        boolean hasEnoughDisks = hasDisksOnHalf(nodes, Role.TRAINER) && hasDisksOnHalf(nodes, Role.REPLICA);
+        boolean hasEnoughDisks = hasDisk(nodes, Role.TRAINER) && hasDisk(nodes, Role.REPLICA);
         boolean isModelLoaded = liveNodes.stream()
                         .filter(node -> node.getMember().getRole() == Role.TRAINER)
                         .flatMap(node -> node.getReport().getLoadedShardsList().stream())
                         .distinct()
                         .count()
                 > shardCount;
-        if (previous.getShardMemoryCapacity() > 0) {
-            // A shard that no trainer has loaded may have dormant rows.
-            return hasEnoughDisks || !isModelLoaded;
-        }
-        // While the nodes of a full model get disks one after another, its rows must stay in memory for the remaining
-        // ones.
-        return hasEnoughDisks && isModelLoaded && countAllocatedRows(liveNodes) <= resident.shardRowCount();
+        // While the nodes of a full model get or lose their disks one after another, its rows must stay in memory.
+        boolean startsDemotion = countAllocatedRows(liveNodes) > resident.shardRowCount()
+                && (previous.getShardMemoryCapacity() == 0
+                        || resident.shardRowCount() < previous.getShardMemoryCapacity());
+        // A shard that no trainer has loaded may have dormant rows.
+        return isModelLoaded ? hasEnoughDisks && !startsDemotion : previous.getShardMemoryCapacity() > 0;
     }
 
-    private static boolean hasDisksOnHalf(List<NodeMemory> nodes, Role role) {
-        return nodes.stream()
-                        .filter(node -> node.getRole() == role)
-                        .mapToInt(node -> node.getMaxDiskBytes() > 0 ? 1 : -1)
-                        .sum()
-                >= 0;
+    /** Returns true for a role without nodes too. */
+    private static boolean hasDisk(List<NodeMemory> nodes, Role role) {
+        List<NodeMemory> members = CapacityCalculator.filterByRole(nodes, role);
+        return members.isEmpty() || members.stream().anyMatch(node -> node.getMaxDiskBytes() > 0);
     }
 
     /** Returns the rows for which the largest shard has allocated memory. A table reuses that memory, but never frees it. */
@@ -109,12 +130,6 @@ final class RowCapacityPlanner {
                 .mapToLong(node -> node.getReport().getTrainerRowBytes())
                 .max()
                 .orElse(0));
-    }
-
-    /** Returns the fraction of a node's memory that is meant for summaries, but that rows took before the shards had disks. */
-    private double computeExcessFraction(List<LiveNode> liveNodes, Capacity resident, long memoryRowCount) {
-        long excessCount = countAllocatedRows(liveNodes) - resident.shardRowCount();
-        return Math.max(0, (double) excessCount / Math.max(1, memoryRowCount) - SPARE_MEMORY_FRACTION);
     }
 
     private static void addDisks(Placement.Builder placement, Capacity resident, Capacity dormant) {
@@ -128,14 +143,12 @@ final class RowCapacityPlanner {
         }
     }
 
-    private long computeUsableDiskBytes(NodeMemory node, double excessFraction) {
+    private long computeUsableDiskBytes(NodeMemory node) {
         if (node.getMaxTableBytes() == 0) {
             return node.getMaxDiskBytes();
         }
-        double summaryBytes = Math.max(
-                computeSummaryBytes(node) - excessFraction * node.getMaxTableBytes(),
-                SPARE_MEMORY_FRACTION * node.getMaxTableBytes());
-        return (long) Math.min((double) node.getMaxDiskBytes(), (summaryBytes + 1) * getFileBytesPerSummaryByte(node));
+        return (long) Math.min(
+                (double) node.getMaxDiskBytes(), (computeSummaryBytes(node) + 1) * getFileBytesPerSummaryByte(node));
     }
 
     /** Returns the part of a node's memory that is kept for the summaries of its files. */
@@ -150,9 +163,16 @@ final class RowCapacityPlanner {
         return FileLayout.getFileBytesPerRow(shape) / FileLayout.getSummaryBytesPerRow(shape);
     }
 
-    private CapacityCalculator createCalculator(String settingKey, ToLongBiFunction<TableLayout, Long> countRows) {
+    private CapacityCalculator createCalculator(
+            String settingKey, int trainerCopies, ToLongBiFunction<TableLayout, Long> countRows) {
         return new CapacityCalculator(
-                shardCount, servingCopiesSupplier.getAsInt(), trainerLayout, replicaLayout, settingKey, countRows);
+                shardCount,
+                trainerCopies,
+                servingCopiesSupplier.getAsInt(),
+                trainerLayout,
+                replicaLayout,
+                settingKey,
+                countRows);
     }
 
     private static List<NodeMemory> replaceLimits(List<NodeMemory> nodes, ToLongFunction<NodeMemory> getLimitBytes) {

@@ -23,7 +23,7 @@ import java.util.stream.Stream;
  * that it must own need their space.
  */
 final class ShardPlanner {
-    private static final int COPY_COUNT = 2;
+    static final int COPY_COUNT = 2;
     private static final int MAX_LOADS_PER_TRAINER = 2;
 
     /**
@@ -275,7 +275,7 @@ final class ShardPlanner {
         if (!trainer.hasLoaded(holders.shard)) {
             loadingCounts.add(name);
         }
-        if (!pool.isEligible(name)) {
+        if (!pool.isEligible(name) || (holders.weight > 0 && memory.lacksRequiredDisk(trainer))) {
             markLeaving(holders, trainer);
         }
     }

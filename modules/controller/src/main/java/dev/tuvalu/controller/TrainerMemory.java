@@ -41,6 +41,11 @@ record TrainerMemory(long shardBytes, long shardDiskBytes) {
                 && isWithinDiskLimit(trainer, copyCount + 1, NEW_STANDBY_DISK_PERCENT);
     }
 
+    /** Returns whether shards have dormant rows, and the trainer has no disk. */
+    boolean lacksRequiredDisk(LiveNode trainer) {
+        return shardDiskBytes > 0 && trainer.getReport().getMaxDiskBytes() == 0;
+    }
+
     /** Explains to an operator why {@code shardCount} shards have no standby. */
     String describeShortage(List<LiveNode> trainers, long shardCount) {
         List<String> namesLimitedByDisk = trainers.stream()

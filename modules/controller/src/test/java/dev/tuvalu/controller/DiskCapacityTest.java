@@ -6,7 +6,6 @@ import dev.tuvalu.core.proto.Placement;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DiskCapacityTest {
     private static final int SHARD_COUNT = 4;
@@ -46,14 +45,20 @@ class DiskCapacityTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "No disk is used while most nodes of a role have none",
-            withExceptions = AssertionError.class)
     void newClusterUsesItsDisksAlthoughMostReplicasHaveNone() {
         fixture.addNode("replica-1").maxDiskBytes = 0;
         fixture.addNode("replica-2").maxTableBytes = MEMORY_BYTES;
 
         assertThat(planPlacement().getShardMemoryCapacity()).isPositive();
+    }
+
+    @Test
+    void trainerWithoutADiskDoesNotLowerTheCapacity() {
+        long capacity = planPlacement().getShardRowCapacity();
+
+        fixture.addNode("trainer-1").maxDiskBytes = 0;
+
+        assertThat(planPlacement().getShardRowCapacity()).isEqualTo(capacity);
     }
 
     @Test
@@ -79,6 +84,32 @@ class DiskCapacityTest {
         double summaryBytes = 1.4 * (placement.getShardRowCapacity() - placement.getShardMemoryCapacity() * 0.75);
         assertThat(SHARD_COUNT * (FULL_SHARD_BYTES + summaryBytes) / MEMORY_BYTES)
                 .isBetween(0.92, 0.98);
+    }
+
+    @Test
+    void removalOfATrainerKeepsTheCapacityOfTheRemainingDisks() {
+        var large = new PlannerFixture(16, 1, 0);
+        large.addNodes("trainer", 3);
+        large.addNodes("replica", 2);
+        Runnable planCapacity = () -> {
+            large.nodes.forEach((name, node) -> {
+                node.maxTableBytes = name.startsWith("trainer") ? MEMORY_BYTES : 2 * MEMORY_BYTES;
+                node.maxDiskBytes = DISK_BYTES;
+            });
+            large.converge();
+        };
+        planCapacity.run();
+        long threeTrainerCapacity = large.getPlacement().getShardRowCapacity();
+        large.addNode("trainer-3");
+        planCapacity.run();
+        // Each of four trainers has memory for nine shards, whose rows take 60% of it.
+        large.shardBytes = MEMORY_BYTES * 6 / 10 / 9;
+
+        large.nodes.remove("trainer-3");
+        large.addNode("trainer-0").removedMembers = List.of("trainer-3");
+        planCapacity.run();
+
+        assertThat(large.getPlacement().getShardRowCapacity()).isEqualTo(threeTrainerCapacity);
     }
 
     @Test

@@ -119,7 +119,14 @@ public final class ReplicaNode {
         return hasPeer
                 && (scorerSettings.isScorer()
                         ? scorerSettings.activeRowLimit() == 0
-                        : settings.get().isPartitioned());
+                        : settings.get().isPartitioned() || isLeftToPeers(shard));
+    }
+
+    /** A replica without a disk has only the dense shard once rows are dormant. */
+    private boolean isLeftToPeers(int shard) {
+        ClusterView view = cluster.getView();
+        return view.getShard(context.schema().getDenseShard()).getReplicasList().contains(context.name())
+                && !view.getShard(shard).getReplicasList().contains(context.name());
     }
 
     private boolean hasDormantRows(int shard) {

@@ -90,6 +90,26 @@ class DiskPlacementTest {
     }
 
     @Test
+    void rowsSurviveAFailureAlthoughMostNodesHaveNoDisk() {
+        var scenario = Scenario.startIdle(new ClusterSpec(2, 5, 5, ClusterSpec.DEFAULT.overrides()).withDormantRows());
+        for (String role : List.of("trainer-", "replica-")) {
+            for (int index = 0; index < 3; index++) {
+                scenario.cluster.getNode(role + index).restartWithOverrides("table.max_disk=0");
+                scenario.awaitStableCluster();
+            }
+        }
+        trainIds(scenario, 0, 3000);
+        assertEveryReplicaReadsEveryShard(scenario);
+
+        scenario.cluster.getNode("trainer-3").getProcess().crash();
+        trainIds(scenario, 3000, 3500);
+
+        assertThat(listSparseOwners(scenario)).containsOnly("trainer-4");
+        assertThat(Scenario.countRows(scenario.cluster.getNode("replica-4"))).isEqualTo(4 * 3500);
+        assertEveryReplicaReadsEveryShard(scenario);
+    }
+
+    @Test
     void servingGroupsYieldTheDiskToOneCompleteCopy() {
         var scenario = Scenario.startIdle(ClusterSpec.DEFAULT
                 .withReplicas(4)
