@@ -20,5 +20,6 @@ With 40 cycles, `rowsExpireWithinASixteenthOfTheirTtl` failed.
 
 **Test.** The simulation's `ExpiryTest.backlogExpiresIdleRowsButNoRowWhoseEventIsWaiting`.
 
-**Open.** `shortBacklogExpiresNoRowWhoseEventArrivedJustBeforeAShortTtl` shows the last 2 s of a short TTL, and is expected to fail. Counting the whole age
-would make rows with such a TTL expire later than a twentieth of it, so a fix needs faster proofs.
+**Second fix.** The whole age counts for every TTL, which closes those last 2 s. To keep expiry prompt, a TTL below 100 s shortens the heartbeat interval to a 200th of it, but not below 125 ms.
+The cost is up to four times the appends of an idle cluster, and that a TTL below 25 s can expire up to 0.5 s later than its twentieth. The history checker's allowance of 1 s is gone.
+The test is `shortBacklogExpiresNoRowWhoseEventArrivedJustBeforeAShortTtl`.

@@ -1,10 +1,13 @@
-# IDs that share one segment can exceed its capacity (the remainder of X1, open)
+# IDs that share one segment exceeded its capacity (the remainder of X1)
 
-**Found by** the stress tester, a model, by reading. A unit test shows it; it was not run on a cluster.
+**Found by** the stress tester, a model, by reading. A unit test showed it.
 
-**Cause.** A segment holds 2^31 divided by `table.segments` rows, and at most 2^24. `StepEncoder` limits only the shard's rows, so `Segment.appendRow` throws while the step is applied.
-Random IDs fill the segments evenly, but chosen ones need not.
+**Cause.** A segment holds 2^31 divided by `table.segments` rows, and at most 2^24. The encoders limited only the shard's rows, so `Segment.appendRow` threw while a committed step was applied.
+Long before that, a crowded segment multiplies a replica's memory, because 32 segments share their pages.
 
-**Not fixed,** for lack of time. The encoders should omit a new row whose segment is full, as they do at the shard's limit.
+**Fix.** `SegmentSpace` gives training at most twice a segment's part of the capacity, plus 1,024 rows. Further new rows go to the disks, up to twice the planned size of a file, and are otherwise
+omitted and counted as evicted. An operation has only the absolute limits, because a restore fills one segment after another.
 
-**Test.** `FullSegmentTest.appliesAStepWithMoreKeysThanTheirSegmentHolds`, expected to fail.
+**Cost.** Chosen IDs keep other new IDs out of their segment until they expire or are evicted.
+
+**Tests.** `FullSegmentTest`.

@@ -6,9 +6,6 @@ from collections.abc import Iterator
 from checker.checks.index import HistoryIndex, Observation, Outcomes, Row, Timeline
 from checker.history import SECOND_US
 
-# A shard's clock advances in increments of up to 1 s.
-_CLOCK_INCREMENT_S = 1
-
 
 def check_default_values(index: HistoryIndex) -> Outcomes:
     first: Observation | None = None
@@ -22,7 +19,7 @@ def check_default_values(index: HistoryIndex) -> Outcomes:
 
 def check_no_early_expiry(index: HistoryIndex) -> Outcomes:
     """A row is present while an event that it certainly reflects was sent less than the TTL ago."""
-    lifetime_us = ((index.header.ttl_s or 0) - _CLOCK_INCREMENT_S) * SECOND_US
+    lifetime_us = (index.header.ttl_s or 0) * SECOND_US
     for row, observations in _get_expiring_rows(index):
         sent_us = {batch: index.first_sent_us[batch] for batch in index.row_events[row]}
         newest_acknowledged = Timeline[int](

@@ -11,7 +11,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ExpiryTest {
     private static final ClusterSpec SHORT_TTL = ClusterSpec.DEFAULT.withOverrides("feature_defaults.ttl=5s");
@@ -144,9 +143,6 @@ class ExpiryTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "With a TTL below 100 s, expiry ignores most of a backlog below 2 s",
-            withExceptions = AssertionError.class)
     void shortBacklogExpiresNoRowWhoseEventArrivedJustBeforeAShortTtl() {
         var scenario =
                 Scenario.startIdle(SHORT_TTL.withOverrides("trainer.step_size=3KiB", "trainer.step_interval=200ms"));

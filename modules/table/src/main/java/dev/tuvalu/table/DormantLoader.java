@@ -40,11 +40,8 @@ public final class DormantLoader {
     private static final int SAMPLED_KEY_COUNT = 32;
     private static final int EXPIRY_CHECKS_PER_STEP = 256;
 
-    /** An evicted row is among the oldest 1 / ROWS_PER_IDLE_ROW of the segments that were scanned together. */
-    private static final int ROWS_PER_IDLE_ROW = 32;
-
     /** Small segments are scanned in a number that represents the shard. */
-    private static final int MIN_IDLE_ROW_COUNT = 64;
+    private static final int MIN_IDLE_ROW_COUNT = 128;
 
     private final long[] ttlMillisByFeature;
     private final KeyLookup lookup = new KeyLookup();
@@ -95,11 +92,11 @@ public final class DormantLoader {
     public CompletableFuture<DormantInput> loadForTraining(
             ShardTable table, KeyBatch keys, long clockMillis, RowLimit limit) {
         DormantTier tier = table.getDormantTier();
-        if (tier == null || tier.getRowCount() == 0) {
+        if (tier == null || !table.hasUsedDisk()) {
             return completedFuture(new DormantInput());
         }
         var load = new Load();
-        int missCount = findRows(table, tier, keys, load);
+        int missCount = tier.getRowCount() == 0 ? 0 : findRows(table, tier, keys, load);
 
         scanExpiredRows(table, tier, clockMillis, load);
         scanIdleRows(
@@ -176,7 +173,10 @@ public final class DormantLoader {
                 check < Math.min(segmentCount, EXPIRY_CHECKS_PER_STEP) && scannedCount < MAX_SCANNED_ROWS;
                 check++) {
             int segment = nextExpirySegment++ & (segmentCount - 1);
-            if (hasOverdueRow(tier.getSegment(segment), clockMillis)) {
+            if (tier.getSegment(segment).hasOnlyRemovedRows()) {
+                // Deletes the file.
+                load.input.rewrittenSegments.add(segment);
+            } else if (hasOverdueRow(tier.getSegment(segment), clockMillis)) {
                 scannedCount += tier.getSegment(segment).getRowCount();
                 // Even without an expired row, because the overdue one may be a removed row.
                 load.input.rewrittenSegments.add(segment);
@@ -227,19 +227,21 @@ public final class DormantLoader {
             return;
         }
         int segmentCount = table.getLayout().segmentCount();
-        // A restore fills neighboring segments at the same time. An odd stride visits each segment once.
-        int stride = (int) (segmentCount * IdleRowSampler.STRIDE_FRACTION) | 1;
-        long minRowCount = (long) ROWS_PER_IDLE_ROW * Math.max(evictionCount, MIN_IDLE_ROW_COUNT);
+        long minRowCount = IdleRowSampler.computeSampleCount(Math.max(evictionCount, MIN_IDLE_ROW_COUNT));
         List<Integer> segments = new ArrayList<>();
         long rowCount = 0;
         for (int scan = 0; scan < segmentCount && rowCount < minRowCount; scan++) {
-            nextEvictionSegment = (nextEvictionSegment + stride) & (segmentCount - 1);
+            nextEvictionSegment = IdleRowSampler.selectNextSegment(nextEvictionSegment, segmentCount);
             if (tier.getSegment(nextEvictionSegment).getRowCount() > 0) {
                 rowCount += tier.getSegment(nextEvictionSegment).getRowCount();
                 segments.add(nextEvictionSegment);
             }
         }
-        var collector = new IdleRowCollector((int) Math.max(evictionCount, rowCount / ROWS_PER_IDLE_ROW));
+        // A scan of every row has no sampling error.
+        long idleCount = rowCount == tier.getRowCount()
+                ? (long) (rowCount * IdleRowSampler.OLDEST_FRACTION)
+                : IdleRowSampler.computeOldestCount(rowCount);
+        var collector = new IdleRowCollector((int) Math.max(evictionCount, idleCount));
         segments.forEach(segment -> load.idleScans.add(tier.scanRows(segment, 0, MAX_HASH, collector::addRows)));
     }
 

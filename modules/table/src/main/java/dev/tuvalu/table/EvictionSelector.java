@@ -5,7 +5,7 @@ import java.util.random.RandomGenerator;
 
 /**
  * Chooses the rows that one step evicts: those of the lowest {@link #computeRank rank} among the candidates in memory, on the disks
- * and in the step's operation. The candidates of each kind are among the idlest thirty-second of that kind, so the chosen ones are
+ * and in the step's operation. The candidates of each kind are among the idlest 3% of that kind, so the chosen ones are
  * among that of the shard. Not thread-safe.
  */
 final class EvictionSelector {

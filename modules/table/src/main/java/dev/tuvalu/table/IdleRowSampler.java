@@ -5,19 +5,23 @@ import java.util.Arrays;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /**
- * Finds the longest-idle rows of a table in a sample. One sample serves all evictions of a step, so each evicted row is
- * among about the oldest 1 / {@link #SAMPLES_PER_EVICTION} of the table; in a small table the choice is exact. Not
- * thread-safe.
+ * Finds the longest-idle rows of a table in a sample. One sample serves all evictions of a step, and is large enough that each evicted
+ * row is among the oldest {@link #OLDEST_FRACTION} of the table; in a small table the choice is exact. Not thread-safe.
  */
 final class IdleRowSampler {
-    private static final int SAMPLES_PER_EVICTION = 32;
-    private static final int MIN_SAMPLE_COUNT = 256;
-    /** In a table whose rows are mostly free, a smaller sample is used after this many positions per sample. */
-    private static final int MAX_POSITIONS_PER_SAMPLE = 16;
+    static final double OLDEST_FRACTION = 0.03;
+
+    /** A sample has too few of the oldest rows with a probability below 1e-9, at this many standard deviations. */
+    private static final double MARGIN_DEVIATIONS = 6.5;
+
+    /** With more positions per row than this, most positions are free, and whole segments are sampled instead. */
+    private static final int MAX_POSITIONS_PER_ROW = 16;
+
     /** A stride of this fraction of the positions, the golden ratio's, spreads any number of them evenly. */
-    static final double STRIDE_FRACTION = 0.6180339887498949;
+    private static final double STRIDE_FRACTION = 0.6180339887498949;
 
     private final KeyLookup lookup = new KeyLookup();
     private final int[] blockPositions = new int[KeyLookup.BLOCK_SIZE];
@@ -26,9 +30,26 @@ final class IdleRowSampler {
     private long[] sampleRanks = new long[0];
     private long[] sortedRanks = new long[0];
 
+    /** Returns the size of a sample whose {@code oldestCount} lowest ranks are among the oldest {@link #OLDEST_FRACTION} of all rows. */
+    static long computeSampleCount(int oldestCount) {
+        // Solves expectedCount - MARGIN_DEVIATIONS * sqrt(expectedCount) = oldestCount for sqrt(expectedCount).
+        double deviation = MARGIN_DEVIATIONS / 2 + Math.sqrt(oldestCount + MARGIN_DEVIATIONS * MARGIN_DEVIATIONS / 4);
+        return (long) Math.ceil(deviation * deviation / OLDEST_FRACTION);
+    }
+
+    /** The inverse of {@link #computeSampleCount}, which is negative for a sample that is too small. */
+    static long computeOldestCount(long sampleCount) {
+        double expectedCount = sampleCount * OLDEST_FRACTION;
+        return (long) (expectedCount - MARGIN_DEVIATIONS * Math.sqrt(expectedCount));
+    }
+
     /** Takes a sample, and returns its {@code count} lowest ranks in ascending order. At least that many rows must be eligible. */
     long[] rankRows(RowStore store, int count, IntPredicate isExcluded, RandomGenerator random) {
-        int sampleCount = sampleRows(store, count, isExcluded, random);
+        int positionLimit = store.getPages().getPosition(0, store.getMaxRowIndexLimit());
+        int targetCount = (int) Math.min(computeSampleCount(count), store.getRowCount());
+        int sampleCount = store.getRowCount() * MAX_POSITIONS_PER_ROW < positionLimit
+                ? sampleSegments(store, targetCount, isExcluded, random)
+                : samplePositions(store, positionLimit, targetCount, isExcluded, random);
         sortedRanks = Arrays.copyOf(sampleRanks, sampleCount);
         Arrays.sort(sortedRanks);
         return Arrays.copyOf(sortedRanks, count);
@@ -49,11 +70,9 @@ final class IdleRowSampler {
     }
 
     /** Visits each position at most once. Neighboring rows were inserted together, so it strides over the table. */
-    private int sampleRows(RowStore store, int minCount, IntPredicate isExcluded, RandomGenerator random) {
+    private int samplePositions(
+            RowStore store, int positionLimit, int targetCount, IntPredicate isExcluded, RandomGenerator random) {
         RowFormat format = store.getFormat();
-        int positionLimit = store.getPages().getPosition(0, store.getMaxRowIndexLimit());
-        int targetCount = Math.clamp(
-                (long) minCount * SAMPLES_PER_EVICTION, Math.min(MIN_SAMPLE_COUNT, positionLimit), positionLimit);
         reserveSamples(targetCount + KeyLookup.BLOCK_SIZE);
         long stride = (long) (positionLimit * STRIDE_FRACTION);
         while (LongMath.gcd(stride, positionLimit) != 1) {
@@ -62,8 +81,7 @@ final class IdleRowSampler {
         long position = random.nextInt(positionLimit);
         int sampleCount = 0;
         int visitedCount = 0;
-        while (visitedCount < positionLimit
-                && sampleCount < (visitedCount / MAX_POSITIONS_PER_SAMPLE < targetCount ? targetCount : minCount)) {
+        while (visitedCount < positionLimit && sampleCount < targetCount) {
             int blockSize = Math.min(KeyLookup.BLOCK_SIZE, positionLimit - visitedCount);
             for (int offset = 0; offset < blockSize; offset++) {
                 position = (position + stride) % positionLimit;
@@ -74,14 +92,47 @@ final class IdleRowSampler {
             for (int offset = 0; offset < blockSize; offset++) {
                 long row = blockRows[offset];
                 if (format.getFeature(row) != RowFormat.NO_FEATURE && !isExcluded.test(blockPositions[offset])) {
-                    samplePositions[sampleCount] = blockPositions[offset];
-                    sampleRanks[sampleCount++] =
-                            EvictionSelector.computeRank(format.getUpdateMillis(row), format.getEventCount(row));
+                    setSample(sampleCount++, blockPositions[offset], format, row);
                 }
             }
             visitedCount += blockSize;
         }
         return sampleCount;
+    }
+
+    /** Takes every row of some segments, which the key hash has filled at random. */
+    private int sampleSegments(RowStore store, int targetCount, IntPredicate isExcluded, RandomGenerator random) {
+        int segmentCount = store.getLayout().segmentCount();
+        int maxSegmentRowCount = IntStream.range(0, segmentCount)
+                .map(number -> store.getSegment(number).getRowCount())
+                .max()
+                .orElseThrow();
+        reserveSamples(targetCount + maxSegmentRowCount);
+        int number = random.nextInt(segmentCount);
+        int sampleCount = 0;
+        for (int visitedCount = 0; visitedCount < segmentCount && sampleCount < targetCount; visitedCount++) {
+            number = selectNextSegment(number, segmentCount);
+            Segment segment = store.getSegment(number);
+            for (int rowIndex = segment.findUsedRow(0);
+                    rowIndex < segment.getRowIndexLimit();
+                    rowIndex = segment.findUsedRow(rowIndex + 1)) {
+                int position = store.getPages().getPosition(number, rowIndex);
+                if (!isExcluded.test(position)) {
+                    setSample(sampleCount++, position, store.getFormat(), store.getAddress(position));
+                }
+            }
+        }
+        return sampleCount;
+    }
+
+    /** A restore fills neighboring segments at the same time. An odd stride visits each segment once. */
+    static int selectNextSegment(int segment, int segmentCount) {
+        return (segment + ((int) (segmentCount * STRIDE_FRACTION) | 1)) & (segmentCount - 1);
+    }
+
+    private void setSample(int index, int position, RowFormat format, long row) {
+        samplePositions[index] = position;
+        sampleRanks[index] = EvictionSelector.computeRank(format.getUpdateMillis(row), format.getEventCount(row));
     }
 
     private void reserveSamples(int capacity) {

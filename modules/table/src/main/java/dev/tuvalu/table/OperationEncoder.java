@@ -2,6 +2,8 @@ package dev.tuvalu.table;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
 import dev.tuvalu.api.v1.RowKeys;
 import dev.tuvalu.api.v1.RowOperation;
@@ -117,6 +119,8 @@ public final class OperationEncoder {
             }
         }
         newIndexes.sort(Comparator.comparingLong(rows::getIdleMillis));
+        List<Integer> crowdedIndexes = listCrowdedRows(table, keys, newIndexes);
+        newIndexes.removeAll(Set.copyOf(crowdedIndexes));
         var limit = new RowLimit(table.getRowCount(), maxRowCount, rowCapacity);
         int replacedCount = replacedPositions.getSize() + edit.getUpdatedCount();
         int newCount = newIndexes.size();
@@ -133,7 +137,8 @@ public final class OperationEncoder {
                 ? evictionSelector.selectRows(store, edit, insertedCount, newRanks, limit, random)
                 : new Evictions(0, 0);
         int evictedCount = evictions.storedCount() + evictions.newCount();
-        Set<Integer> unwrittenIndexes = Set.copyOf(newIndexes.subList(insertedCount - evictions.newCount(), newCount));
+        Set<Integer> unwrittenIndexes = ImmutableSet.copyOf(
+                Iterables.concat(crowdedIndexes, newIndexes.subList(insertedCount - evictions.newCount(), newCount)));
         int[] freeCounts = countFreeRows(table);
         for (int index : rowIndexes) {
             if (unwrittenIndexes.contains(index)) {
@@ -149,8 +154,28 @@ public final class OperationEncoder {
         return new Result(
                 finishStep(table, rows, edit, insertedCount, replacedCount, evictedCount, random),
                 deletedCount,
-                newCount - insertedCount,
+                newCount - insertedCount + crowdedIndexes.size(),
                 true);
+    }
+
+    /** Returns those of {@code newIndexes} whose segment is full. A restore fills one segment after another, so no skew is refused. */
+    private List<Integer> listCrowdedRows(ShardTable table, KeyBatch keys, List<Integer> newIndexes) {
+        var space = new SegmentSpace(
+                table,
+                newIndexes.size(),
+                Segment.getMaxRowCount(table.getLayout().segmentCount()),
+                memoryCapacity);
+        IntList tombstones = tombstoneSelector.getSortedTombstones();
+        for (int index = 0; index < tombstones.getSize(); index++) {
+            space.releaseRow(tombstones.getValue(index));
+        }
+        List<Integer> crowdedIndexes = new ArrayList<>();
+        for (int index : newIndexes) {
+            if (!space.acceptsNewRow(keys.getHash(index), space.tryTakeRow(keys.getHash(index)))) {
+                crowdedIndexes.add(index);
+            }
+        }
+        return crowdedIndexes;
     }
 
     private void deleteKeys(ShardTable table, KeyBatch deletedKeys, KeyBatch writtenKeys, DormantEdit edit) {
@@ -168,7 +193,7 @@ public final class OperationEncoder {
         RowStore store = table.getStore();
         var share = new MemoryShare(memoryCapacity, table.getLayout().segmentCount());
         int maxCount = Math.min(
-                SegmentIndex.MAX_ROW_INDEX,
+                Segment.getMaxRowCount(share.segmentCount()),
                 table.getDormantRowCount() == 0 ? share.getPeakCount() : (int) share.getTargetCount());
         var freeCounts = new int[share.segmentCount()];
         Arrays.setAll(

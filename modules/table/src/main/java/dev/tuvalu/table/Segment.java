@@ -61,6 +61,11 @@ final class Segment {
         return rowIndexLimit;
     }
 
+    /** Returns the lowest index from {@code rowIndex} that is not free, which is at least the row index limit if there is no row. */
+    int findUsedRow(int rowIndex) {
+        return freeRows.nextClearBit(rowIndex);
+    }
+
     int getReclaimCount() {
         return reclaimCount;
     }

@@ -85,11 +85,6 @@ public final class StepEncoder {
         this.activeRowLimit = activeRowLimit;
     }
 
-    /** Returns the duration of the expiry scan's cycle. A delay of as much keeps expiry within a twentieth of the shortest TTL. */
-    public static long computeExpiryCycleMillis(Schema schema) {
-        return TombstoneSelector.computeCycleMillis(schema);
-    }
-
     /** Makes the next step continue {@code scan}, and expire only rows that are over {@code delayMillis} past their TTL. */
     public void resumeExpiry(ExpiryScan scan, long delayMillis) {
         committedScan = scan;
@@ -138,6 +133,11 @@ public final class StepEncoder {
         demotionSelector.startStep(table, updates.getKeys(), memoryCapacity);
         var limit = new RowLimit(table.getRowCount(), maxRowCount, rowCapacity);
         BitSet omittedKeys = selectOmittedKeys(store, updates, edit, limit);
+        var space = new SegmentSpace(
+                table,
+                keyCount,
+                SegmentSpace.computeTrainingLimit(table, Math.min(rowCapacity, memoryCapacity)),
+                memoryCapacity);
         KeyLookup.forEachBlock(keyCount, (start, count) -> {
             lookup.findRows(singleStore, store.getFormat(), updates.getKeys(), start, count);
             for (int from = 0; from < count; from += BLOCK_ROWS) {
@@ -146,8 +146,9 @@ public final class StepEncoder {
                 for (int offset = from; offset < to; offset++) {
                     if (lookup.getPosition(offset) != RowStore.NO_POSITION) {
                         updateRow(updates, start + offset, offset - from, lookup.getPosition(offset));
-                    } else if (!omittedKeys.get(start + offset)) {
-                        insertRow(table, updates, edit, start + offset, offset - from, clockMillis);
+                    } else if (!omittedKeys.get(start + offset)
+                            && !tryInsertRow(table, updates, edit, space, start + offset, offset - from, clockMillis)) {
+                        omittedKeys.set(start + offset);
                     }
                 }
             }
@@ -255,13 +256,23 @@ public final class StepEncoder {
         }
     }
 
-    /** Writes a row that is new or dormant. */
-    private void insertRow(
-            ShardTable table, RowUpdates updates, DormantEdit edit, int index, int blockRow, long clockMillis) {
+    /** Writes a row that is new or dormant. Returns false for a new row whose segment is full. */
+    private boolean tryInsertRow(
+            ShardTable table,
+            RowUpdates updates,
+            DormantEdit edit,
+            SegmentSpace space,
+            int index,
+            int blockRow,
+            long clockMillis) {
         StoredRows dormantRow = blockDormantRows[blockRow];
         KeyBatch keys = updates.getKeys();
         short[] weights = blockWeights[blockRow];
-        if (demotionSelector.tryInsertRow(keys.getHash(index))) {
+        boolean fitsInMemory = space.tryTakeRow(keys.getHash(index));
+        if (dormantRow == null && !space.acceptsNewRow(keys.getHash(index), fitsInMemory)) {
+            return false;
+        }
+        if (fitsInMemory && demotionSelector.tryInsertRow(keys.getHash(index))) {
             writer.writeKeyedRow(
                     index,
                     keys.getFeature(index),
@@ -272,7 +283,7 @@ public final class StepEncoder {
             if (dormantRow != null) {
                 edit.promoteRow(dormantRow);
             }
-            return;
+            return true;
         }
         long eventCount = updates.getEventCount(index);
         if (dormantRow != null) {
@@ -288,5 +299,6 @@ public final class StepEncoder {
                 blockOptimizerStates[blockRow],
                 eventCount,
                 clockMillis));
+        return true;
     }
 }

@@ -15,7 +15,7 @@ import dev.tuvalu.core.proto.ExpiryScan;
  * completes {@link #SCANS_PER_TTL} cycles in the shortest TTL. Each step stores the scan's progress, so a new owner continues it.
  */
 final class TombstoneSelector {
-    /** A row expires at most two cycles late: one for the scan, and one by which the scan's clock trails the shard clock. */
+    /** A row expires at most two cycles late: one for the scan, and one for the proof of the copy's age. */
     static final int SCANS_PER_TTL = 50;
 
     static final int MAX_TOMBSTONES_PER_STEP = 1 << 15;
@@ -33,11 +33,7 @@ final class TombstoneSelector {
 
     TombstoneSelector(Schema schema) {
         ttlMillisByFeature = listTtlMillis(schema);
-        cycleMillis = computeCycleMillis(schema);
-    }
-
-    static long computeCycleMillis(Schema schema) {
-        return Math.max(1, Longs.min(listTtlMillis(schema)) / SCANS_PER_TTL);
+        cycleMillis = Math.max(1, Longs.min(ttlMillisByFeature) / SCANS_PER_TTL);
     }
 
     static long[] listTtlMillis(Schema schema) {

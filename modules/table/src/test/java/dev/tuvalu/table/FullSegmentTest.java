@@ -1,12 +1,16 @@
 package dev.tuvalu.table;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import com.google.protobuf.ByteString;
+import dev.tuvalu.api.v1.RowOperation;
+import dev.tuvalu.api.v1.RowValues;
 import dev.tuvalu.core.data.KeyBatch;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class FullSegmentTest {
     private static final int SEGMENT_COUNT = 1 << SegmentIndex.SEGMENT_HASH_BITS;
@@ -18,20 +22,62 @@ final class FullSegmentTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A step inserts rows beyond the capacity of their segment",
-            withExceptions = AssertionError.class)
     void appliesAStepWithMoreKeysThanTheirSegmentHolds() {
         assertStepIsApplied(MAX_SEGMENT_ROWS + 1);
     }
 
+    @Test
+    void segmentTakesAtMostTwiceItsPartOfTheCapacity() {
+        try (var shard = createShard()) {
+            shard.getEncoder().setRowCapacity(100L * SEGMENT_COUNT);
+
+            EncodedStep step = shard.commitStep(createCollidingKeys(5000)).columns();
+
+            assertThat(shard.replica.getRowCount()).isEqualTo(2 * 100 + 1024);
+            assertThat(step.evictedCount()).isEqualTo(5000 - shard.replica.getRowCount());
+        }
+    }
+
+    @Test
+    void operationOmitsTheRowsBeyondTheCapacityOfTheirSegment() {
+        int keyCount = MAX_SEGMENT_ROWS + 3;
+        var rows = RowValues.newBuilder().setWeights(ByteString.copyFrom(new byte[keyCount * 2 * Short.BYTES]));
+        rows.getKeysBuilder().setFeatures(ByteString.copyFrom(new byte[keyCount]));
+        for (Key key : createCollidingKeys(keyCount)) {
+            rows.addOptimizerStates(0).addEventCounts(0).addIdleMillis(0);
+            rows.getKeysBuilder().addIds(key.id());
+        }
+        try (var shard = createShard()) {
+            OperationEncoder.Result result = new OperationEncoder(shard.schema, shard.settings)
+                    .encodeOperation(
+                            shard.owner,
+                            RowOperation.newBuilder().setWrittenRows(rows).build(),
+                            0,
+                            Long.MAX_VALUE,
+                            new SplittableRandom(1));
+
+            assertThat(result.omittedCount()).isEqualTo(3);
+            new TestShard.Step(1, 0, result.step()).applyTo(shard.owner);
+            assertThat(shard.owner.getRowCount()).isEqualTo(MAX_SEGMENT_ROWS);
+        }
+    }
+
     private static void assertStepIsApplied(int keyCount) {
-        List<Key> keys = LongStream.range(0, keyCount)
+        List<Key> keys = createCollidingKeys(keyCount);
+        try (var shard = createShard()) {
+            assertThatCode(() -> shard.commitStep(keys)).doesNotThrowAnyException();
+            assertThat(shard.replica.getRowCount()).isEqualTo(MAX_SEGMENT_ROWS);
+        }
+    }
+
+    private static TestShard createShard() {
+        return new TestShard(1, new TableSettings(SEGMENT_COUNT, 0, 0, UpdateEncoding.ABSOLUTE));
+    }
+
+    private static List<Key> createCollidingKeys(int keyCount) {
+        return LongStream.range(0, keyCount)
                 .mapToObj(index -> new Key(0, invertHash(index * SEGMENT_COUNT)))
                 .toList();
-        try (var shard = new TestShard(1, new TableSettings(SEGMENT_COUNT, 0, 0, UpdateEncoding.ABSOLUTE))) {
-            assertThatCode(() -> shard.commitStep(keys)).doesNotThrowAnyException();
-        }
     }
 
     /** Returns the ID of feature 0 whose {@link KeyBatch#hashKey} is {@code hash}. */

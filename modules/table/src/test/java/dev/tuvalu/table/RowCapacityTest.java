@@ -5,13 +5,18 @@ import static dev.tuvalu.table.TestShard.digestRows;
 import static dev.tuvalu.table.TestShard.readRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Booleans;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RowCapacityTest {
     @ParameterizedTest
@@ -56,6 +61,42 @@ class RowCapacityTest {
             assertThat(shard.replica.getRowCount()).isEqualTo(20_000);
             assertThat(readRows(shard.replica, createKeys(1, 2000, 21_000)).getPresence())
                     .containsOnly(true);
+        }
+    }
+
+    /** Expiry leaves the rows of the second table scattered among free positions. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 40})
+    void evictsAmongTheOldestThreePercent(int expiringRowsPerRow) {
+        try (var shard = new TestShard(1, new TableSettings(16, 0, 0, UpdateEncoding.INT4))) {
+            int rowCount = 10_000;
+            var random = new SplittableRandom(1);
+            List<Key> keys = new ArrayList<>(createKeys(1, 0, rowCount));
+            List<Key> inserted = new ArrayList<>(createKeys(0, 0, (long) expiringRowsPerRow * rowCount));
+            inserted.addAll(keys);
+            Collections.shuffle(inserted, random);
+            shard.commitStep(inserted);
+            shard.clockMillis += 2 * TestShard.SHORT_TTL_MILLIS;
+            Collections.shuffle(keys, random);
+            for (List<Key> part : Lists.partition(keys, 10)) {
+                shard.clockMillis += 10;
+                shard.commitStep(part);
+            }
+            assertThat(shard.owner.getRowCount()).isEqualTo(rowCount);
+            shard.getEncoder().setRowCapacity(rowCount);
+
+            for (long id = rowCount; id < rowCount + 2000; id += 20) {
+                shard.clockMillis++;
+                shard.commitStep(createKeys(1, id, id + 20));
+
+                List<Key> recent = keys.subList(rowCount * 3 / 100 + 20, rowCount);
+                assertThat(readRows(shard.owner, recent).getPresence()).containsOnly(true);
+                keys.addAll(createKeys(1, id, id + 20));
+                Iterator<Boolean> presence = Booleans.asList(
+                                readRows(shard.owner, keys).getPresence())
+                        .iterator();
+                keys.removeIf(_ -> !presence.next());
+            }
         }
     }
 

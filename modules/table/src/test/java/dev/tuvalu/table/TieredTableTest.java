@@ -245,6 +245,42 @@ class TieredTableTest {
     }
 
     @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void stepThatTrainsTheIdlestDormantRowsEvictsNoRecentRow(boolean hasCachedCandidates) {
+        commitOperation(createWrite(TestShard.createKeys(1, 0, ID_COUNT), key -> 1 + key.id() / 10));
+        Lists.partition(TestShard.createKeys(1, 0, 2 * MEMORY_CAPACITY).reversed(), 50)
+                .forEach(this::trainKeys);
+        rowCapacity = owner.getRowCount();
+        encoder.setRowCapacity(rowCapacity);
+        trainKeys(TestShard.createKeys(1, ID_COUNT, hasCachedCandidates ? ID_COUNT + 1 : ID_COUNT));
+
+        List<Key> idlest = TestShard.createKeys(1, ID_COUNT - 120, ID_COUNT);
+        trainKeys(Stream.concat(idlest.stream(), TestShard.createKeys(1, 5000, 5005).stream())
+                .toList());
+
+        assertThat(owner.getRowCount()).isEqualTo(rowCapacity);
+        assertThat(readRows(replica, TestShard.createKeys(1, 0, 2 * MEMORY_CAPACITY))
+                        .getPresence())
+                .containsOnly(true);
+    }
+
+    @Test
+    void segmentWhoseDormantRowsAreAllRemovedHasNoFile() {
+        List<Key> keys = TestShard.createKeys(1, 0, MEMORY_CAPACITY + 40);
+        Lists.partition(keys, 20).forEach(this::trainKeys);
+        simulator.runFor(Duration.ofSeconds(5));
+        assertThat(ownerFiles.getContents()).isNotEmpty();
+
+        encoder.setMemoryCapacity(Long.MAX_VALUE);
+        trainKeys(keys);
+        trainKeys(List.of());
+        simulator.runFor(Duration.ofSeconds(5));
+
+        assertThat(owner.getDormantRowCount()).isZero();
+        assertThat(ownerFiles.getContents()).isEmpty();
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {50, 500, 3000})
     void operationsKeepTheMostRecentRowsInAnyOrderOfArrival(int rowsPerOperation) {
         rowCapacity = 1100;

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Comparators;
 import com.typesafe.config.Config;
+import dev.tuvalu.core.data.Schema;
 import java.time.Duration;
 
 /** The durations that several modules rely on, with the relations between them. */
@@ -30,6 +31,12 @@ public final class Timing {
     /** A proof of freshness takes up to three heartbeats, which must leave most of {@code serving.max_lag}. */
     private static final int HEARTBEATS_PER_MAX_LAG = 8;
 
+    /** Expiry waits for a proof, which is up to four heartbeats old: a fiftieth of the shortest TTL. */
+    private static final int HEARTBEATS_PER_TTL = 200;
+
+    /** The interval for the lowest {@code serving.max_lag}. No TTL shortens it further. */
+    private static final Duration MIN_HEARTBEAT_INTERVAL = Duration.ofSeconds(1).dividedBy(HEARTBEATS_PER_MAX_LAG);
+
     static {
         // Safety: otherwise a fenced writer could acknowledge an entry.
         checkOrder("FENCE_MEMORY", FENCE_MEMORY, "MIN_RESTART_DURATION", MIN_RESTART_DURATION);
@@ -54,7 +61,13 @@ public final class Timing {
 
     /** Returns the time between the entries of an idle log, and between the proofs of a copy's freshness. */
     public static Duration getHeartbeatInterval(Config config) {
-        return Comparators.min(MAX_HEARTBEAT_INTERVAL, getMaxLag(config).dividedBy(HEARTBEATS_PER_MAX_LAG));
+        return Schema.fromConfig(config).features().stream()
+                .map(feature ->
+                        Comparators.max(MIN_HEARTBEAT_INTERVAL, feature.ttl().dividedBy(HEARTBEATS_PER_TTL)))
+                .reduce(
+                        Comparators.min(
+                                MAX_HEARTBEAT_INTERVAL, getMaxLag(config).dividedBy(HEARTBEATS_PER_MAX_LAG)),
+                        Comparators::min);
     }
 
     private static void checkOrder(String shorterName, Duration shorter, String longerName, Duration longer) {

@@ -11,9 +11,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
- * Verifies that one shard evicts its longest-idle rows, by the shard clock, from memory and disks alike, as far as sampling allows. Of the
+ * Verifies that one shard evicts its longest-idle rows, by the shard clock, from memory and disks alike: each is among the oldest 3%. Of the
  * rows of one step, those with fewer events go first.
  */
 final class EvictionOrder {
@@ -25,16 +26,18 @@ final class EvictionOrder {
     /** The owner samples at least this many rows, so its choice among fewer is exact. */
     private static final int MAX_EXACT_ROW_COUNT = 256;
 
-    private static final int SAMPLES_PER_EVICTION = 32;
-
-    /** The oldest 3% of the smallest sample reach beyond this fraction of all rows with a probability below 1e-9. */
-    private static final double MAX_OLDER_FRACTION = 0.15;
+    private static final double MAX_OLDER_FRACTION = 0.03;
 
     private final Map<RowKey, Rank> ranksByKey = new HashMap<>();
 
-    void checkStep(CommittedStep step, List<RowKey> evictedKeys) {
-        Optional<Rank> highestEvicted = evictedKeys.stream()
-                .map(key -> requireNonNull(ranksByKey.get(key)))
+    /** {@code unwrittenKeys} are the new rows that the step's operation has evicted in place of stored ones. */
+    void checkStep(CommittedStep step, List<RowKey> evictedKeys, List<RowKey> unwrittenKeys) {
+        Map<RowKey, Long> idleMillisByKey = collectIdleMillis(step);
+        Optional<Rank> highestEvicted = Stream.concat(
+                        evictedKeys.stream().map(key -> requireNonNull(ranksByKey.get(key))),
+                        unwrittenKeys.stream()
+                                .map(key -> new Rank(
+                                        step.clockMillis() - requireNonNull(idleMillisByKey.get(key)), Long.MAX_VALUE)))
                 .max(RANK_ORDER);
         step.changes().forEach(change -> ranksByKey.remove(change.key()));
         if (highestEvicted.isPresent()) {
@@ -43,26 +46,17 @@ final class EvictionOrder {
                     .filter(rank -> RANK_ORDER.compare(rank, highestEvicted.get()) < 0)
                     .count();
             verify(
-                    olderCount
-                            <= (eligibleCount <= MAX_EXACT_ROW_COUNT
-                                    ? 0
-                                    : computeMaxOlderFraction(evictedKeys.size()) * eligibleCount),
+                    olderCount <= (eligibleCount <= MAX_EXACT_ROW_COUNT ? 0 : MAX_OLDER_FRACTION * eligibleCount),
                     "An eviction kept olderCount=%s of eligibleCount=%s rows: shard=%s, version=%s",
                     olderCount,
                     eligibleCount,
                     step.shard(),
                     step.version());
         }
-        recordUpdates(step);
+        recordUpdates(step, idleMillisByKey);
     }
 
-    /** Returns 3% and the sampling error at the same probability, which falls with the size of the sample. */
-    private static double computeMaxOlderFraction(int evictedCount) {
-        double upperCount = evictedCount + 6 * Math.sqrt(evictedCount) + 15;
-        return Math.min(MAX_OLDER_FRACTION, upperCount / SAMPLES_PER_EVICTION / evictedCount);
-    }
-
-    private void recordUpdates(CommittedStep step) {
+    private static Map<RowKey, Long> collectIdleMillis(CommittedStep step) {
         Map<RowKey, Long> idleMillisByKey = new HashMap<>();
         for (CommittedBatch batch : step.batches()) {
             var rows = batch.operation().getWrittenRows();
@@ -71,6 +65,10 @@ final class EvictionOrder {
                 idleMillisByKey.put(keys.get(index), rows.getIdleMillis(index));
             }
         }
+        return idleMillisByKey;
+    }
+
+    private void recordUpdates(CommittedStep step, Map<RowKey, Long> idleMillisByKey) {
         step.changes().stream()
                 .filter(change -> change.after().isPresent())
                 .forEach(change -> ranksByKey.put(

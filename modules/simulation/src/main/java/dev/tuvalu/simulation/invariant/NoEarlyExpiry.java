@@ -98,7 +98,8 @@ final class NoEarlyExpiry implements Invariant {
                 && (!isOperationStep
                         || step.batches().stream()
                                 .anyMatch(batch -> batch.operation().getAllowEviction()));
-        checkOmittedRows(step, isFull);
+        checkUntrainedRows(step, rowLimit);
+        List<RowKey> unwrittenKeys = checkOmittedRows(step, isFull);
         step.batches().forEach(batch -> recordCoveredOperation(step.shard(), batch));
         List<RowKey> evictedKeys = new ArrayList<>();
         for (RowChange change : step.changes()) {
@@ -128,35 +129,73 @@ final class NoEarlyExpiry implements Invariant {
         history.getCoverage().recordIf(!evictedKeys.isEmpty(), Mechanism.EVICTION);
         evictionOrdersByShard
                 .computeIfAbsent(step.shard(), _ -> new EvictionOrder())
-                .checkStep(step, evictedKeys);
+                .checkStep(step, evictedKeys, unwrittenKeys);
     }
 
-    private void checkOmittedRows(CommittedStep step, boolean isFull) {
-        long omittedCount =
-                step.changes().stream().filter(NoEarlyExpiry::isOmitted).count();
+    /** A step omits a trained row only if its other trained rows fill the shard. */
+    private static void checkUntrainedRows(CommittedStep step, long rowLimit) {
+        List<RowChange> trained = step.changes().stream()
+                .filter(change -> change.coveredEventCount() > 0 && change.assignedValue() == null)
+                .toList();
+        long keptCount =
+                trained.stream().filter(change -> change.after().isPresent()).count();
         verify(
-                isFull || omittedCount == 0,
+                keptCount == trained.size() || keptCount >= rowLimit,
+                "A step kept %s of its %s trained rows; rowLimit=%s, shard=%s, version=%s",
+                keptCount,
+                trained.size(),
+                rowLimit,
+                step.shard(),
+                step.version());
+    }
+
+    /**
+     * An operation that allows eviction omits exactly its rows beyond the limit, and evicts its other unwritten rows, whose order
+     * {@link EvictionOrder} verifies. Returns the unwritten rows if it has evicted any.
+     */
+    private List<RowKey> checkOmittedRows(CommittedStep step, boolean isFull) {
+        List<RowKey> unwrittenKeys = step.changes().stream()
+                .filter(NoEarlyExpiry::isOmitted)
+                .map(RowChange::key)
+                .toList();
+        verify(
+                isFull || unwrittenKeys.isEmpty(),
                 "Rows were omitted below the row limit: shard=%s, version=%s",
                 step.shard(),
                 step.version());
+        long expectedOmittedCount = unwrittenKeys.size();
+        if (step.batches().stream().anyMatch(batch -> batch.operation().getAllowEviction())) {
+            long writtenCount = step.changes().stream()
+                    .filter(change -> change.assignedValue() != null
+                            && change.assignedValue().isPresent())
+                    .count();
+            long rowLimit = Math.min(maxShardRows, rowCountsByShard.count(step.shard()));
+            expectedOmittedCount = Math.clamp(writtenCount - rowLimit, 0, expectedOmittedCount);
+        }
         OperationState previous =
                 operationStatesByShard.getOrDefault(step.shard(), OperationState.getDefaultInstance());
         operationStatesByShard.put(step.shard(), step.operationState());
-        long countedAsOmitted = step.operationState().getOmittedRowCount() - previous.getOmittedRowCount();
-        // A written row that is idler than the stored ones is evicted by its own operation.
-        long countedAsEvicted = omittedCount > 0
-                        && step.batches().stream()
-                                .anyMatch(batch -> batch.operation().getAllowEviction())
-                ? step.operationState().getEvictedRowCount() - previous.getEvictedRowCount() - countEvictedRows(step)
-                : 0;
+        long omittedCount = step.operationState().getOmittedRowCount() - previous.getOmittedRowCount();
         verify(
-                countedAsEvicted >= 0 && countedAsOmitted + countedAsEvicted == omittedCount,
-                "%s written rows count as omitted and %s as evicted; expected %s in total: shard=%s, version=%s",
-                countedAsOmitted,
-                countedAsEvicted,
+                omittedCount == expectedOmittedCount,
+                "omitted_row_count rose by %s; expected %s: shard=%s, version=%s",
                 omittedCount,
+                expectedOmittedCount,
                 step.shard(),
                 step.version());
+        if (omittedCount == unwrittenKeys.size()) {
+            return List.of();
+        }
+        long evictedCount = step.operationState().getEvictedRowCount() - previous.getEvictedRowCount();
+        long expectedEvictedCount = countEvictedRows(step) + unwrittenKeys.size() - omittedCount;
+        verify(
+                evictedCount == expectedEvictedCount,
+                "evicted_row_count rose by %s; expected %s: shard=%s, version=%s",
+                evictedCount,
+                expectedEvictedCount,
+                step.shard(),
+                step.version());
+        return unwrittenKeys;
     }
 
     /** Returns the number of stored rows that the step of an operation removes without deleting them. */

@@ -30,6 +30,11 @@ public final class DormantSegment {
         return removals.containsKey(hash, feature, Long.MAX_VALUE);
     }
 
+    /** Returns whether the segment has a file, but no row. */
+    public boolean hasOnlyRemovedRows() {
+        return generation.rowCount > 0 && getRowCount() == 0;
+    }
+
     /** Returns a lower bound of the update times of a feature's rows, or {@code Long.MAX_VALUE} while the file is pending. */
     public long getMinUpdateMillis(int feature) {
         DormantFile file = generation.getFile();

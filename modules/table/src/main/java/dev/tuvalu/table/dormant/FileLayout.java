@@ -46,11 +46,12 @@ public record FileLayout(RowShape shape, int rowCount) {
     /** Returns the dormant rows of a shard whose files may have {@code maxBytes}. Each file has two partial pages. */
     public static long computeRowCapacity(RowShape shape, int segmentCount, long maxBytes) {
         long segmentRowCount = (long) ((maxBytes / (double) segmentCount - 2 * PAGE_BYTES) / getFileBytesPerRow(shape));
-        return (long) segmentCount
-                * Math.clamp(
-                        segmentRowCount,
-                        0,
-                        MAX_SEGMENT_BYTES / shape.withOptimizerState(true).getRowBytes());
+        return (long) segmentCount * Math.clamp(segmentRowCount, 0, computeSegmentCapacity(shape));
+    }
+
+    /** Returns the highest mean of the dormant rows per segment. */
+    public static int computeSegmentCapacity(RowShape shape) {
+        return MAX_SEGMENT_BYTES / shape.withOptimizerState(true).getRowBytes();
     }
 
     /** Returns the size of the files of a shard with {@code rowCount} dormant rows; the inverse of {@link #computeRowCapacity}. */

@@ -24,6 +24,7 @@ import dev.tuvalu.trainer.TrainerContext;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Meter.MeterProvider;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the steps of a sparse shard: one optimizer update per changed row, and the tombstones that are due. */
@@ -38,7 +39,7 @@ final class SparseStepBuilder implements StepBuilder {
     private final StepEncoder encoder;
     private final OperationEncoder operationEncoder;
     private final DormantLoader loader;
-    private final ExpiryDelay expiryDelay;
+    private final LongSupplier ageProvedNanos;
     private final long maxShardRows;
     private final MeterProvider<Counter> changedRows;
     private final Counter promotedRows;
@@ -59,7 +60,7 @@ final class SparseStepBuilder implements StepBuilder {
         this.encoder = new StepEncoder(context.getSchema(), tableSettings);
         this.operationEncoder = new OperationEncoder(context.getSchema(), tableSettings);
         this.loader = new DormantLoader(schema, loop.getRandom());
-        this.expiryDelay = new ExpiryDelay(context, shard);
+        this.ageProvedNanos = () -> context.proofsByShard().apply(shard).ageProvedNanos();
         this.maxShardRows = tableSettings.getMaxShardRows(schema.shardCount());
         this.changedRows = Counter.builder(CapacityReporter.STEP_ROWS_METER)
                 .description("Row changes in the steps that this node built")
@@ -106,7 +107,9 @@ final class SparseStepBuilder implements StepBuilder {
                 ShardTable.decodeActiveRowLimit(cluster.getView().getPlacement().getActiveRowLimit()));
         encoder.setRowCapacity(getRowCapacity(step));
         encoder.setMemoryCapacity(getMemoryCapacity());
-        encoder.resumeExpiry(step.getExpiryScan(), expiryDelay.computeMillis(loop.getNanos()));
+        // Expiry trails the shard clock by the copy's age, so every event acknowledged within a row's TTL precedes it.
+        encoder.resumeExpiry(
+                step.getExpiryScan(), Math.ceilDiv(loop.getNanos() - ageProvedNanos.getAsLong(), 1_000_000));
         EncodedStep encoded = encoder.encodeStep(
                 state.getTable(), accumulator, dormantInput.resultNow(), step.getClockMillis(), loop.getRandom());
         accumulator.clear();
