@@ -6,11 +6,14 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import com.google.common.primitives.Longs;
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,6 +23,9 @@ public final class DiskLimits {
 
     /** Holds the automatic limit in bytes, as a decimal number. */
     private static final String LIMIT_FILE_NAME = "automatic-disk-limit";
+
+    /** In the directory of the rows: the limit of the last start, in the same format. */
+    private static final String LAST_LIMIT_FILE_NAME = "last-limit";
 
     private DiskLimits() {}
 
@@ -36,9 +42,7 @@ public final class DiskLimits {
                 .sum();
         long fileBytes = sumRowFileBytes(dataDirectory);
         Path limitFile = dataDirectory.resolve(LIMIT_FILE_NAME);
-        Long storedBytes = Files.exists(limitFile)
-                ? Longs.tryParse(new String(Files.readAllBytes(limitFile), US_ASCII).strip())
-                : null;
+        Long storedBytes = readLimit(limitFile);
         // Without a stored limit, the files may be those of a full model, which take over two thirds of it.
         long previousBytes = storedBytes != null ? storedBytes : fileBytes + Math.min(fileBytes / 2, freeBytes);
         long limitBytes = Longs.max(
@@ -46,27 +50,49 @@ public final class DiskLimits {
                 // The directory may have moved to a smaller volume.
                 Math.min(previousBytes, Math.max(store.getTotalSpace() / 2, fileBytes + freeBytes / 2)),
                 fileBytes);
-        if (storedBytes == null || storedBytes != limitBytes) {
-            try {
-                Files.writeString(limitFile, limitBytes + "\n");
-            } catch (IOException error) {
-                LOGGER.warn("Cannot write {}: {}", limitFile, error.toString());
-            }
-        }
+        writeLimit(limitFile, limitBytes);
         return limitBytes;
     }
 
-    /** Refuses a limit under which the node could neither load nor change the dormant rows that it has. */
+    /** Refuses a limit under which the node could neither load nor change the dormant rows that it has. A lowered limit must leave half of their size for rewrites. */
     public static void checkLimit(Path dataDirectory, long limitBytes) {
         long fileBytes = sumRowFileBytes(dataDirectory);
+        Long lastBytes =
+                readLimit(dataDirectory.resolve(LocalDisk.DIRECTORY_NAME).resolve(LAST_LIMIT_FILE_NAME));
+        long minBytes = Math.clamp(lastBytes == null ? 0 : lastBytes, fileBytes, fileBytes + fileBytes / 2);
         checkArgument(
-                fileBytes <= limitBytes,
-                "%s is %s, but %s has %s bytes of dormant rows. Keep the previous value, and lower table.max_rows until they fit."
+                limitBytes >= minBytes,
+                "%s is %s, but %s has %s bytes of dormant rows, which need a limit of %s. Keep the previous value, and lower table.max_rows until they fit."
                         + " If this node will not store those rows again, delete that directory",
                 LocalDisk.MAX_DISK_KEY,
                 limitBytes,
                 dataDirectory.resolve(LocalDisk.DIRECTORY_NAME),
-                fileBytes);
+                fileBytes,
+                minBytes);
+    }
+
+    /** Records the limit with which the node of {@code dataDirectory} starts. */
+    static void recordLimit(Path dataDirectory, long limitBytes) {
+        writeLimit(dataDirectory.resolve(LocalDisk.DIRECTORY_NAME).resolve(LAST_LIMIT_FILE_NAME), limitBytes);
+    }
+
+    /** Returns null for an absent or torn file. */
+    private static @Nullable Long readLimit(Path file) {
+        try {
+            return Files.exists(file) ? Longs.tryParse(new String(Files.readAllBytes(file), US_ASCII).strip()) : null;
+        } catch (IOException error) {
+            throw new UncheckedIOException("Cannot read " + file, error);
+        }
+    }
+
+    private static void writeLimit(Path file, long limitBytes) {
+        try {
+            if (!Objects.equals(readLimit(file), limitBytes)) {
+                Files.writeString(file, limitBytes + "\n");
+            }
+        } catch (IOException error) {
+            LOGGER.warn("Cannot write {}: {}", file, error.toString());
+        }
     }
 
     /** Tolerates an absent directory, and the deletions of a running node. */

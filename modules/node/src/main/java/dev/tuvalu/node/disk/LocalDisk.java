@@ -81,6 +81,7 @@ public final class LocalDisk implements AutoCloseable {
                 limitBytes = maxBytes.isPresent()
                         ? maxBytes.getAsLong()
                         : DiskLimits.selectAutomaticLimit(dataDirectory, List.of(dataDirectory), 1);
+                DiskLimits.recordLimit(dataDirectory, limitBytes);
             } else {
                 checkArgument(
                         maxBytes.isEmpty(),

@@ -56,6 +56,20 @@ class LocalDiskTest {
     }
 
     @Test
+    void refusesALoweredLimitWithoutSpaceForRewritesButNotAnUnchangedOne() throws IOException {
+        Path rowDirectory = Files.createDirectory(directory.resolve("dormant-rows"));
+        Files.write(rowDirectory.resolve("0-0-0000000000000001-0.rows"), new byte[4000]);
+        DiskLimits.recordLimit(directory, 100_000);
+
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> DiskLimits.checkLimit(directory, 4200))
+                .withMessageContainingAll("table.max_disk is 4200", "need a limit of 6000");
+        DiskLimits.checkLimit(directory, 6000);
+        DiskLimits.recordLimit(directory, 4200);
+        DiskLimits.checkLimit(directory, 4200);
+    }
+
+    @Test
     void automaticLimitDoesNotFallWhenTheNodeHasLessSpaceAtItsNextStart() throws IOException {
         long limitBytes = DiskLimits.selectAutomaticLimit(directory, List.of(directory), 1);
 
