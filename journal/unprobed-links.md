@@ -12,4 +12,4 @@ Probing every link was rejected: it grows with the square of the cluster.
 **Cost.** The stream's timeout of 1.25 s precedes the probe, so these failovers are slower than those of observed links. A trainer that only a minority of the replicas cannot reach
 keeps its shards.
 
-**Test.** `PartialFailureTest`.
+**Test.** `PartialFailureTest`. Its `ownerThatHalfOfTheReplicasCannotReachLosesItsShards` shows the remaining case, and is expected to fail; no fix was tried.

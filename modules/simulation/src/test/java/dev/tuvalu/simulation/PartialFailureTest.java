@@ -3,6 +3,7 @@ package dev.tuvalu.simulation;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.cluster.ClusterView;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.Role;
@@ -12,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Failures of some links or threads of a node, which keeps sending heartbeats. All durations are simulated. */
 class PartialFailureTest {
@@ -36,6 +38,18 @@ class PartialFailureTest {
                 scenario.cluster.getNode(scenario.cluster.getView().getShard(0).getOwner());
 
         cutLinks(scenario, owner, scenario.cluster.listNodes(Role.REPLICA));
+
+        assertFailover(scenario);
+    }
+
+    @Test
+    @ExpectedToFail(value = "Only a majority of the replicas moves a shard", withExceptions = TuvaluException.class)
+    void ownerThatHalfOfTheReplicasCannotReachLosesItsShards() {
+        var scenario = startCluster(ClusterSpec.DEFAULT.withReplicas(2).withOverrides("serving.copies=1"));
+        var shard = scenario.cluster.getView().getShard(0);
+        SimulatedNode holder = scenario.cluster.getNode(shard.getReplicas(0));
+
+        cutLinks(scenario, scenario.cluster.getNode(shard.getOwner()), List.of(holder));
 
         assertFailover(scenario);
     }
