@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.primitives.Ints;
+import dev.tuvalu.api.EventOutcomes;
 import dev.tuvalu.api.IdColumns;
 import dev.tuvalu.api.Limits;
 import dev.tuvalu.api.Token;
@@ -11,7 +12,10 @@ import dev.tuvalu.api.v1.Column;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.Topology;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -19,12 +23,17 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Groups single events into batches. A batch is sent when it is full, or when its first event is as old as linger. */
 public final class EventSender implements AutoCloseable {
-    /** Flushes wait for {@code reported}, which completes only after every caller's copy of {@code token}. */
-    private record Batch(EventBatchBuilder events, CompletableFuture<Token> token, CompletableFuture<Token> reported) {}
+    /** Flushes wait for {@code reported}, which completes only after every caller's copy of its action's token. */
+    private record Batch(
+            EventBatchBuilder events,
+            Map<String, CompletableFuture<Token>> tokensByAction,
+            CompletableFuture<Void> reported) {}
 
     private final TuvaluClient client;
     private final List<String> features;
@@ -68,7 +77,7 @@ public final class EventSender implements AutoCloseable {
     public CompletableFuture<Token> sendEvent(String action, long... ids) {
         checkAction(action);
         checkArgument(maxStringIdsPerEvent == 0, "A feature has string IDs; expected a LabeledEvent");
-        return addToBatch(events -> events.addEvent(action, ids));
+        return addToBatch(action, events -> events.addEvent(action, ids));
     }
 
     /** Like {@link #sendEvent(String, long...)}, for an event with lists, missing values, string IDs, labels or a weight. */
@@ -83,12 +92,13 @@ public final class EventSender implements AutoCloseable {
                 topology.getObjectivesList());
         topology.getFeaturesList()
                 .forEach(feature -> checkValue(feature, event.values().getColumn(feature.getName())));
-        return addToBatch(events -> events.addEvent(event));
+        return addToBatch(event.action(), events -> events.addEvent(event));
     }
 
-    private CompletableFuture<Token> addToBatch(Consumer<EventBatchBuilder> addEvent) {
+    private CompletableFuture<Token> addToBatch(String action, Consumer<EventBatchBuilder> addEvent) {
         Batch batch;
         boolean isFull;
+        CompletableFuture<Token> token;
         synchronized (this) {
             checkState(!closed, "The sender is closed");
             EventBatchBuilder events = openBatch == null ? new EventBatchBuilder(features) : openBatch.events();
@@ -97,12 +107,15 @@ public final class EventSender implements AutoCloseable {
                 openBatch = createBatch(events);
             }
             batch = openBatch;
+            token = batch.tokensByAction()
+                    .computeIfAbsent(action, ignored -> new CompletableFuture<>())
+                    .copy();
             isFull = batch.events().getEventCount() == maxBatchEvents && detachBatch(batch);
         }
         if (isFull) {
             sendBatch(batch);
         }
-        return batch.token().copy();
+        return token;
     }
 
     /** Sends the open batch. The result completes when every unacknowledged event is saved or has failed. */
@@ -170,7 +183,7 @@ public final class EventSender implements AutoCloseable {
     }
 
     private Batch createBatch(EventBatchBuilder events) {
-        var batch = new Batch(events, new CompletableFuture<>(), new CompletableFuture<>());
+        var batch = new Batch(events, new HashMap<>(), new CompletableFuture<>());
         client.getRuntime().scheduleTask(lingerNanos, () -> {
             if (detachBatch(batch)) {
                 sendBatch(batch);
@@ -189,21 +202,46 @@ public final class EventSender implements AutoCloseable {
         return isOpen;
     }
 
+    /** An action that was removed after its events were added fails only those. */
     private void sendBatch(Batch batch) {
         SendEventsRequest request = batch.events().build(UUID.randomUUID().toString());
-        var unused = client.sendEvents(request)
+        Topology current = client.getTopology();
+        Predicate<String> isValid =
+                action -> action.equals(EventOutcomes.NO_ACTION) || current.containsActionLabels(action);
+        Collection<Map<String, CompletableFuture<Token>>> parts = batch.tokensByAction().entrySet().stream()
+                .collect(Collectors.groupingBy(
+                        entry -> isValid.test(entry.getKey()),
+                        Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)))
+                .values();
+        CompletableFuture<?>[] reports = parts.stream()
+                .map(tokens -> sendRequest(
+                        parts.size() == 1 ? request : BatchFilter.selectEvents(request, tokens::containsKey),
+                        tokens.values()))
+                .toArray(CompletableFuture[]::new);
+        var unused = CompletableFuture.allOf(reports).whenComplete((ignored, error) -> {
+            if (error == null) {
+                batch.reported().complete(null);
+            } else {
+                batch.reported().completeExceptionally(Objects.requireNonNull(error.getCause()));
+            }
+            unacknowledged.remove(batch);
+        });
+    }
+
+    /** The result completes after {@code tokens}, with their failure. */
+    private CompletableFuture<Token> sendRequest(
+            SendEventsRequest request, Collection<CompletableFuture<Token>> tokens) {
+        return client.sendEvents(request)
                 .thenApply(response -> Token.parse(response.getToken(), "token"))
-                .whenComplete((token, error) -> {
+                .handle((token, error) -> {
                     if (error == null) {
-                        batch.token().complete(token);
-                        batch.reported().complete(token);
-                    } else {
-                        // thenApply wraps each error in a CompletionException.
-                        var failure = new FailedBatchException(request, Objects.requireNonNull(error.getCause()));
-                        batch.token().completeExceptionally(failure);
-                        batch.reported().completeExceptionally(failure);
+                        tokens.forEach(future -> future.complete(token));
+                        return token;
                     }
-                    unacknowledged.remove(batch);
+                    // thenApply wraps each error in a CompletionException.
+                    var failure = new FailedBatchException(request, Objects.requireNonNull(error.getCause()));
+                    tokens.forEach(future -> future.completeExceptionally(failure));
+                    throw failure;
                 });
     }
 }

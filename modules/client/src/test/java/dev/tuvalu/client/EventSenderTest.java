@@ -12,9 +12,12 @@ import dev.tuvalu.api.v1.SendEventsRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class EventSenderTest {
     private static final Duration LONG_LINGER = Duration.ofHours(1);
@@ -108,6 +111,53 @@ class EventSenderTest {
             assertThatIllegalArgumentException().isThrownBy(() -> sender.sendEvent("view", 1, 10));
             assertThat(sender.sendEvent("buy", 1, 10)).succeedsWithin(TIMEOUT);
         }
+    }
+
+    @Test
+    void removedActionFailsOnlyItsEventsOfAnOpenBatch() {
+        changeActions("view", "share");
+        var first = new LabeledEvent(
+                new FeatureValues().setIds("user", 1).setIds("clip", 10).setStringIds("device", "a"), "share");
+        var second = new LabeledEvent(new FeatureValues().setIds("user", 2).setIds("clip", 20), "view").withWeight(3);
+        var third = new LabeledEvent(
+                new FeatureValues().setIds("user", 3).setIds("clip", 30).setStringIds("device", "c"), "view");
+        List<String> features = List.of("user", "clip", "device");
+        try (var sender = new EventSender(client, features, 100, LONG_LINGER)) {
+            var tokens = List.of(sender.sendEvent(first), sender.sendEvent(second), sender.sendEvent(third));
+            cluster.removedActions = List.of("share");
+            changeActions("view");
+
+            assertThat(sender.flushEvents()).failsWithin(TIMEOUT);
+
+            assertThat(tokens).map(CompletableFuture::isCompletedExceptionally).containsExactly(true, false, false);
+            SendEventsRequest saved = ingest.batches.getFirst();
+            assertThat(saved)
+                    .isEqualTo(new EventBatchBuilder(features)
+                            .addEvent(second)
+                            .addEvent(third)
+                            .build(saved.getBatchId()));
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A batch that was sent is not divided, because an attempt may have been saved",
+            withExceptions = AssertionError.class)
+    void actionThatIsRemovedBeforeTheClientLearnsItFailsOnlyItsEvents() {
+        changeActions("view", "share");
+        cluster.removedActions = List.of("share");
+        try (var sender = new EventSender(client, FEATURES, 2, LONG_LINGER)) {
+            var valid = sender.sendEvent("view", 1, 10);
+            var _ = sender.sendEvent("share", 2, 20);
+
+            assertThat(valid).succeedsWithin(TIMEOUT);
+        }
+    }
+
+    private void changeActions(String... actions) {
+        cluster.actions = List.of(actions);
+        await().atMost(TIMEOUT)
+                .until(() -> client.getTopology().getActionLabelsMap().keySet().equals(Set.of(actions)));
     }
 
     @Test

@@ -45,6 +45,9 @@ final class FakeCluster implements AutoCloseable {
     volatile List<String> partitionLeaders = List.of();
 
     volatile long unixMillis;
+    /** Batches with one of these are refused, whatever the topology lists. */
+    volatile List<String> removedActions = List.of();
+
     volatile List<String> actions = List.of("view");
 
     Node addNode(String name, String role) {
@@ -161,6 +164,10 @@ final class FakeCluster implements AutoCloseable {
         public void sendEvents(SendEventsRequest request, StreamObserver<TokenResponse> observer) {
             if (transportStatus != null) {
                 observer.onError(transportStatus.asException());
+                return;
+            }
+            if (request.getActionNamesList().stream().anyMatch(removedActions::contains)) {
+                sendResponse(observer, TokenResponse.getDefaultInstance(), ErrorCode.INVALID_ARGUMENT);
                 return;
             }
             batches.add(request);

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TuvaluClientTest {
     private static final ScoreRequest SCORE_REQUEST = ScoreRequest.getDefaultInstance();
@@ -109,6 +110,17 @@ class TuvaluClientTest {
                     .failsWithin(TIMEOUT)
                     .withThrowableThat()
                     .withMessageContaining("deadline_unix_ms");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "gRPC's resolver refuses a host name with an underscore",
+            withExceptions = IllegalArgumentException.class)
+    void createsAClientForAHostNameWithAnUnderscore() {
+        try (var node =
+                NodeClient.connect("http://replica_0:7481", createSettings().build())) {
+            assertThat(node.getUrl()).isEqualTo("http://replica_0:7481");
         }
     }
 

@@ -63,6 +63,14 @@ final class OperationValidator {
         validateMaximum("carried_deletions.latest_timestamp", record.getLatestTimestamp(), MAX_COUNTER_VALUE);
         validateMaximum(
                 "carried_deletions.truncated_timestamp", record.getTruncatedTimestamp(), record.getLatestTimestamp());
+        if (record.getTimestampLeadsCount() > 0) {
+            validateSize(
+                    "carried_deletions.timestamp_leads", record.getTimestampLeadsCount(), record.getDigestsCount());
+        }
+        for (int index = 0; index < record.getTimestampLeadsCount(); index++) {
+            validateMaximum(
+                    "carried_deletions.timestamp_leads", record.getTimestampLeads(index), record.getTimestamps(index));
+        }
         for (int index = 0; index < record.getDigestsCount(); index++) {
             validateMaximum("carried_deletions.timestamps", record.getTimestamps(index), record.getLatestTimestamp());
             if (index > 0 && record.getDigests(index) <= record.getDigests(index - 1)) {

@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 final class ConsumedRanges {
     private final ConsumedTopic topic;
     private final BatchExecutor executor;
-    private final String commitMetadata;
     private final InitialOffsets initialOffsets;
     private final @Nullable Map<TopicPartition, Long> stopOffsets;
 
@@ -26,8 +25,8 @@ final class ConsumedRanges {
     ConsumedRanges(ConsumedTopic topic, TuvaluClient client, BatchExecutor executor, ConsumerMetrics metrics) {
         this.topic = topic;
         this.executor = executor;
-        commitMetadata = client.getTopology().getClusterId() + "/" + topic.id();
-        initialOffsets = new InitialOffsets(topic, client, executor, metrics, commitMetadata);
+        initialOffsets = new InitialOffsets(
+                topic, client, executor, metrics, topic.getCommits().marker());
         ClusterOffsets offsets = ClusterOffsets.fetchOffsets(client);
         List<TopicPartition> partitions = topic.listPartitions(0);
         TopicPosition skipPosition = topic.settings().skipPosition();
@@ -50,11 +49,6 @@ final class ConsumedRanges {
             });
         }
         var _ = initialOffsets.storeOffsets(partitions, skips);
-    }
-
-    /** Marks the group's offsets in Kafka as copies of this cluster's. */
-    String getCommitMetadata() {
-        return commitMetadata;
     }
 
     long getOffset(ClusterOffsets offsets, TopicPartition partition) {

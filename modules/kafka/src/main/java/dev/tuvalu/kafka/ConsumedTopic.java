@@ -26,7 +26,8 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 
 /** The identity of the topic, and the offsets of its logs. Calls block. Confined to the polling thread. */
-record ConsumedTopic(ConsumerSettings settings, Uuid id, Consumer<byte[], byte[]> consumer, TopicAdmin admin) {
+record ConsumedTopic(
+        ConsumerSettings settings, Uuid id, String clusterId, Consumer<byte[], byte[]> consumer, TopicAdmin admin) {
     /** Clusters store offsets under this name, so its format must never change. */
     String formatSourceName(TopicPartition partition) {
         return "kafka/" + id + "/" + partition.partition() + "/" + settings.group();
@@ -59,8 +60,19 @@ record ConsumedTopic(ConsumerSettings settings, Uuid id, Consumer<byte[], byte[]
         return Maps.transformValues(listOffsets(partitions, OffsetSpec.earliest()), ListOffsetsResultInfo::offset);
     }
 
+    GroupCommits getCommits() {
+        return new GroupCommits(consumer, clusterId + "/" + id);
+    }
+
+    /** Prefers this cluster's commit to a later one of another cluster. */
     Map<TopicPartition, OffsetAndMetadata> fetchCommittedOffsets(Collection<TopicPartition> partitions) {
-        return retryCall(() -> consumer.committed(Set.copyOf(partitions)));
+        var commits = new HashMap<TopicPartition, OffsetAndMetadata>();
+        retryCall(() -> consumer.committed(Set.copyOf(partitions))).forEach((partition, commit) -> {
+            if (commit != null) {
+                commits.put(partition, getCommits().selectOwnCommit(commit));
+            }
+        });
+        return commits;
     }
 
     /** Returns an epoch with which a later truncation below {@code offset} is detected, unless the log ends before it. */

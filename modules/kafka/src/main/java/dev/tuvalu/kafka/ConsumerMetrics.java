@@ -5,11 +5,19 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.exporter.httpserver.HTTPServer;
 import java.io.IOException;
+import java.util.OptionalLong;
+import java.util.function.LongSupplier;
 
 /** The metrics of one process. Thread-safe. */
 public final class ConsumerMetrics {
+    private static final int LEADER_TIMEOUT_SECONDS = 5;
+
+    /** The threshold of TuvaluConsumerStalled. A shorter wait for the cluster must not reset TuvaluConsumerLagging. */
+    private static final int MAX_LAG_AGE_SECONDS = 60;
+
     private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
 
     final Counter savedEvents = createCounter("events", "Events that the cluster has saved");
@@ -18,14 +26,28 @@ public final class ConsumerMetrics {
             createCounter("dropped.records", "Records that name an ID that was deleted after them");
     final Counter skippedOffsets = createCounter("skipped.offsets", "Offsets that --skip-to has skipped");
 
-    private volatile long lagOffsets;
-    private volatile long synchronizedAtNanos = System.nanoTime();
+    private final LongSupplier getNanos;
+    private volatile OptionalLong lagOffsets = OptionalLong.empty();
+    private volatile long synchronizedAtNanos;
 
     public ConsumerMetrics() {
-        Gauge.builder("tuvalu.consumer.lag.offsets", () -> lagOffsets)
-                .description("Offsets of the assigned partitions that the cluster has not saved")
-                .register(registry);
-        Gauge.builder("tuvalu.consumer.stall.seconds", () -> (double) (System.nanoTime() - synchronizedAtNanos) / 1e9)
+        this(System::nanoTime);
+    }
+
+    ConsumerMetrics(LongSupplier getNanos) {
+        this.getNanos = getNanos;
+        synchronizedAtNanos = getNanos.getAsLong();
+        // Micrometer's gauges always have a value.
+        GaugeWithCallback.builder()
+                .name("tuvalu_consumer_lag_offsets")
+                .help("Offsets of the assigned partitions that the cluster has not saved")
+                .callback(sample -> {
+                    if (getStallSeconds() <= MAX_LAG_AGE_SECONDS) {
+                        lagOffsets.ifPresent(lag -> sample.call((double) lag));
+                    }
+                })
+                .register(registry.getPrometheusRegistry());
+        Gauge.builder("tuvalu.consumer.stall.seconds", this::getStallSeconds)
                 .description("Time since both Kafka and the cluster last responded")
                 .register(registry);
     }
@@ -48,12 +70,17 @@ public final class ConsumerMetrics {
                 (long) savedEvents.count(), (long) invalidRecords.count(), (long) droppedRecords.count());
     }
 
-    void recordLag(long offsetCount) {
-        lagOffsets = offsetCount;
+    /** The lag is unknown if a leader has not responded, because the consumer then reports the last end that it saw. */
+    void recordLag(OptionalLong offsetCount) {
+        lagOffsets = getStallSeconds() <= LEADER_TIMEOUT_SECONDS ? offsetCount : OptionalLong.empty();
     }
 
     void recordResponses() {
-        synchronizedAtNanos = System.nanoTime();
+        synchronizedAtNanos = getNanos.getAsLong();
+    }
+
+    private double getStallSeconds() {
+        return (double) (getNanos.getAsLong() - synchronizedAtNanos) / 1e9;
     }
 
     private Counter createCounter(String name, String description) {

@@ -90,6 +90,9 @@ public record ConsumerSettings(
         config.putIfAbsent(ConsumerConfig.METADATA_MAX_AGE_CONFIG, "5000");
         // The partitions of a killed consumer wait this long. A false timeout costs only a rebalance.
         config.putIfAbsent(ConsumerConfig.SESSION_TIMEOUT_MS_CONFIG, "10000");
+        // A consumer does not poll while it waits for its cluster, and a rebalance of the whole group waits this long
+        // for it.
+        config.putIfAbsent(ConsumerConfig.MAX_POLL_INTERVAL_MS_CONFIG, "15000");
         return config;
     }
 

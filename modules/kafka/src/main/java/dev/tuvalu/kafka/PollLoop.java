@@ -10,6 +10,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -17,6 +18,7 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -65,6 +67,16 @@ final class PollLoop implements ConsumerRebalanceListener {
         return isFinished;
     }
 
+    /** Saves the records that were read. Kafka revokes no partition of a consumer that has missed its poll interval. */
+    void awaitBatches() {
+        try {
+            pipelines.values().forEach(pipeline -> pipeline.awaitBatches(0));
+        } catch (RuntimeException error) {
+            pipelines.clear();
+            throw error;
+        }
+    }
+
     /** After an exception, the loop must not be polled again. */
     void pollRecords() {
         try {
@@ -101,7 +113,7 @@ final class PollLoop implements ConsumerRebalanceListener {
 
     @Override
     public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
-        pipelines.values().forEach(pipeline -> pipeline.awaitBatches(0));
+        awaitBatches();
         try {
             consumer.commitSync(listSavedOffsets());
         } catch (KafkaException error) {
@@ -147,10 +159,12 @@ final class PollLoop implements ConsumerRebalanceListener {
             metrics.recordResponses();
         }
         isFinished = ranges.isFinished(offsets);
-        consumer.commitAsync(listSavedOffsets(), (_, _) -> {});
-        metrics.recordLag(pipelines.entrySet().stream()
-                .mapToLong(entry -> computeLag(entry.getKey(), entry.getValue()))
-                .sum());
+        try {
+            consumer.commitAsync(listSavedOffsets(), (_, _) -> {});
+        } catch (TimeoutException error) {
+            LOGGER.debug("Cannot read the group's offsets, so the next synchronization commits", error);
+        }
+        metrics.recordLag(computeLag());
     }
 
     private boolean hasMoved(TopicPartition partition, PartitionPipeline pipeline, ClusterOffsets offsets) {
@@ -177,14 +191,23 @@ final class PollLoop implements ConsumerRebalanceListener {
         }
     }
 
-    private long computeLag(TopicPartition partition, PartitionPipeline pipeline) {
-        return consumer.currentLag(partition).orElse(0)
-                + pipeline.getReadPosition().offset()
-                - pipeline.getSavedOffset();
+    /** Returns nothing while the end of a partition is unknown. */
+    private OptionalLong computeLag() {
+        long lag = 0;
+        for (var entry : pipelines.entrySet()) {
+            OptionalLong unreadCount = consumer.currentLag(entry.getKey());
+            if (unreadCount.isEmpty()) {
+                return unreadCount;
+            }
+            lag += unreadCount.getAsLong()
+                    + entry.getValue().getReadPosition().offset()
+                    - entry.getValue().getSavedOffset();
+        }
+        return OptionalLong.of(lag);
     }
 
     private Map<TopicPartition, OffsetAndMetadata> listSavedOffsets() {
-        return Map.copyOf(Maps.transformValues(
-                pipelines, pipeline -> new OffsetAndMetadata(pipeline.getSavedOffset(), ranges.getCommitMetadata())));
+        return topic.getCommits()
+                .prepareCommits(Map.copyOf(Maps.transformValues(pipelines, PartitionPipeline::getSavedOffset)));
     }
 }

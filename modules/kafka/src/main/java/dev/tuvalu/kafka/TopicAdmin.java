@@ -22,6 +22,7 @@ import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.InvalidReplicationFactorException;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.TopicExistsException;
@@ -107,12 +108,11 @@ final class TopicAdmin implements AutoCloseable {
     }
 
     private void createTopic(String topic, Optional<Short> replicaCount) {
+        // Under a default of "compact", the topic would refuse records without keys, and discard others.
+        var newTopic = new NewTopic(topic, Optional.of(1), replicaCount)
+                .configs(Map.of(TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.CLEANUP_POLICY_DELETE));
         var _ = awaitOptionalResult(
-                admin.createTopics(List.of(new NewTopic(topic, Optional.of(1), replicaCount)))
-                        .all(),
-                TopicExistsException.class,
-                "create",
-                topic);
+                admin.createTopics(List.of(newTopic)).all(), TopicExistsException.class, "create", topic);
     }
 
     private Optional<TopicDescription> findTopic(String topic) {

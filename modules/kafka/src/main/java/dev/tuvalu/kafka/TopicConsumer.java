@@ -47,7 +47,8 @@ public final class TopicConsumer {
                             settings.createProducerConfig(), new ByteArraySerializer(), new ByteArraySerializer());
                     var consumer = new KafkaConsumer<>(
                             settings.createConsumerConfig(client.getTopology().getClusterId()), budget, budget)) {
-                var topic = new ConsumedTopic(settings, topicId, consumer, admin);
+                var topic = new ConsumedTopic(
+                        settings, topicId, client.getTopology().getClusterId(), consumer, admin);
                 var sink = new RecordSink(
                         request -> {
                             cluster.checkId();
@@ -81,6 +82,7 @@ public final class TopicConsumer {
                     cluster.checkId();
                     onProgress.run();
                 }
+                loop.awaitBatches();
                 consumer.unsubscribe();
                 return settings.stopPosition() == null || loop.isFinished();
             }

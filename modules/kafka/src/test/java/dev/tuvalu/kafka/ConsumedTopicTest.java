@@ -31,7 +31,7 @@ class ConsumedTopicTest {
         var settings =
                 new ConsumerSettings("", "events", "feed", "invalid", ImmutableMap.of(), null, null, false, false);
 
-        new ConsumedTopic(settings, TOPIC_ID, new MockConsumer<>("none"), admin).checkId();
+        new ConsumedTopic(settings, TOPIC_ID, "cluster", new MockConsumer<>("none"), admin).checkId();
 
         assertThat(responseCount).isEqualTo(2);
     }

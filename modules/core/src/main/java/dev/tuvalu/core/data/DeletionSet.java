@@ -1,7 +1,6 @@
 package dev.tuvalu.core.data;
 
 import com.google.common.hash.Hashing;
-import com.google.common.primitives.Longs;
 import dev.tuvalu.api.v1.DeletionRecord;
 import dev.tuvalu.api.v1.RowKeys;
 import dev.tuvalu.api.v1.RowOperation;
@@ -18,7 +17,7 @@ import java.util.stream.Stream;
  * deletions of steps and of checkpoints in any order, and repeatedly.
  */
 public final class DeletionSet {
-    public static final DeletionSet EMPTY = new DeletionSet(new long[0], new long[0], 0, 0);
+    public static final DeletionSet EMPTY = new DeletionSet(new long[0], new long[0], new long[0], 0, 0);
 
     private static final int MAX_CLUSTER_SIZE = 1 << 21;
 
@@ -30,12 +29,17 @@ public final class DeletionSet {
 
     private final long[] digests;
     private final long[] timestamps;
+    /** The Unix times of the calls. A timestamp also orders a shard's deletions, so it is later during a burst. */
+    private final long[] callTimes;
+
     private final long latestTimestamp;
     private final long truncatedTimestamp;
 
-    private DeletionSet(long[] digests, long[] timestamps, long latestTimestamp, long truncatedTimestamp) {
+    private DeletionSet(
+            long[] digests, long[] timestamps, long[] callTimes, long latestTimestamp, long truncatedTimestamp) {
         this.digests = digests;
         this.timestamps = timestamps;
+        this.callTimes = callTimes;
         this.latestTimestamp = latestTimestamp;
         this.truncatedTimestamp = truncatedTimestamp;
     }
@@ -46,6 +50,11 @@ public final class DeletionSet {
     }
 
     public static DeletionSet fromKeys(Schema schema, RowKeys keys, long timestamp) {
+        return fromKeys(schema, keys, timestamp, timestamp);
+    }
+
+    /** Requires that {@code callTime} is positive, and at most {@code timestamp}. */
+    public static DeletionSet fromKeys(Schema schema, RowKeys keys, long timestamp, long callTime) {
         long[] digests = IntStream.range(0, keys.getIdsCount())
                 .mapToLong(index -> computeDigest(schema, keys, index))
                 .sorted()
@@ -53,7 +62,9 @@ public final class DeletionSet {
                 .toArray();
         var timestamps = new long[digests.length];
         Arrays.fill(timestamps, timestamp);
-        return new DeletionSet(digests, timestamps, timestamp, 0);
+        var callTimes = new long[digests.length];
+        Arrays.fill(callTimes, callTime);
+        return new DeletionSet(digests, timestamps, callTimes, timestamp, 0);
     }
 
     /** Requires a valid record. */
@@ -62,7 +73,13 @@ public final class DeletionSet {
         var timestamps = new long[digests.length];
         Arrays.setAll(digests, record::getDigests);
         Arrays.setAll(timestamps, record::getTimestamps);
-        return new DeletionSet(digests, timestamps, record.getLatestTimestamp(), record.getTruncatedTimestamp());
+        long[] callTimes = record.getTimestampLeadsCount() == 0
+                ? timestamps
+                : IntStream.range(0, digests.length)
+                        .mapToLong(index -> timestamps[index] - record.getTimestampLeads(index))
+                        .toArray();
+        return new DeletionSet(
+                digests, timestamps, callTimes, record.getLatestTimestamp(), record.getTruncatedTimestamp());
     }
 
     /** Returns the union of {@code records}. */
@@ -76,12 +93,7 @@ public final class DeletionSet {
     }
 
     public DeletionRecord toRecord() {
-        return DeletionRecord.newBuilder()
-                .addAllDigests(Longs.asList(digests))
-                .addAllTimestamps(Longs.asList(timestamps))
-                .setLatestTimestamp(latestTimestamp)
-                .setTruncatedTimestamp(truncatedTimestamp)
-                .build();
+        return splitIntoRecords(1).getFirst();
     }
 
     /** Returns {@code partCount} records of about equal size, whose union is this set. */
@@ -91,8 +103,13 @@ public final class DeletionSet {
                         .setTruncatedTimestamp(truncatedTimestamp))
                 .limit(partCount)
                 .toList();
+        boolean hasLeads = !Arrays.equals(timestamps, callTimes);
         for (int index = 0; index < digests.length; index++) {
-            parts.get(index % partCount).addDigests(digests[index]).addTimestamps(timestamps[index]);
+            DeletionRecord.Builder part =
+                    parts.get(index % partCount).addDigests(digests[index]).addTimestamps(timestamps[index]);
+            if (hasLeads) {
+                part.addTimestampLeads(timestamps[index] - callTimes[index]);
+            }
         }
         return parts.stream().map(DeletionRecord.Builder::build).toList();
     }
@@ -112,6 +129,7 @@ public final class DeletionSet {
     public DeletionSet mergeWith(DeletionSet other) {
         var mergedDigests = new long[digests.length + other.digests.length];
         var mergedTimestamps = new long[mergedDigests.length];
+        var mergedCallTimes = new long[mergedDigests.length];
         int size = 0;
         for (int index = 0, otherIndex = 0; index < getSize() || otherIndex < other.getSize(); size++) {
             long digest = Math.min(
@@ -119,15 +137,18 @@ public final class DeletionSet {
                     otherIndex < other.getSize() ? other.digests[otherIndex] : Long.MAX_VALUE);
             mergedDigests[size] = digest;
             if (index < getSize() && digests[index] == digest) {
+                mergedCallTimes[size] = callTimes[index];
                 mergedTimestamps[size] = timestamps[index++];
             }
             if (otherIndex < other.getSize() && other.digests[otherIndex] == digest) {
+                mergedCallTimes[size] = Math.max(mergedCallTimes[size], other.callTimes[otherIndex]);
                 mergedTimestamps[size] = Math.max(mergedTimestamps[size], other.timestamps[otherIndex++]);
             }
         }
         return new DeletionSet(
                 Arrays.copyOf(mergedDigests, size),
                 Arrays.copyOf(mergedTimestamps, size),
+                Arrays.copyOf(mergedCallTimes, size),
                 Math.max(latestTimestamp, other.latestTimestamp),
                 Math.max(truncatedTimestamp, other.truncatedTimestamp));
     }
@@ -140,7 +161,11 @@ public final class DeletionSet {
         long threshold = Arrays.stream(timestamps).sorted().toArray()[getSize() - capacity - 1];
         DeletionSet retained = selectAfter(threshold);
         return new DeletionSet(
-                retained.digests, retained.timestamps, latestTimestamp, Math.max(truncatedTimestamp, threshold));
+                retained.digests,
+                retained.timestamps,
+                retained.callTimes,
+                latestTimestamp,
+                Math.max(truncatedTimestamp, threshold));
     }
 
     public DeletionSet selectAfter(long timestamp) {
@@ -167,9 +192,10 @@ public final class DeletionSet {
         return operation.toBuilder().setWrittenRows(retained.takeRows()).build();
     }
 
-    /** Returns the timestamp of the latest deletion of {@code id} from the feature {@code tableName}, or 0. */
+    /** Returns the time of the latest call that deleted {@code id} from the feature {@code tableName}, or 0. */
     public long findTimestamp(String tableName, long id) {
-        return findTimestamp(computeDigest(tableName, id));
+        int index = Arrays.binarySearch(digests, computeDigest(tableName, id));
+        return index < 0 ? 0 : callTimes[index];
     }
 
     /** Returns 0 if the set lacks {@code digest}. */
@@ -183,6 +209,7 @@ public final class DeletionSet {
         return new DeletionSet(
                 Arrays.stream(indexes).mapToLong(index -> digests[index]).toArray(),
                 Arrays.stream(indexes).mapToLong(index -> timestamps[index]).toArray(),
+                Arrays.stream(indexes).mapToLong(index -> callTimes[index]).toArray(),
                 latestTimestamp,
                 truncatedTimestamp);
     }

@@ -63,6 +63,6 @@ public final class JsonEventDecoder {
                     events.readEvent(reader);
                     return events;
                 },
-                /* skipsUnknownRootFields= */ true);
+                /* skipsUnknownFields= */ true);
     }
 }

@@ -67,21 +67,21 @@ public final class JsonReader {
     }
 
     private final JsonParser parser;
-    private final boolean skipsUnknownRootFields;
+    private final boolean skipsUnknownFields;
 
-    private JsonReader(JsonParser parser, boolean skipsUnknownRootFields) {
+    private JsonReader(JsonParser parser, boolean skipsUnknownFields) {
         this.parser = parser;
-        this.skipsUnknownRootFields = skipsUnknownRootFields;
+        this.skipsUnknownFields = skipsUnknownFields;
     }
 
     public static <Q> Q decodeBody(InputStream body, Decoder<Q> decoder) throws IOException {
-        return decodeBody(body, decoder, /* skipsUnknownRootFields= */ false);
+        return decodeBody(body, decoder, /* skipsUnknownFields= */ false);
     }
 
-    static <Q> Q decodeBody(InputStream body, Decoder<Q> decoder, boolean skipsUnknownRootFields) throws IOException {
+    static <Q> Q decodeBody(InputStream body, Decoder<Q> decoder, boolean skipsUnknownFields) throws IOException {
         boolean isAccepted = false;
         try (JsonParser parser = sharedFactory.createParser(body)) {
-            var reader = new JsonReader(parser, skipsUnknownRootFields);
+            var reader = new JsonReader(parser, skipsUnknownFields);
             try {
                 parser.nextToken();
                 Q request = decoder.readRequest(reader);
@@ -121,8 +121,10 @@ public final class JsonReader {
         for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
             int field = fields.names.indexOf(name);
             if (field < 0) {
-                if (skipsUnknownRootFields
-                        && parser.getParsingContext().getParent().inRoot()) {
+                // A label in another letter case is a mistake, and would be lost without a report.
+                if (skipsUnknownFields
+                        && (parser.getParsingContext().getParent().inRoot()
+                                || fields.names.stream().noneMatch(name::equalsIgnoreCase))) {
                     parser.nextToken();
                     parser.skipChildren();
                     continue;

@@ -53,6 +53,14 @@ class JsonEventDecoderTest {
         assertThat(decodeEvents(extended)).isEqualTo(decodeEvents(SKIPPED));
     }
 
+    @Test
+    void ignoresAnUnknownLabelBesideAKnownOne() {
+        assertThat(decodeEvents(LABELED.replace("'like'", "'buy': 1, 'like'"))).isEqualTo(decodeEvents(LABELED));
+        assertThat(decodeEvents(LABELED.replace("'like'", "'buy'"), LABELED.replace("'like'", "'Finish': 1, 'like'"))
+                        .errors())
+                .containsOnlyKeys(0, 1);
+    }
+
     /** A batch that ingest refused would block its Kafka partition. */
     @Test
     void ingestAcceptsTheEventsOfRandomlyDamagedDocuments() {

@@ -22,7 +22,7 @@ record DeletionRecorder(Schema schema, DeletionSet committed, Step.Builder step)
         long timestamp = Math.max(unixMillis, latestTimestamp + 1);
         for (RowKeys keys : List.of(operation.getAnnouncedKeys(), operation.getDeletedKeys())) {
             if (keys.getIdsCount() > 0) {
-                added = added.mergeWith(DeletionSet.fromKeys(schema, keys, timestamp));
+                added = added.mergeWith(DeletionSet.fromKeys(schema, keys, timestamp, unixMillis));
             }
         }
         if (added.getLatestTimestamp() > 0) {
