@@ -125,9 +125,10 @@ final class ControllerFixture {
     }
 
     long getStoredVersion() {
-        var stored =
-                simulator.getMetadataStore().getValue(Controller.PLACEMENT_PATH).value();
-        return stored.isEmpty() ? 0 : PlanCodec.decodePlan(stored).getVersion();
+        var stored = simulator.getMetadataStore().getValue(Controller.PLACEMENT_PATH);
+        Plan plan = stored.value().isEmpty() ? Plan.EMPTY : PlanCodec.decodePlan(stored.value());
+        assertThat(stored.version()).as("each write raises the plan's version").isEqualTo(plan.getStoreVersion());
+        return plan.getVersion();
     }
 
     List<Placement> listPlacementsSince(Placement placement) {

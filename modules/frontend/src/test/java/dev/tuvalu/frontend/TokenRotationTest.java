@@ -31,9 +31,13 @@ class TokenRotationTest {
             assertThat(getStatusCode(fixture, NEW_TOKEN)).isEqualTo(200);
             assertThat(getStatusCode(fixture, API_TOKEN)).isEqualTo(200);
 
+            SecretFiles.writePrivateFile(tokenFile, NEW_TOKEN);
+            await().atMost(TIMEOUT).until(() -> getStatusCode(fixture, API_TOKEN) == 401);
+            assertThat(getStatusCode(fixture, NEW_TOKEN)).isEqualTo(200);
+
             SecretFiles.writePrivateFile(tokenFile, "");
             assertThat(getStatusCode(fixture, "")).isEqualTo(401);
-            await().atMost(TIMEOUT).until(() -> getStatusCode(fixture, API_TOKEN) == 401);
+            await().atMost(TIMEOUT).until(() -> getStatusCode(fixture, NEW_TOKEN) == 401);
 
             SecretFiles.writePrivateFile(tokenFile, NEW_TOKEN);
             await().atMost(TIMEOUT).until(() -> getStatusCode(fixture, NEW_TOKEN) == 200);

@@ -235,6 +235,10 @@ class ModelLifecycleTest {
                                 "restore_id",
                                 operation -> operation.clear().setRestorePhase(RestorePhase.RESTORE_PHASE_BEGIN))
                         .put(
+                                "is 0; expected an ID with restore_phase",
+                                operation ->
+                                        operation.clearRestoreId().setRestorePhase(RestorePhase.RESTORE_PHASE_BEGIN))
+                        .put(
                                 "is 0; expected an ID with replaced_range",
                                 operation -> operation.clearRestoreId().clearDenseModel())
                         .put(

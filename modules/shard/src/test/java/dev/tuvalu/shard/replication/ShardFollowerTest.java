@@ -78,18 +78,25 @@ class ShardFollowerTest {
                 .send(StepMessage.newBuilder()
                         .setEchoNanos(requestNanos)
                         .addSteps(FIRST_STEP)
-                        .addStepAgeMicros(0)
+                        .addStepAgeMicros(30_000)
                         .build());
+        simulator.runFor(ofMillis(10));
+        long firstCommitNanos = copy.getWindow().readEntries(0, 1).getFirst().commitNanos();
+        assertThat((responseNanos - firstCommitNanos) / 1e6)
+                .as("the first round trip includes the stream's opening, and is not added")
+                .isCloseTo(30, within(2.0));
+
+        responseNanos = replica.getNanos();
         stream.join()
                 .send(StepMessage.newBuilder()
                         .addSteps(FIRST_STEP.toBuilder().setVersion(2))
                         .addStepAgeMicros(7_000)
-                        .setEchoNanos(requestNanos + 60_000_000)
+                        .setEchoNanos(requestNanos + 70_000_000)
                         .build());
         simulator.runFor(ofMillis(50));
 
         long commitNanos = copy.getWindow().readEntries(1, 1).getFirst().commitNanos();
-        assertThat((responseNanos - commitNanos) / 1e6).isCloseTo(7 + (100 - 60) / 2.0, within(2.0));
+        assertThat((responseNanos - commitNanos) / 1e6).isCloseTo(7 + (110 - 70) / 2.0, within(2.0));
     }
 
     @Test
