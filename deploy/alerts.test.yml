@@ -13,7 +13,7 @@ tests:
       - { series: 'tuvalu_storage_nodes{instance="a", state="read_only"}', values: 0+0x60 }
       - { series: 'tuvalu_serving_age_seconds{instance="a"}', values: 5+0x60 }
       - { series: 'tuvalu_serving_lag_seconds{instance="a"}', values: 5+0x60 }
-      - { series: 'tuvalu_table_memory_bytes{instance="a"}', values: 80+0x60 }
+      - { series: 'tuvalu_table_memory_bytes{instance="a"}', values: 95+0x60 }
       - { series: 'tuvalu_table_memory_limit_bytes{instance="a"}', values: 100+0x60 }
       - { series: 'tuvalu_api_request_duration_seconds_bucket{instance="a", operation="score", le="0.05"}', values: 0+995x60 }
       - { series: 'tuvalu_api_request_duration_seconds_bucket{instance="a", operation="score", le="0.1"}', values: 0+1000x60 }
@@ -174,7 +174,7 @@ tests:
   - name: full tables
     interval: 15s
     input_series:
-      - { series: 'tuvalu_table_memory_bytes{instance="a"}', values: 85+0x60 }
+      - { series: 'tuvalu_table_memory_bytes{instance="a"}', values: 98+0x60 }
       - { series: 'tuvalu_table_memory_limit_bytes{instance="a"}', values: 100+0x60 }
       - { series: 'tuvalu_step_rows_total{instance="a", change="evicted"}', values: 0+50x60 }
     promql_expr_test:

@@ -252,7 +252,8 @@ groups:
   - name: tuvalu-memory
     rules:
       - alert: TuvaluTableMemoryHigh
-        expr: tuvalu_table_memory_bytes / (tuvalu_table_memory_limit_bytes > 0) > 0.8
+        # A healthy scorer fills 95%, and any other node 90%. A loading copy is discarded at 98%.
+        expr: tuvalu_table_memory_bytes / (tuvalu_table_memory_limit_bytes > 0) > 0.97
         for: 1m
         labels: { severity: critical }
         annotations:
