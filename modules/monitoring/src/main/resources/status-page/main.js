@@ -6,6 +6,8 @@ import { getElement } from "./dom.js";
 import { fetchOverview, HttpStatusError } from "./overview.js";
 
 const RETRY_DELAY_MILLIS = 1000;
+/** A node waits up to 900 ms for the other members, so a response that takes longer than this is overdue. */
+const OVERDUE_MILLIS = 1500;
 const FRAGMENT_PREFIX = "#token=";
 
 const tokenInput = /** @type {HTMLInputElement} */ (getElement("token"));
@@ -56,12 +58,15 @@ async function pollOverviews(token) {
  */
 async function refreshPage(token) {
   let overview;
+  const overdueTimer = setTimeout(() => markOutdated("does not respond"), OVERDUE_MILLIS);
   try {
     overview = await fetchOverview(token);
   } catch (error) {
     showError("");
     markOutdated(error instanceof HttpStatusError ? `responds with ${error.message}` : "does not respond");
     return RETRY_DELAY_MILLIS;
+  } finally {
+    clearTimeout(overdueTimer);
   }
   if (overview === null) {
     return null;

@@ -129,6 +129,19 @@ class StatusPageIT {
     }
 
     @Test
+    void withdrawsTheVerdictWhileARequestIsOverdue() {
+        overview = formatOverview("replica-0", 1, List.of(formatReplica("replica-0", "serving", 1)));
+        browser.awaitTexts("#verdict.degraded", ListAssert::isNotEmpty);
+
+        // Later requests neither end nor time out.
+        browser.evaluateAsJson("Boolean(window.fetch = () => new Promise(() => {}))");
+
+        browser.awaitTexts(
+                ".outdated #verdict.unknown",
+                texts -> texts.singleElement().asString().contains("s old", "does not respond"));
+    }
+
+    @Test
     void spikeStopsScalingItsChartAndNoValueMovesThePanels() throws IOException {
         String template = formatOverview("replica-0", 1, List.of(formatReplica("replica-0", "serving", 1)));
         String getPositions = "[...document.querySelectorAll('#panels svg')].map(plot => plot.getBoundingClientRect())";

@@ -9,6 +9,7 @@ import dev.tuvalu.api.v1.ShardStatus;
 import dev.tuvalu.api.v1.StatusResponse;
 import dev.tuvalu.core.cluster.ClusterView;
 import dev.tuvalu.core.data.EnumNames;
+import dev.tuvalu.core.data.NameLists;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.Overview;
@@ -33,6 +34,9 @@ final class ClusterSnapshot {
     static final int MAX_MAP_REPLICAS = 120;
     static final int MAX_MAP_CELLS = 8_192;
 
+    /** The age and the lag of a copy before its first proof. */
+    private static final long UNPROVED_DELAY_MILLIS = Integer.MAX_VALUE;
+
     private final ClusterView view;
     private final Schema schema;
     private final Map<String, NodeSample> samples;
@@ -44,6 +48,7 @@ final class ClusterSnapshot {
         this.schema = schema;
         this.samples = samples;
         this.verdict = new Verdict(view, controllerError, member -> getState(member, samples.get(member.getName())));
+        addSampledDelays();
     }
 
     ClusterHealth buildHealth() {
@@ -85,6 +90,36 @@ final class ClusterSnapshot {
             overview.setAgeMs(ages.getMax()).setTrainingDelayMs(hasWaitingEvents() ? ages.getMin() : 0);
         }
         return overview;
+    }
+
+    /** The placement has a delay only from a replica's second check on, whereas the overview shows it at once. */
+    private void addSampledDelays() {
+        List<String> readyNames = verdict.listNodes(Role.REPLICA).stream()
+                .filter(node -> node.state().isReady())
+                .map(Verdict.Node::name)
+                .toList();
+        boolean isTrainingBehind =
+                !readyNames.isEmpty() && readyNames.stream().allMatch(name -> hasDelay(name, ShardStatus::getAgeMs));
+        List<String> laggingNames = readyNames.stream()
+                .filter(name -> hasDelay(name, ShardStatus::getLagMs)
+                        || (!isTrainingBehind && hasDelay(name, ShardStatus::getAgeMs)))
+                .toList();
+        if (isTrainingBehind) {
+            verdict.addReasonIfAbsent(HealthCause.TRAINING_BEHIND, ProblemDetector.AGE_DETAIL);
+        }
+        if (!laggingNames.isEmpty()) {
+            verdict.addReasonIfAbsent(
+                    HealthCause.REPLICA_LAGGING,
+                    "%s (on %s)".formatted(ProblemDetector.LAG_DETAIL, NameLists.joinNames(laggingNames)));
+        }
+    }
+
+    private boolean hasDelay(String name, ToLongFunction<ShardStatus> getDelayMillis) {
+        return CopyState.streamCopies(samples.getOrDefault(name, NodeSample.getDefaultInstance())
+                        .getStatus())
+                .filter(CopyState.SERVING::matches)
+                .mapToLong(getDelayMillis)
+                .anyMatch(millis -> millis > ProblemDetector.MAX_DELAY_MILLIS && millis < UNPROVED_DELAY_MILLIS);
     }
 
     /** A node's own response is more recent than the placement. */

@@ -32,7 +32,11 @@ public final class ProblemDetector {
     private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
 
     /** The promised bound of freshness. */
-    private static final long MAX_DELAY_MILLIS = 5000;
+    static final long MAX_DELAY_MILLIS = 5000;
+
+    static final String LAG_DETAIL = "Copies may lack steps that are over %d ms old".formatted(MAX_DELAY_MILLIS);
+    static final String AGE_DETAIL =
+            "Every ready replica may lack events that are over %d ms old".formatted(MAX_DELAY_MILLIS);
 
     private static final int REFUSAL_WINDOW = 10;
     private static final int EVICTION_WINDOW = 300;
@@ -163,14 +167,10 @@ public final class ProblemDetector {
                 .filter(copy -> CopyState.SERVING.matches(copy) || CopyState.LAGGING.matches(copy))
                 .toList();
         if (copies.stream().anyMatch(copy -> copy.getLagMs() > MAX_DELAY_MILLIS)) {
-            details.put(
-                    Problem.Cause.REPLICA_LAGGING,
-                    "Copies may lack steps that are over %d ms old".formatted(MAX_DELAY_MILLIS));
+            details.put(Problem.Cause.REPLICA_LAGGING, LAG_DETAIL);
         }
         if (copies.stream().anyMatch(copy -> copy.getAgeMs() > MAX_DELAY_MILLIS)) {
-            details.put(
-                    Problem.Cause.AGE_HIGH,
-                    "Every ready replica may lack events that are over %d ms old".formatted(MAX_DELAY_MILLIS));
+            details.put(Problem.Cause.AGE_HIGH, AGE_DETAIL);
         }
     }
 

@@ -74,6 +74,13 @@ final class Verdict {
         return messages.containsKey(cause);
     }
 
+    /** Adds a reason that is more recent than the placement, unless the placement has its cause. */
+    void addReasonIfAbsent(HealthCause cause, String message) {
+        if (!hasCause(cause)) {
+            messages.put(cause, message);
+        }
+    }
+
     ClusterHealth.Builder buildHealth() {
         Severity severity = messages.keySet().stream()
                 .map(HealthCause::getSeverity)

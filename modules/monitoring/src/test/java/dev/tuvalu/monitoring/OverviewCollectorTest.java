@@ -28,7 +28,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class OverviewCollectorTest {
     private static final int SHARD_COUNT = 256;
@@ -113,13 +114,23 @@ class OverviewCollectorTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The verdict learns of a lag from the placement, after the replica's second check",
-            withExceptions = AssertionError.class)
     void verdictReportsALagThatTheSameOverviewShows() {
         addNode("replica-0", Role.REPLICA, 41_000);
 
         assertThat(collectOverview().getHealth().getReasonsList()).anyMatch(HealthCause.REPLICA_LAGGING::matches);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"41000, 10, REPLICA_LAGGING", "41000, 41000, TRAINING_BEHIND", "5000, 10,", "2147483647, 10,"})
+    void verdictReportsAnAgeThatTheSameOverviewShows(long firstAgeMillis, long secondAgeMillis, HealthCause cause) {
+        addNode("replica-0", Role.REPLICA, 10, firstAgeMillis);
+        addNode("replica-1", Role.REPLICA, 10, secondAgeMillis);
+
+        List<ClusterHealth.Reason> reasons = collectOverview().getHealth().getReasonsList();
+
+        for (HealthCause delay : List.of(HealthCause.REPLICA_LAGGING, HealthCause.TRAINING_BEHIND)) {
+            assertThat(reasons).filteredOn(delay::matches).hasSize(delay == cause ? 1 : 0);
+        }
     }
 
     @Test
@@ -170,6 +181,10 @@ class OverviewCollectorTest {
     }
 
     private SimulatedProcess addNode(String name, Role role, long lagMillis) {
+        return addNode(name, role, lagMillis, 0);
+    }
+
+    private SimulatedProcess addNode(String name, Role role, long lagMillis, long ageMillis) {
         members.put(
                 name,
                 Member.newBuilder().setName(name).setAddress(name).setRole(role).build());
@@ -180,7 +195,8 @@ class OverviewCollectorTest {
                     .setShard(shard)
                     .setState("serving")
                     .setRowCount(ROWS_PER_SHARD)
-                    .setLagMs(lagMillis));
+                    .setLagMs(lagMillis)
+                    .setAgeMs(ageMillis));
         }
         return startProcess(
                 name,
