@@ -4,5 +4,5 @@
 - **Symptom:** The newest entry on a dead node was "No longer slow". A loss of the coordinators' quorum had no entry, or one on storage nodes.
 - **Cause:** Entries are differences between consecutive placements. A missing node loses its other conditions, and without a quorum no placement is written.
 - **Fix:** No condition is reported as ended for a missing node.
-- **Open:** The loss of the quorum. The controller that writes the next placement may itself have been paused, so the heartbeats would have to carry the outage's duration. That was not attempted.
-- **Tests:** `ChangeHistoryTest`. `HealthTest.overviewListsALossOfTheCoordinatorsQuorum` is expected to fail.
+- **Cost:** None known.
+- **Test:** `ChangeHistoryTest`. The loss of the quorum has [its own entry](change-history-quorum-loss.md).

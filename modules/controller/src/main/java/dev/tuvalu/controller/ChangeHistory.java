@@ -11,27 +11,63 @@ import dev.tuvalu.core.data.NameLists;
 import dev.tuvalu.core.proto.ClusterRecord;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.Placement;
+import dev.tuvalu.core.proto.Role;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 
 /** Keeps the recent differences between placements in the {@link ClusterRecord}, for whoever looks after a failure has ended. */
 final class ChangeHistory {
     /** Every node downloads the list with each placement. */
     private static final int MAX_CHANGES = 40;
 
+    private static final String OUTAGE_PREFIX = "Reported: no_controller, for about ";
+
     private ChangeHistory() {}
 
-    static Plan addChanges(Placement previous, Plan plan, long unixMillis) {
+    static Plan addChanges(Placement previous, Plan plan, List<LiveNode> nodes, long unixMillis) {
         var changes = EvictingQueue.<ClusterRecord.Change>create(MAX_CHANGES);
         changes.addAll(previous.getRecord().getChangesList());
-        groupChanges(previous, plan.placement())
-                .asMap()
-                .forEach((kind, names) -> changes.add(ClusterRecord.Change.newBuilder()
-                        .setUnixMillis(unixMillis)
-                        .setMessage(kind + ": " + NameLists.joinNames(names))
-                        .build()));
+        Multimap<String, Object> groups = groupChanges(previous, plan.placement());
+        findOutageReporter(nodes).ifPresent(node -> {
+            long startMillis = unixMillis - node.getControllerOutageAgeMillis() - node.getControllerOutageMillis();
+            if (changes.stream()
+                    .noneMatch(change -> change.getUnixMillis() > startMillis
+                            && change.getMessage().startsWith(OUTAGE_PREFIX))) {
+                changes.add(createChange(unixMillis, OUTAGE_PREFIX + node.getControllerOutageMillis() / 1000 + " s"));
+            }
+            // The outage may have ended the ZooKeeper sessions of storage nodes that are running.
+            plan.placement().getRecord().getStorage().getNodesList().stream()
+                    .map(StorageStatus.Node::getName)
+                    .filter(name -> groups.remove("Missing", name))
+                    .forEach(name -> groups.put("Not registered since the coordinators' outage", name));
+        });
+        groups.asMap()
+                .forEach((kind, names) ->
+                        changes.add(createChange(unixMillis, kind + ": " + NameLists.joinNames(names))));
         Placement.Builder placement = plan.placement().toBuilder();
         placement.getRecordBuilder().clearChanges().addAllChanges(changes);
         return new Plan(placement.build(), plan.assignments(), plan.nodeMemories());
+    }
+
+    /** Returns the node with the median report, if most nodes other than coordinators have recently had no controller. */
+    private static Optional<LiveNode> findOutageReporter(List<LiveNode> nodes) {
+        List<LiveNode> observers = nodes.stream()
+                .filter(node -> node.getRole() != Role.COORDINATOR)
+                .sorted(Comparator.comparingLong(LiveNode::getControllerOutageMillis))
+                .toList();
+        return observers.isEmpty()
+                ? Optional.empty()
+                : Optional.of(observers.get((observers.size() - 1) / 2))
+                        .filter(node -> node.getControllerOutageMillis() > 0);
+    }
+
+    private static ClusterRecord.Change createChange(long unixMillis, String message) {
+        return ClusterRecord.Change.newBuilder()
+                .setUnixMillis(unixMillis)
+                .setMessage(message)
+                .build();
     }
 
     private static Multimap<String, Object> groupChanges(Placement previous, Placement next) {

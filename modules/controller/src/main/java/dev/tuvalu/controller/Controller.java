@@ -268,7 +268,7 @@ public final class Controller {
         Plan next = planner.get().computePlan(plan, new Observation(name, nodes, reserved));
         next = capacityPlanner.addRowCapacity(plan, next, nodes, nowNanos);
         next = recorder.addRecord(plan.placement(), next, nodes, nowNanos);
-        next = ChangeHistory.addChanges(plan.placement(), next, loop.getUnixMillis());
+        next = ChangeHistory.addChanges(plan.placement(), next, nodes, loop.getUnixMillis());
         long intervalNanos = Math.max(MIN_WRITE_INTERVAL.toNanos(), WRITE_INTERVAL_PER_MEMBER.toNanos() * nodes.size());
         if (!next.equals(plan)
                 && (nowNanos - writtenAtNanos >= intervalNanos || isFailover(plan.placement(), next.placement()))) {

@@ -29,6 +29,8 @@ final class LiveNode {
     private final List<ProbeReport> probeReports;
     private final List<ProbeReport> linkReports;
     private final int loopStallHeartbeats;
+    private final long controllerOutageMillis;
+    private final long controllerOutageAgeMillis;
     private final boolean hasLaggedRecently;
     private final boolean hasRecentHeartbeat;
     private Health health = Health.HEALTHY;
@@ -40,6 +42,8 @@ final class LiveNode {
         this.probeReports = heartbeat.getProbeReportsList();
         this.linkReports = heartbeat.getLinkReportsList();
         this.loopStallHeartbeats = heartbeat.getLoopStallHeartbeats();
+        this.controllerOutageMillis = heartbeat.getControllerOutageMillis();
+        this.controllerOutageAgeMillis = heartbeat.getControllerOutageAgeMillis();
         this.hasLaggedRecently = hasLaggedRecently;
         this.hasRecentHeartbeat = hasRecentHeartbeat;
         this.uptime = uptime;
@@ -76,6 +80,14 @@ final class LiveNode {
 
     int getLoopStallHeartbeats() {
         return loopStallHeartbeats;
+    }
+
+    long getControllerOutageMillis() {
+        return controllerOutageMillis;
+    }
+
+    long getControllerOutageAgeMillis() {
+        return controllerOutageAgeMillis;
     }
 
     boolean isSlow() {

@@ -43,6 +43,7 @@ public final class MembershipClient {
     private final ForeignCoordinators foreignCoordinators;
     private final PeerProber prober;
     private final LoopWatchdog watchdog;
+    private final ControllerSilence silence;
     private final HeartbeatRequest.Builder heartbeat = HeartbeatRequest.newBuilder();
     private final Map<String, String> ownSettings;
     private final Set<String> removedMembers = new ConcurrentSkipListSet<>();
@@ -70,6 +71,7 @@ public final class MembershipClient {
                 SharedSettings.listValues(context.liveConfig().getOwnConfig()), self.getRole());
         this.foreignCoordinators = new ForeignCoordinators(controllerAddresses.size());
         this.settings = ControllerSettings.fromConfig(context.config());
+        this.silence = new ControllerSilence(getMaxSilence(settings));
         // A replica whose loop hangs falls behind, and reports that it is not ready.
         this.watchdog = new LoopWatchdog(
                 self.getRole() == Role.INGEST || self.getRole() == Role.TRAINER ? context.dataLoops() : List.of());
@@ -152,12 +154,21 @@ public final class MembershipClient {
         if (!cluster.getView().getPlacement().hasRecord()) {
             return "%s has not received a placement from the coordinators".formatted(self.getName());
         }
-        // A takeover takes about one failure timeout, and a replica's heartbeats are the least frequent.
         Duration responseAge = getControllerResponseAge();
-        return responseAge.compareTo(settings.failureTimeout().plus(settings.replicaTimeout())) <= 0
+        return responseAge.compareTo(getMaxSilence(settings)) <= 0
                 ? ""
                 : "No acting controller has responded to %s for %d s, so no failed node is replaced"
                         .formatted(self.getName(), responseAge.toSeconds());
+    }
+
+    /** A takeover takes about one failure timeout, and a replica's heartbeats are the least frequent. */
+    private static Duration getMaxSilence(ControllerSettings settings) {
+        return settings.failureTimeout().plus(settings.replicaTimeout());
+    }
+
+    private void recordControllerResponse() {
+        controllerResponseNanos = loop.getNanos();
+        silence.recordResponse();
     }
 
     private Duration getControllerResponseAge() {
@@ -186,7 +197,7 @@ public final class MembershipClient {
         Map<String, String> previousSettings = plan.placement().getRecord().getSettingsMap();
         plan = decoded;
         storedPlan = bytes;
-        controllerResponseNanos = loop.getNanos();
+        recordControllerResponse();
         if (!decoded.placement().hasRecord()) {
             // No work starts before the shared settings are known. The controller's next version has them.
             return;
@@ -209,6 +220,9 @@ public final class MembershipClient {
 
     private void sendHeartbeatsPeriodically() {
         heartbeat.setLoopStallHeartbeats(watchdog.checkLoops());
+        if (plan.placement().hasRecord()) {
+            silence.addInterval(settings.getHeartbeatInterval(self.getRole()), loop.getNanos());
+        }
         sendHeartbeats(controllerAddresses);
         loop.schedule(settings.getHeartbeatInterval(self.getRole()), this::sendHeartbeatsPeriodically);
     }
@@ -216,6 +230,7 @@ public final class MembershipClient {
     private void sendHeartbeats(List<String> addresses) {
         NodeReport report = reportSupplier.get();
         long responseAgeNanos = loop.getNanos() - controllerResponseNanos;
+        silence.describeOutage(heartbeat, loop.getNanos());
         HeartbeatRequest request = heartbeat
                 .setMember(self.toBuilder()
                         .setDraining(drainRequested || (stopRequested && self.getRole() != Role.REPLICA))
@@ -258,7 +273,7 @@ public final class MembershipClient {
         }
         if (response.getActing() && response.getPlacementVersion() >= plan.getVersion()) {
             cluster.getClock().recordSample(sentNanos, roundTripNanos, response.getReceivedNanos());
-            controllerResponseNanos = loop.getNanos();
+            recordControllerResponse();
         }
         if (response.getStoredPlan().isEmpty()) {
             return;

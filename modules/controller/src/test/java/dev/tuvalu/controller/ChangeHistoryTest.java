@@ -3,10 +3,13 @@ package dev.tuvalu.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
+import dev.tuvalu.controller.proto.HeartbeatRequest;
 import dev.tuvalu.core.proto.ClusterRecord;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.Placement;
 import dev.tuvalu.core.proto.ShardAssignment;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -41,8 +44,34 @@ class ChangeHistoryTest {
                         "Unavailable: shard 1 (dense network)", "Shards moved from a to b: 0, 1 (dense network)");
     }
 
-    private static List<String> listChanges(Placement previous, Placement.Builder next) {
-        Plan plan = ChangeHistory.addChanges(previous, new Plan(next.build(), List.of()), 0);
+    @Test
+    void attributesAnUnregisteredStorageNodeToAnOutageThatMostNodesReport() {
+        Placement.Builder next = Placement.newBuilder();
+        next.getRecordBuilder()
+                .getStorageBuilder()
+                .addNodesBuilder()
+                .setName("storage-0")
+                .setState("missing");
+
+        assertThat(listChanges(Placement.getDefaultInstance(), next, 0, 20_000, 21_000))
+                .containsExactly(
+                        "Reported: no_controller, for about 20 s",
+                        "Not registered since the coordinators' outage: storage-0");
+        assertThat(listChanges(Placement.getDefaultInstance(), next, 0, 20_000)).containsExactly("Missing: storage-0");
+    }
+
+    private static List<String> listChanges(Placement previous, Placement.Builder next, long... outageMillis) {
+        List<LiveNode> nodes = Arrays.stream(outageMillis)
+                .mapToObj(millis -> new LiveNode(
+                        HeartbeatRequest.newBuilder()
+                                .setMember(NODE)
+                                .setControllerOutageMillis(millis)
+                                .build(),
+                        Duration.ZERO,
+                        false,
+                        true))
+                .toList();
+        Plan plan = ChangeHistory.addChanges(previous, new Plan(next.build(), List.of()), nodes, 0);
         return Lists.transform(plan.placement().getRecord().getChangesList(), ClusterRecord.Change::getMessage);
     }
 }

@@ -25,7 +25,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every node reaches the same verdict from its placement, which is what its metrics and {@code /readyz} report. */
 class HealthTest {
@@ -208,9 +207,6 @@ class HealthTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Changes are differences between placements, and none is written without a quorum",
-            withExceptions = AssertionError.class)
     void overviewListsALossOfTheCoordinatorsQuorum() {
         // The simulated metadata store does not depend on the coordinators, so all of them must pause.
         List<SimulatedNode> paused = scenario.cluster.listNodes(Role.COORDINATOR);
@@ -221,7 +217,11 @@ class HealthTest {
         scenario.awaitStableCluster();
 
         assertThat(collectOverview().getChangesList())
-                .anyMatch(change -> change.getMessage().contains("no_controller"));
+                .extracting(ClusterRecord.Change::getMessage)
+                .filteredOn(message -> message.contains("no_controller"))
+                .singleElement()
+                .asString()
+                .matches("Reported: no_controller, for about 2\\d s");
     }
 
     @Test
