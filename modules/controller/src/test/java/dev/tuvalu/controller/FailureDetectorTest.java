@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Busy clusters with a round trip of 2 ms. All durations are simulated, and {@code -Dseeds=N} sets the number of runs, and {@code -Dseconds=N} the length of equal faults. */
 final class FailureDetectorTest {
@@ -57,6 +58,20 @@ final class FailureDetectorTest {
         }
         System.out.printf("fault=%s failoverMillis=%s%n", fault, millis);
         assertThat(millis.getMax()).isLessThanOrEqualTo(maxMillis);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "In about one seed of 130, too few packets are lost within 3 s",
+            withExceptions = AssertionError.class)
+    void packetLossIsDetectedWithin3SecondsInEverySeed() {
+        for (long seed = 0; seed < 2000; seed++) {
+            List<String> names = List.of(seed % 2 == 0 ? "trainer-0" : "ingest-0");
+
+            assertThat(measureDetection(startBusyCluster(seed), Fault.LOSS, names))
+                    .as("seed=%d", seed)
+                    .isLessThanOrEqualTo(ofSeconds(3));
+        }
     }
 
     @ParameterizedTest

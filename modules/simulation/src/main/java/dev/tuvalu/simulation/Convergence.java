@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
 /** The liveness checks of a cluster whose faults have ended. Nodes that have crashed are ignored. */
 public final class Convergence {
     /** Includes the expiry of two probations and of the replica grace. */
-    private static final Duration TIMEOUT = Duration.ofSeconds(60);
+    static final Duration TIMEOUT = Duration.ofSeconds(60);
 
     private static final Duration STABLE_PERIOD = Duration.ofSeconds(4);
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(190);
@@ -39,8 +39,14 @@ public final class Convergence {
 
     private final SimulatedCluster cluster;
     private final Schema schema;
+    private final Duration stabilityTimeout;
 
     public Convergence(SimulatedCluster cluster) {
+        this(cluster, TIMEOUT);
+    }
+
+    Convergence(SimulatedCluster cluster, Duration stabilityTimeout) {
+        this.stabilityTimeout = stabilityTimeout;
         this.cluster = cluster;
         this.schema = cluster.getHistory().getSchema();
     }
@@ -74,7 +80,7 @@ public final class Convergence {
                     }
                     return simulator.getNanos() - stableSinceNanos.get() > STABLE_PERIOD.toNanos();
                 },
-                TIMEOUT);
+                stabilityTimeout);
     }
 
     /** Stops the traffic, and verifies that every event has been trained once and that all copies are equal. */

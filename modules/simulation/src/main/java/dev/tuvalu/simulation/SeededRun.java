@@ -20,21 +20,36 @@ public final class SeededRun {
             ByteString network,
             Set<Set<Mechanism>> coveredPairs) {}
 
+    /**
+     * The phases after the last fault.
+     *
+     * @param loadPeriod how long the traffic continues
+     * @param stabilityTimeout how long the cluster may then take to load every copy
+     */
+    record Recovery(Duration loadPeriod, Duration stabilityTimeout) {
+        static final Recovery DEFAULT = new Recovery(RecoveryMonitor.LOAD_PERIOD, Convergence.TIMEOUT);
+    }
+
     private SeededRun() {}
 
     /** Runs one seed. A failure states the seed and the drawn configuration. */
     public static Result runSeed(long seed, String... overrides) {
+        return runSeed(seed, Recovery.DEFAULT, overrides);
+    }
+
+    static Result runSeed(long seed, Recovery recovery, String... overrides) {
         RandomGenerator random = new SplittableRandom(seed).split();
         ClusterSpec spec = ClusterSpec.drawSpec(random).withOverrides(overrides);
         try {
-            return runCluster(new SimulatedCluster(seed, spec), seed % 2 != 0, seed % 3 == 0);
+            return runCluster(new SimulatedCluster(seed, spec), recovery, seed % 2 != 0, seed % 3 == 0);
         } catch (RuntimeException | AssertionError error) {
             throw new AssertionError(
                     "Rerun with -Dsimulation.seed=%d: %s\n%s".formatted(seed, error.getMessage(), spec), error);
         }
     }
 
-    private static Result runCluster(SimulatedCluster cluster, boolean hasRowOperations, boolean hasSources) {
+    private static Result runCluster(
+            SimulatedCluster cluster, Recovery recovery, boolean hasRowOperations, boolean hasSources) {
         Simulator simulator = cluster.getSimulator();
         RandomGenerator random = simulator.getRandom();
         simulator
@@ -58,8 +73,8 @@ public final class SeededRun {
         simulator.runFor(FAULT_PERIOD);
         faults.stopFaults();
         new RecoveryMonitor(cluster).checkPeriodically();
-        simulator.runFor(RecoveryMonitor.LOAD_PERIOD);
-        new Convergence(cluster).verifyConvergence(traffic);
+        simulator.runFor(recovery.loadPeriod());
+        new Convergence(cluster, recovery.stabilityTimeout()).verifyConvergence(traffic);
         return new Result(
                 simulator.getEventCount(),
                 traffic.getSentEventCount(),

@@ -88,6 +88,21 @@ class DiskOverloadTest {
     }
 
     @Test
+    @ExpectedToFail(value = "A disk admits four large reads, however short", withExceptions = AssertionError.class)
+    void idleHoldersServeABurstOfLargeReads() {
+        Scenario scenario = startScenario("serving.scorers=replica-0");
+        scenario.cluster.listNodes(Role.REPLICA).forEach(node -> node.getDisk().limitReadRate(20 * PAGES_PER_SECOND));
+        var burst = new ArrayList<CompletableFuture<RowsResponse>>();
+
+        for (int index = 0; index < 11; index++) {
+            burst.add(readNextKeys(scenario, scenario.cluster.getNode("replica-1"), 300));
+        }
+        scenario.simulator.runFor(ofSeconds(10));
+
+        assertThat(burst).allSatisfy(response -> assertThat(response).isCompleted());
+    }
+
+    @Test
     void largeReadBypassesAPausedHolder() {
         Scenario scenario = startScenario("serving.scorers=replica-0");
         scenario.cluster.getNode("replica-1").getProcess().pause();

@@ -6,6 +6,7 @@ import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import dev.tuvalu.simulation.history.PairCoverage.Mechanism;
+import java.time.Duration;
 import java.util.EnumSet;
 import java.util.Set;
 import java.util.stream.LongStream;
@@ -40,6 +41,27 @@ class SeededRunTest {
         if (onlySeed == null && firstSeed == 0 && seedCount >= COVERING_SEED_COUNT) {
             assertThat(seedCountsByPair.elementSet()).containsAll(Sets.combinations(EnumSet.allOf(Mechanism.class), 2));
         }
+    }
+
+    /** These seeds have disks, and shards of up to 485 KB. The timeout adds the time in which one donor sends six. */
+    @ParameterizedTest
+    @ValueSource(longs = {70, 144, 161})
+    void clusterWithDisksConvergesAtTheLowestDonorRate(long seed) {
+        var recovery = new SeededRun.Recovery(
+                RecoveryMonitor.LOAD_PERIOD, Convergence.TIMEOUT.plusSeconds(6 * 485_000 / (16 << 10)));
+
+        assertThat(SeededRun.runSeed(seed, recovery, "catch_up.donor_rate=16KiB")
+                        .completedReadCount())
+                .isPositive();
+    }
+
+    /** The load outlasts the probations of the faults, so nodes get their work back under it. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void noNodeBecomesSlowDuringALongLoadAfterTheFaults(long seed) {
+        var recovery = new SeededRun.Recovery(Duration.ofSeconds(40), Convergence.TIMEOUT);
+
+        assertThat(SeededRun.runSeed(seed, recovery).completedReadCount()).isPositive();
     }
 
     @ParameterizedTest
