@@ -6,4 +6,6 @@
 
 **Fix.** Nodes refuse such a batch ID or source name, and `TuvaluClient` refuses any such string in a write. Lengths count code points.
 
+**Cost.** Requests with such a string, which were accepted, fail.
+
 **Tests.** `BatchIdTest` and `TuvaluClientTest.refusesAWriteWithAnUnpairedSurrogate`.

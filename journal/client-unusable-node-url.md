@@ -6,4 +6,6 @@
 
 **Fix.** The client logs a warning and routes around that node. The node is not refused at its start, because other clients can reach it.
 
+**Cost.** Java clients send that node no requests, so the others take its share.
+
 **Test.** `TuvaluClientTest.ignoresANodeWhoseUrlIsUnusable`.

@@ -6,4 +6,6 @@
 
 **Fix.** It reads them from the client's current topology. A batch that is already open or in flight when one of its actions is removed still fails whole.
 
+**Cost.** None known.
+
 **Test.** `EventSenderTest.followsAChangeOfTheActions`.

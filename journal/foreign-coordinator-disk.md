@@ -1,6 +1,6 @@
-# A coordinator's disk from another cluster outranked the intact ones
+# A coordinator's disk from another cluster outranked the intact ones (N1)
 
-Found by the storage tester, a model. With one disk of an older cluster, both intact coordinators logged that their disks were old, and advised `tuvalu recover`.
+Found by the storage tester, a model. With one disk of an older cluster, both intact coordinators logged that their disks were old, and advised `tuvalu recover`. The foreign coordinator then led, and overwrote their metadata.
 
 **Cause.** Election reports compared epochs and disk counters without asking whether they belonged to one cluster.
 
@@ -8,8 +8,7 @@ Found by the storage tester, a model. With one disk of an older cluster, both in
 rank nor outdate a disk. A coordinator whose disk differs from a quorum of the others exits and leaves its data unchanged. Without such a quorum nobody is promoted,
 even after an accepted loss.
 
-The first fix used the configured `storage.metadata_root`. A second storage tester, a model, showed that a disk with another root then had no identity, led, and overwrote the others
-(`GuardedQuorumPeerTest`). A disk that has served for less than a second still has none.
+The first version of this fix [left a case open](foreign-disk-with-another-root.md).
 
 **Cost.** Twelve more bytes per election message, which earlier releases ignore. No stored format changes.
 

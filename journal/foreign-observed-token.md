@@ -6,4 +6,6 @@
 
 **Fix.** The leader fences a batch whose observed offset is beyond its log's end.
 
+**Cost.** Such a batch is refused once, until its sender has read the record of deletions.
+
 **Test.** `ObservedTokenTest`.

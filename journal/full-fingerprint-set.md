@@ -8,4 +8,6 @@
 
 **Not changed.** Small batches are still refused until fingerprints expire. Dropping a fingerprint early would let a retry train twice.
 
+**Cost.** Up to 1% more fingerprints, and a verdict that stays degraded until fingerprints expire.
+
 **Test.** `DeduplicationTest.reportsAFullFingerprintSetAndStillAcceptsADeletion`.

@@ -7,4 +7,6 @@ invalid, `replay` refused valid files, and a snapshot carried the old labels int
 
 **Fix.** Every role takes the actions and the retry horizon from the cluster. Still only the ingest nodes must agree on them.
 
+**Cost.** A trainer or replica ignores its own values of those settings.
+
 **Test.** `SettingsAgreementTest.everyRolePublishesTheActionsAndTheHorizonOfTheIngestNodes`.

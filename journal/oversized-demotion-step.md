@@ -1,7 +1,8 @@
-# A step's demotions exceeded a ledger entry (T1, R3)
+# A step's demotions exceeded a ledger entry (T1, R3, Q3)
 
 The tables tester and the review tester, both models, lowered a nearly full shard's memory capacity, by enabling disks or adding a smaller
 node. The next batch of new IDs ended the owner with `entry has 68186631 bytes`, then its standby, and both again at every restart.
+The operator tester, a model, reached it by upgrading a cluster of 0.1.0 at 72% of its memory, because `table.max_disk = auto` reserves some of that memory (Q3).
 
 **Cause.** Each segment above its peak that gained a row demoted its whole excess, and demoted rows are part of the step.
 

@@ -7,4 +7,6 @@
 **Fix.** A duplicate counts only if the batch had one attempt, in the client and in the node, which the response's `retried` tells, or if the progress file shows an earlier
 acknowledgement. The others count as saved, and a separate line gives their number.
 
+**Cost.** One field in the response. A true duplicate whose request was retried is reported as saved.
+
 **Tests.** `ReplaySenderTest`, `FileReplayerTest` and `DeduplicationTest.reportsThatADuplicateMayStemFromTheNodesOwnAttempt`.

@@ -14,4 +14,6 @@ as after them: at the peak's rate, half a second of events with the wrong seeds 
 **Rejected.** A seed in the stored schema is fixed when the target cluster is created, before it knows the snapshot. Every target with a
 configuration of its own would then have to be refused.
 
+**Cost.** A new format of the dense network, which earlier releases cannot read, and one byte per feature in each push.
+
 **Test.** `DenseModelsTest.aMovedFeatureDecaysTowardTheSameEmbedding`.

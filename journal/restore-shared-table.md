@@ -7,4 +7,6 @@ shared table has them from the start.
 
 **Fix.** The scales of its bias and of its pairs start at 0. A scale's gradient does not depend on its value, so they still learn.
 
+**Cost.** The new feature has no effect through those scales until they have learned.
+
 **Test.** `DenseModelsTest.aFurtherFeatureWithASharedTableChangesNoScore`.

@@ -6,4 +6,6 @@ Found by the storage tester, a model. After a restore of the coordinators and a 
 
 **Fix.** `RegistrationWatches` resets that version at each new ZooKeeper session, which every rollback causes. Polling was rejected, because a late result could replace a newer one.
 
+**Cost.** None known.
+
 **Test.** `MetadataRollbackIT`.

@@ -6,4 +6,6 @@
 
 **Fix.** The leader also counts an update's new names, less its removals, and refuses the update with `TOO_LARGE`.
 
+**Cost.** An update beyond the limit, which was accepted, fails.
+
 **Test.** `SourceLimitTest`.
