@@ -3,6 +3,7 @@ package dev.tuvalu.cli;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
+import com.google.common.base.Stopwatch;
 import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.core.security.SecretFiles;
 import dev.tuvalu.dataset.DormantRowSpool;
@@ -20,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -40,7 +42,7 @@ final class ExportCommand extends Subcommand {
     @Option(
             names = "--timeout",
             paramLabel = "SECONDS",
-            description = "How long to retry one shard. Default: ${DEFAULT-VALUE}.")
+            description = "How long to retry without progress. Default: ${DEFAULT-VALUE}.")
     private int timeoutSeconds = 300;
 
     @Override
@@ -91,10 +93,19 @@ final class ExportCommand extends Subcommand {
     }
 
     private ShardTable downloadShard(GrpcConnection connection, ShardDownloader downloader, int shard) {
-        return Calls.retryUntilSuccess(Duration.ofSeconds(timeoutSeconds), () -> {
+        Stopwatch sinceProgress = Stopwatch.createStarted();
+        var lastSegment = new AtomicInteger(-1);
+        return Calls.retryUntilSuccess(Duration.ofSeconds(timeoutSeconds), sinceProgress, () -> {
             Topology.Node replica = selectReplica(connection, shard);
-            return downloader.downloadShard(
-                    shard, request -> Calls.waitForResult(connection.exportShard(replica, request)));
+            return downloader.downloadShard(shard, request -> {
+                var part = Calls.waitForResult(connection.exportShard(replica, request));
+                // Each attempt starts at the first segment, and attempts that always fail at the same one must end.
+                if (request.getFirstSegment() > lastSegment.get()) {
+                    lastSegment.set(request.getFirstSegment());
+                    sinceProgress.reset().start();
+                }
+                return part;
+            });
         });
     }
 

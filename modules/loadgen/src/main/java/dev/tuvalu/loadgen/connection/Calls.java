@@ -1,5 +1,6 @@
 package dev.tuvalu.loadgen.connection;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.FormatMethod;
@@ -44,12 +45,16 @@ public final class Calls {
 
     /** Repeats an operation while it throws a transient error, and rethrows the last one after the timeout. */
     public static <T> T retryUntilSuccess(Duration timeout, Supplier<T> operation) {
-        long startNanos = System.nanoTime();
+        return retryUntilSuccess(timeout, Stopwatch.createStarted(), operation);
+    }
+
+    /** The timeout applies to {@code sinceProgress}, which the operation may restart. */
+    public static <T> T retryUntilSuccess(Duration timeout, Stopwatch sinceProgress, Supplier<T> operation) {
         while (true) {
             try {
                 return operation.get();
             } catch (TuvaluException error) {
-                if (!isTransient(error) || System.nanoTime() - startNanos > timeout.toNanos()) {
+                if (!isTransient(error) || sinceProgress.elapsed().compareTo(timeout) > 0) {
                     throw error;
                 }
             }
