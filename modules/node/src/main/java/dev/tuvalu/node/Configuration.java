@@ -10,7 +10,7 @@ import com.typesafe.config.ConfigUtil;
 import com.typesafe.config.ConfigValue;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.data.SchemaParser;
-import dev.tuvalu.model.ModelSettings;
+import dev.tuvalu.model.TableKeys;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -25,15 +25,9 @@ import org.jspecify.annotations.Nullable;
 /** Loads the configuration: overrides, then a file, then the defaults of every module. */
 public final class Configuration {
 
-    /** The keys under {@code features.NAME} that describe a table, so a feature that uses another one has none. */
-    private static final ImmutableSet<String> TABLE_KEYS = ImmutableSet.<String>builder()
-            .add("ttl")
-            .addAll(ModelSettings.TABLE_KEYS)
-            .build();
-
     private static final ImmutableSet<String> FEATURE_KEYS = ImmutableSet.<String>builder()
             .add("side", "optional", "max_ids", "table", "id_type", "responsive")
-            .addAll(TABLE_KEYS)
+            .addAll(TableKeys.NAMES)
             .build();
 
     private Configuration() {}
@@ -92,7 +86,7 @@ public final class Configuration {
         for (Schema.Feature feature : schema.features()) {
             String prefix = "features." + feature.name() + ".";
             String table = schema.getFeature(feature.table()).name();
-            for (String key : table.equals(feature.name()) ? Set.<String>of() : TABLE_KEYS) {
+            for (String key : table.equals(feature.name()) ? Set.<String>of() : TableKeys.NAMES) {
                 checkArgument(
                         !config.hasPath(prefix + key),
                         "%s%s is set, but the feature uses the rows of %s; set features.%s.%s instead",

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.typesafe.config.Config;
 import com.typesafe.config.ConfigRenderOptions;
+import com.typesafe.config.ConfigUtil;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.ErrorMessages;
 import dev.tuvalu.api.Token;
@@ -18,8 +19,10 @@ import dev.tuvalu.api.v1.SnapshotPartRequest;
 import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.KeyRanges;
 import dev.tuvalu.core.data.RowOperations;
+import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.proto.Placement;
 import dev.tuvalu.core.runtime.NodeContext;
+import dev.tuvalu.model.TableKeys;
 import dev.tuvalu.table.RangeReader;
 import dev.tuvalu.table.RowLimit;
 import dev.tuvalu.table.ShardTable;
@@ -153,15 +156,29 @@ public final class SnapshotSource {
                 .setNetwork(state.getEncodedNetwork())
                 .setOptimizerState(state.getTrainingState().getOptimizerState())
                 .setEventCount(state.getTrainingState().getEventCount());
+        return SnapshotPart.newBuilder()
+                .setOperation(RowOperation.newBuilder().setDenseModel(model))
+                .setModelConfig(renderModelConfig(config))
+                .build();
+    }
+
+    /** Omits the keys that only the cluster's shared values can have set, and that a configuration file may not have. */
+    static String renderModelConfig(Config config) {
         Config modelConfig = MODEL_CONFIG_PATHS.stream()
                 .map(config::withOnlyPath)
                 .reduce(Config::withFallback)
                 .orElseThrow();
-        return SnapshotPart.newBuilder()
-                .setOperation(RowOperation.newBuilder().setDenseModel(model))
-                .setModelConfig(modelConfig
-                        .root()
-                        .render(ConfigRenderOptions.concise().setFormatted(true).setJson(false)))
-                .build();
+        Schema schema = Schema.fromConfig(config);
+        for (int feature = 0; feature < schema.features().size(); feature++) {
+            if (schema.usesOtherTable(feature)) {
+                for (String key : TableKeys.NAMES) {
+                    modelConfig = modelConfig.withoutPath(ConfigUtil.joinPath(
+                            "features", schema.getFeature(feature).name(), key));
+                }
+            }
+        }
+        return modelConfig
+                .root()
+                .render(ConfigRenderOptions.concise().setFormatted(true).setJson(false));
     }
 }
