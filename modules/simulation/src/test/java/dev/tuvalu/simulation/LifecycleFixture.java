@@ -35,12 +35,16 @@ final class LifecycleFixture {
         return new SimulatedModel(scenario);
     }
 
-    /** Returns a model that runs {@code action} before its operation at {@code operationIndex}, once the earlier ones are applied. */
+    /**
+     * Returns a model that runs {@code action} before its operation at {@code operationIndex}, once the earlier ones are applied.
+     * The dense network that precedes a restore's rows does not count, so index 1 is its first operation with rows.
+     */
     SimulatedModel createModel(int operationIndex, Executable action) {
         SimulatedModel model = createModel();
         var operationCount = new AtomicInteger();
-        model.beforeOperation = _ -> {
-            if (operationCount.getAndIncrement() == operationIndex) {
+        model.beforeOperation = operation -> {
+            boolean precedesRows = operation.hasDenseModel() && operationCount.get() == 1;
+            if (!precedesRows && operationCount.getAndIncrement() == operationIndex) {
                 model.waitUntilVisible();
                 runUnchecked(action);
             }
