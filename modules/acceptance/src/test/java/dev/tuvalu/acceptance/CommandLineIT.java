@@ -5,6 +5,8 @@ import static dev.tuvalu.acceptance.CommandResult.runProcess;
 import static dev.tuvalu.acceptance.CommandResult.runTuvalu;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import dev.tuvalu.cli.local.PortRanges;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -114,6 +116,29 @@ class CommandLineIT {
         }
 
         assertThat(directory.resolve("cluster.json")).doesNotExist();
+    }
+
+    @Test
+    void createsTheClusterAfterTheFirstStartWasStoppedBeforeAQuorum() throws IOException {
+        try {
+            runTuvalu(
+                    "up",
+                    "--dir",
+                    directory,
+                    "--base-port",
+                    PortRanges.reserveBasePort(),
+                    "--replicas=1",
+                    "--timeout=0");
+            runTuvalu("down", "--dir", directory).assertSuccess();
+            // The quorum may have formed meanwhile.
+            MoreFiles.deleteDirectoryContents(directory.resolve("data"), RecursiveDeleteOption.ALLOW_INSECURE);
+
+            runTuvalu("up", "--dir", directory).assertSuccess();
+
+            assertThat(directory.resolve("creating")).doesNotExist();
+        } finally {
+            runTuvalu("down", "--dir", directory);
+        }
     }
 
     @Test

@@ -24,6 +24,11 @@ record ClusterDirectory(Path root) {
         return root.resolve("cluster.json");
     }
 
+    /** Returns the empty file that exists from a cluster's first start until it has been ready. */
+    Path getCreationMarker() {
+        return root.resolve("creating");
+    }
+
     Path getConfigFile() {
         return root.resolve("tuvalu.conf");
     }

@@ -50,7 +50,7 @@ record ClusterFile(int formatVersion, String directory, int basePort, String api
         List<LocalNode> nodes = stored.nodes.stream()
                 .map(node -> root.equals(stored.directory) ? node : node.withoutProcess())
                 .toList();
-        return new ClusterFile(FORMAT_VERSION, root, stored.basePort, stored.apiToken, nodes);
+        return new ClusterFile(FORMAT_VERSION, stored.directory, stored.basePort, stored.apiToken, nodes);
     }
 
     /** Replaces the file atomically; it is private because it holds the API token. */

@@ -56,6 +56,7 @@ final class ClusterStarter {
         StoredConfig.updateConfig(directory, options, stored.isPresent(), !runningNames.isEmpty());
         if (stored.isEmpty()) {
             new CredentialFiles(directory.root()).createFiles();
+            Files.write(directory.getCreationMarker(), new byte[0]);
         }
         launchNodes(slots, basePort, nodes);
         return stored.isEmpty();
@@ -72,6 +73,7 @@ final class ClusterStarter {
     }
 
     private void launchNodes(List<NodeSlot> slots, int basePort, List<LocalNode> knownNodes) throws IOException {
+        DirectoryCopies.isolateCopy(directory);
         Multiset<NodeRole> roles = Stream.concat(
                         slots.stream(), knownNodes.stream().map(node -> NodeSlot.parseName(node.name())))
                 .distinct()
@@ -84,9 +86,9 @@ final class ClusterStarter {
         }
         var file = new ClusterFile(
                 ClusterFile.FORMAT_VERSION, directory.root().toString(), basePort, launcher.readApiToken(), knownNodes);
+        // An empty data directory does not prove a first start, because it may also be a replaced disk.
+        boolean firstStart = Files.exists(directory.getCreationMarker());
         for (NodeSlot slot : slots) {
-            // Only cluster.json proves a first start. An empty data directory may also be a replaced disk.
-            boolean firstStart = file.findNode(slot.getName()).isEmpty();
             file = file.withNode(launcher.launchNode(slot, firstStart));
             file.writeFile(directory);
         }

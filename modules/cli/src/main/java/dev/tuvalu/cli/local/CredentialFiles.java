@@ -23,7 +23,7 @@ public record CredentialFiles(Path directory) {
                 "security.api_token_file", getApiTokenFile().toString()));
     }
 
-    private Path getSecretFile() {
+    Path getSecretFile() {
         return directory.resolve("cluster-secret");
     }
 

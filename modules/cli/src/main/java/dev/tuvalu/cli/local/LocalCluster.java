@@ -39,7 +39,10 @@ public final class LocalCluster {
         try {
             progressListener.accept(
                     "Waiting for the nodes, whose logs are in %s.".formatted(directory.getLogDirectory()));
-            return new StartupWait(cluster, directory, earlierNodes).awaitReady(timeout, progressListener);
+            ClusterHealth health =
+                    new StartupWait(cluster, directory, earlierNodes).awaitReady(timeout, progressListener);
+            Files.deleteIfExists(directory.getCreationMarker());
+            return health;
         } catch (NodeExitException e) {
             if (created) {
                 cluster.stopCluster();
