@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import dev.tuvalu.api.v1.SourceRange;
 import dev.tuvalu.log.proto.CheckpointLedger;
 import dev.tuvalu.log.proto.CheckpointMetadata;
 import dev.tuvalu.storage.StorageClient;
@@ -26,14 +27,21 @@ class DormantRecoveryIT extends RecoveryFixture {
     void prepareModel() {
         BULK_USER_IDS.forEach(ids ->
                 sendBatch(createBatch(ids).setBatchId("bulk-" + ids.getFirst()).build()));
+        sendBatch(createBatch(List.of(9000L))
+                .setSource(SourceRange.newBuilder().setName("bulk").setEndOffset(7))
+                .build());
     }
 
     @Test
     @Order(1)
     void trainerSuppliesTheRowsOfALostLogAndOfALostAttachment() throws IOException {
         deleteLastLedger("/logs/deltas-0");
-        assertThat(acceptLoss()).contains("in the memory of trainer-");
-        var _ = readEventCounts();
+        deleteLastLedger("/logs/events-0");
+        deleteLastLedger("/logs/events-1");
+        assertThat(acceptLoss()).contains("in the memory of trainer-", "has the fingerprints of the batches");
+        sendBatch(createBatch(USER_IDS).setBatchId("batch-0").build());
+        assertThat(readEventCounts()).containsOnly(expectedEventCount);
+        assertThat(cluster.runCommand("sources").output()).containsPattern("bulk\\W+7");
         deleteAttachment();
 
         assertThat(acceptLoss()).contains("in the memory of trainer-");

@@ -11,6 +11,7 @@ import dev.tuvalu.api.v1.Column;
 import dev.tuvalu.api.v1.DeleteRowsRequest;
 import dev.tuvalu.api.v1.RowsResponse;
 import dev.tuvalu.api.v1.SendEventsRequest;
+import dev.tuvalu.cli.local.ClusterEndpoint;
 import dev.tuvalu.cli.local.LocalNode;
 import dev.tuvalu.client.EventBatchBuilder;
 import dev.tuvalu.client.TuvaluClient;
@@ -114,6 +115,24 @@ abstract class RecoveryFixture {
                             }
                         },
                         _ -> true);
+    }
+
+    void waitUntilRefused(SendEventsRequest batch, String reason) throws IOException {
+        ClusterEndpoint endpoint = cluster.getLocalCluster().getEndpoint();
+        var settings = endpoint.createSettingsBuilder()
+                .setIngestTimeout(Duration.ofSeconds(1))
+                .build();
+        await().atMost(TIMEOUT)
+                .ignoreExceptions()
+                .until(
+                        () -> {
+                            try (var client = TuvaluClient.connect(endpoint.seedUrls(), settings)) {
+                                return client.sendEvents(batch)
+                                        .handle((_, error) -> String.valueOf(error))
+                                        .join();
+                            }
+                        },
+                        error -> error.contains(reason));
     }
 
     void sendBatchAndCheckCounts() throws IOException {

@@ -69,23 +69,25 @@ class RecoveryIT extends RecoveryFixture {
         deleteUser(deletedUser);
         beginRestore();
         long versionBefore = readRows("replica-0").getVersions().getVersions(0);
+        cluster.killNode("ingest-0");
+        cluster.killNode("ingest-1");
         replaceDisks("storage-0", "storage-1", "storage-2", "storage-3");
+        cluster.getLocalCluster().startNode("ingest-0");
+        cluster.getLocalCluster().startNode("ingest-1");
 
         String report = recoverCluster();
 
         assertThat(report)
-                .contains(
-                        "in the memory of trainer-",
-                        "but every shard has trained them",
-                        "has the fingerprints of the batches");
-        sendBatch(createBatch(USER_IDS).setBatchId("batch-0").build());
+                .contains("in the memory of trainer-", "but every shard has trained them", "LOST: the fingerprints");
+        waitUntilRefused(createBatch(USER_IDS).setBatchId("batch-0").build(), "fingerprints are lost");
         assertThat(readEventCounts()).containsOnly(expectedEventCount);
-        assertThat(cluster.runCommand("sources").output()).containsPattern("bulk\\W+" + MAX_ROWS);
+        assertThat(cluster.runCommand("sources").output()).doesNotContain("bulk");
         cluster.runCommand("snapshot", directory.resolveSibling("incomplete")).assertFailure("restore_incomplete");
         assertThat(cluster.runCommand("restore", snapshot).output())
                 .contains((MAX_ROWS - 1) + " rows and", "1 rows were left out");
         assertThat(cluster.readRows("trainer-0", "user", List.of(deletedUser)).getPresent(0))
                 .isFalse();
+        cluster.runCommand("sources", "--remove", "#fingerprints-lost").assertSuccess();
         sendBatchAndCheckCounts();
         assertThat(readRows("replica-0").getVersions().getVersions(0)).isGreaterThan(versionBefore);
     }

@@ -17,5 +17,7 @@ public enum ErrorCode {
     /** A dependency is unreachable or the call timed out; the outcome is unknown and a retry is safe. */
     UNAVAILABLE,
     /** An unexpected failure. */
-    INTERNAL
+    INTERNAL,
+    /** The request may repeat one whose outcome a loss of data has made unknown; a retry is refused too. */
+    DATA_LOSS
 }

@@ -21,6 +21,7 @@ public final class GrpcErrors {
             case OVERLOADED -> Status.RESOURCE_EXHAUSTED;
             case STALE, UNAVAILABLE -> Status.UNAVAILABLE;
             case INTERNAL -> Status.INTERNAL;
+            case DATA_LOSS -> Status.DATA_LOSS;
         };
         return status.withDescription(error.getMessage());
     }

@@ -18,9 +18,15 @@ public final class SourceNames {
     /** A hold ends this long after its latest update, or after the latest takeover of the partition. */
     public static final Duration HOLD_TIMEOUT = Duration.ofSeconds(20);
 
+    /** The pseudo-source whose removal ends the refusal of batches after a loss of fingerprints. */
+    public static final String LOST_FINGERPRINTS_MARKER = "#fingerprints-lost";
+
+    private static final String LOST_OFFSETS_PREFIX = "#offsets-lost-before/";
+
     private static final Pattern PLACEHOLDER = Pattern.compile("#[0-9a-f]{32}");
 
-    private static final Pattern UNKNOWN_OFFSETS_MARKER = Pattern.compile("#offsets-unknown-before/(\\d{1,12})");
+    private static final Pattern UNKNOWN_OFFSETS_MARKER =
+            Pattern.compile("#offsets-(?:unknown|lost)-before/(\\d{1,12})");
 
     private static final String HOLD_PREFIX = "#hold/";
 
@@ -40,6 +46,15 @@ public final class SourceNames {
         return Source.newBuilder()
                 .setName("#offsets-unknown-before/" + (snapshotTime.getEpochSecond() + 1))
                 .build();
+    }
+
+    /** Returns the pseudo-source that records a repair which lost or removed offsets. */
+    public static String formatLostOffsetsMarker(Instant repairTime) {
+        return LOST_OFFSETS_PREFIX + (repairTime.getEpochSecond() + 1);
+    }
+
+    public static boolean isLostOffsetsMarker(String name) {
+        return name.startsWith(LOST_OFFSETS_PREFIX);
     }
 
     /** Returns a time before which the model may have trained records of sources that have no offset. */

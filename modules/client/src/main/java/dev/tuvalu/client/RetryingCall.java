@@ -151,7 +151,8 @@ final class RetryingCall<R> {
             switch (error.getCode()) {
                 case UNAVAILABLE, STALE -> endpoint.markSuspected();
                 case OVERLOADED -> policy.feedback().recordRefusal(endpoint);
-                case INVALID_ARGUMENT, UNAUTHENTICATED, PERMISSION_DENIED, TOO_LARGE, INTERNAL -> throw error;
+                case INVALID_ARGUMENT, UNAUTHENTICATED, PERMISSION_DENIED, TOO_LARGE, INTERNAL, DATA_LOSS ->
+                    throw error;
             }
             scheduleRetry(endpoint, error);
         } catch (TuvaluException permanentError) {

@@ -54,6 +54,7 @@ final class HttpResponses {
             case OVERLOADED -> HttpResponseStatus.TOO_MANY_REQUESTS;
             case STALE, UNAVAILABLE -> HttpResponseStatus.SERVICE_UNAVAILABLE;
             case INTERNAL -> HttpResponseStatus.INTERNAL_SERVER_ERROR;
+            case DATA_LOSS -> HttpResponseStatus.CONFLICT;
         };
     }
 }

@@ -17,13 +17,16 @@ import dev.tuvalu.ingest.proto.ReadStateRequest;
 import dev.tuvalu.ingest.proto.ReadStateResponse;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * Edits a copy of a partition's fingerprints and source offsets after a loss of entries, so that no retry is acknowledged
@@ -53,11 +56,12 @@ public final class FingerprintEditor {
     private final List<ByteString> segments = new ArrayList<>();
     private final FingerprintSet intactBatches = new FingerprintSet();
     private final Map<Fingerprint, Outcome> lostBatches = new HashMap<>();
-    private final Map<Fingerprint, Long> rewoundOffsets = new HashMap<>();
+    private final SourceEditor sources = new SourceEditor();
+    private final Set<String> markerNames = new TreeSet<>();
     /** From this second on, a fingerprint without a known batch may belong to a lost entry. */
     private int firstUncertainSecond = Integer.MAX_VALUE;
 
-    /** {@code header} describes the chunks that follow. */
+    /** {@code header} describes the chunks that follow. Without any chunk, the set is empty. */
     public FingerprintEditor(PartitionHeader header) {
         this.header = header;
     }
@@ -84,6 +88,8 @@ public final class FingerprintEditor {
         var update = UpdateSourcesRequest.newBuilder()
                 .addAllRemovedNames(sources.listSources().getSourcesList().stream()
                         .map(Source::getName)
+                        .filter(name -> !SourceNames.isLostOffsetsMarker(name)
+                                && !name.equals(SourceNames.LOST_FINGERPRINTS_MARKER))
                         .toList())
                 .build();
         Fingerprint fingerprint = Fingerprint.computeForSourceUpdate("recover", update);
@@ -112,19 +118,13 @@ public final class FingerprintEditor {
         Fingerprint fingerprint = batch.hasFingerprintHigh()
                 ? BatchEncoder.getFingerprint(batch)
                 : new Fingerprint(batch.getRoutingHashHigh(), batch.getRoutingHashLow());
-        batch.getSourceUpdate()
-                .getSourcesList()
-                .forEach(source -> rewoundOffsets.remove(SourceNames.getFingerprint(source.getName())));
+        sources.addBatch(batch, outcome);
         if (!SourceOffsets.hasSource(batch)) {
             if (outcome == Outcome.INTACT) {
                 intactBatches.add(fingerprint.high(), fingerprint.low(), ANY_SECOND);
             } else {
                 lostBatches.put(fingerprint, outcome);
             }
-        } else if (outcome == Outcome.UNTRAINED) {
-            rewoundOffsets.putIfAbsent(fingerprint, batch.getSourceStartOffset());
-        } else {
-            rewoundOffsets.remove(fingerprint);
         }
     }
 
@@ -136,6 +136,24 @@ public final class FingerprintEditor {
         firstUncertainSecond = Math.min(
                 firstUncertainSecond,
                 followsHeader ? FingerprintIndex.convertToSecond(header.getClockMillis()) : ANY_SECOND);
+        if (!followsHeader) {
+            sources.addUnknownEntry();
+        }
+    }
+
+    /** Records that the chunks lack batches which some shard has trained. Every unlisted batch is then refused for a retry horizon. */
+    public void markFingerprintsLost() {
+        markerNames.add(SourceNames.LOST_FINGERPRINTS_MARKER);
+    }
+
+    /** Records that a source without an offset may have trained records, so that it does not start again by itself. */
+    public void markOffsetsLost(Instant repairTime) {
+        markerNames.add(SourceNames.formatLostOffsetsMarker(repairTime));
+    }
+
+    /** Returns the sources that {@link #encodeCheckpoint} omits, because their last records may be lost. */
+    public List<PartitionHeader.SourceOffset> listRemovedSources(PartitionHeader position) {
+        return sources.listRemovedSources(position);
     }
 
     /**
@@ -146,7 +164,8 @@ public final class FingerprintEditor {
         int uncertainSecond = findLastSecond() + 1;
         SortedMap<Integer, Long> counts = new TreeMap<>();
         List<ByteString> chunks = new ArrayList<>();
-        for (ByteString records : segments) {
+        for (int segment = 0; segment < FingerprintSet.SEGMENT_COUNT; segment++) {
+            ByteString records = segments.isEmpty() ? ByteString.EMPTY : segments.get(segment);
             chunks.add(FingerprintChunk.newBuilder()
                     .addSegments(editSegment(records, uncertainSecond, counts))
                     .build()
@@ -156,6 +175,12 @@ public final class FingerprintEditor {
                 .setFormatVersion(FingerprintCheckpointCodec.FORMAT_VERSION)
                 .setClockMillis(FingerprintIndex.getEndMillis(uncertainSecond))
                 .setLastRoutingHashSecond(header.getLastRoutingHashSecond())
+                .setLostFingerprintsSecond(
+                        markerNames.contains(SourceNames.LOST_FINGERPRINTS_MARKER)
+                                ? uncertainSecond
+                                : header.getLostFingerprintsSecond())
+                .clearSourceOffsets()
+                .addAllSourceOffsets(sources.listKeptSources(position))
                 .clearCounts()
                 .clearUncertainSeconds()
                 .addAllUncertainSeconds(header.getUncertainSecondsList());
@@ -164,9 +189,12 @@ public final class FingerprintEditor {
         if (counts.containsKey(uncertainSecond)) {
             edited.addUncertainSeconds(uncertainSecond);
         }
-        for (PartitionHeader.SourceOffset.Builder source : edited.getSourceOffsetsBuilderList()) {
-            var fingerprint = new Fingerprint(source.getFingerprintHigh(), source.getFingerprintLow());
-            source.setOffset(Math.min(source.getOffset(), rewoundOffsets.getOrDefault(fingerprint, Long.MAX_VALUE)));
+        for (String name : markerNames) {
+            Fingerprint marker = SourceNames.getFingerprint(name);
+            edited.addSourceOffsetsBuilder()
+                    .setName(name)
+                    .setFingerprintHigh(marker.high())
+                    .setFingerprintLow(marker.low());
         }
         chunks.addFirst(edited.build().toByteString());
         return chunks;

@@ -1,5 +1,6 @@
 package dev.tuvalu.ingest;
 
+import dev.tuvalu.api.SourceNames;
 import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.ingest.proto.PartitionHeader;
@@ -32,6 +33,7 @@ final class FingerprintIndex {
     private long size;
     private int latestSecond;
     private int lastRoutingHashSecond;
+    private int lostFingerprintsSecond;
 
     /** Restores the clock and the counts; the caller loads the segments of {@link #getSet}. */
     FingerprintIndex(EventLoop loop, Supplier<Duration> retryHorizon, PartitionHeader header) {
@@ -39,6 +41,7 @@ final class FingerprintIndex {
         this.retryHorizon = retryHorizon;
         this.clockOriginNanos = loop.getNanos() - header.getClockMillis() * NANOS_PER_MILLI;
         this.lastRoutingHashSecond = header.getLastRoutingHashSecond();
+        this.lostFingerprintsSecond = header.getLostFingerprintsSecond();
         this.uncertainSeconds = new TreeSet<>(header.getUncertainSecondsList());
         for (SecondCount count : header.getCountsList()) {
             counts.add(count.toBuilder());
@@ -76,6 +79,11 @@ final class FingerprintIndex {
                 && uncertainSeconds.contains(set.getSecond(batch.getFingerprintHigh(), batch.getFingerprintLow()));
     }
 
+    /** Returns whether the set may lack a trained batch that is within the retry horizon. */
+    boolean hasLostFingerprints() {
+        return !set.isExpired(lostFingerprintsSecond);
+    }
+
     /** Adds the batches of one committed entry. Heartbeats have none, but keep expiry running. */
     void addBatches(List<StoredBatch> batches) {
         // A standby's clock can be set back, and a fingerprint must not get a second that has expired.
@@ -87,6 +95,10 @@ final class FingerprintIndex {
             return;
         }
         for (StoredBatch batch : batches) {
+            if (hasLostFingerprints()
+                    && batch.getSourceUpdate().getRemovedNamesList().contains(SourceNames.LOST_FINGERPRINTS_MARKER)) {
+                lostFingerprintsSecond = 0;
+            }
             if (batch.hasFingerprintHigh()) {
                 set.add(batch.getFingerprintHigh(), batch.getFingerprintLow(), second);
             } else {
@@ -104,7 +116,8 @@ final class FingerprintIndex {
     void writeHeader(PartitionHeader.Builder header) {
         header.setClockMillis(getClockMillis()).setLastRoutingHashSecond(lastRoutingHashSecond);
         counts.forEach(header::addCounts);
-        header.addAllUncertainSeconds(uncertainSeconds);
+        header.addAllUncertainSeconds(uncertainSeconds)
+                .setLostFingerprintsSecond(hasLostFingerprints() ? lostFingerprintsSecond : 0);
     }
 
     /** Sets the clock back to {@code maxClockMillis} if it is later. */

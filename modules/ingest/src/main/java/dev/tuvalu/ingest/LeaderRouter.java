@@ -98,6 +98,7 @@ final class LeaderRouter {
         if (error instanceof TuvaluException failure
                 && (failure.getCode() == ErrorCode.TOO_LARGE
                         || failure.getCode() == ErrorCode.INVALID_ARGUMENT
+                        || failure.getCode() == ErrorCode.DATA_LOSS
                         || (attempt == 1 && failure.getCode() == ErrorCode.OVERLOADED))) {
             failCall(call, failure);
         } else if (loop.getNanos() - call.deadlineNanos >= 0) {

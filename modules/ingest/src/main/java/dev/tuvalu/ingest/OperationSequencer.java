@@ -182,6 +182,10 @@ final class OperationSequencer {
 
     private static CompletableFuture<Token> reportPartialFailure(CompletableFuture<Token> remainingAppends) {
         return remainingAppends.exceptionally(error -> {
+            if (EventLoop.unwrapFailure(error) instanceof TuvaluException failure
+                    && failure.getCode() == ErrorCode.DATA_LOSS) {
+                throw failure;
+            }
             // OVERLOADED would tell the caller that nothing was saved.
             throw new TuvaluException(
                     ErrorCode.UNAVAILABLE,

@@ -76,6 +76,7 @@ final class Partition {
     private final Backoff backoff;
     private Scope attempt;
     private int failureCount;
+    private volatile boolean hasLostFingerprints;
     private volatile Progress progress = new Progress(State.UNASSIGNED, 0, OptionalLong.empty(), 0, 0, 0);
 
     Partition(PartitionContext context, Cluster cluster) {
@@ -93,6 +94,11 @@ final class Partition {
 
     Progress getProgress() {
         return progress;
+    }
+
+    /** Returns whether this node leads the partition, and the {@link RepairGuard} refuses new batches. Thread-safe. */
+    boolean hasLostFingerprints() {
+        return hasLostFingerprints && progress.state() == State.LEADING;
     }
 
     /** Thread-safe. */
@@ -142,10 +148,7 @@ final class Partition {
     }
 
     CompletableFuture<AppendBatchResponse> appendBatch(StoredBatch batch) {
-        return callLeader(
-                currentLeader -> currentLeader.getState().fingerprints().isUncertain(batch)
-                        ? CompletableFuture.failedFuture(createUncertainBatchError())
-                        : currentLeader.appendBatch(batch));
+        return callLeader(currentLeader -> RepairGuard.appendBatch(currentLeader, batch));
     }
 
     CompletableFuture<Long> readHead(boolean isUrgent) {
@@ -233,6 +236,7 @@ final class Partition {
 
     private void recordCommit(CommittedState state) {
         takeoverError = "";
+        hasLostFingerprints = state.fingerprints().hasLostFingerprints();
         resetBackoff();
         progress = new Progress(
                 State.LEADING,
@@ -285,13 +289,6 @@ final class Partition {
                 progress.backlogAgeNanos(),
                 0,
                 advancedAtNanos);
-    }
-
-    private static TuvaluException createUncertainBatchError() {
-        return new TuvaluException(
-                ErrorCode.INVALID_ARGUMENT,
-                "batch_id: this batch was received before a loss of data that \"tuvalu recover\" has reported, and the"
-                        + " model may lack some or all of it. A new batch_id applies all of it again");
     }
 
     private TuvaluException createNotLeaderError() {

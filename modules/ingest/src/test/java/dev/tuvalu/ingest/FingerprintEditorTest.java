@@ -6,16 +6,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.Fingerprint;
+import dev.tuvalu.api.SourceNames;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.DeleteRowsRequest;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.Source;
 import dev.tuvalu.api.v1.SourceRange;
+import dev.tuvalu.api.v1.UpdateSourcesRequest;
 import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.storage.EventEntryCodec;
 import dev.tuvalu.ingest.FingerprintEditor.Outcome;
 import dev.tuvalu.ingest.IngestCluster.Node;
+import dev.tuvalu.ingest.proto.AppendBatchResponse;
 import dev.tuvalu.ingest.proto.PartitionHeader;
 import dev.tuvalu.ingest.proto.ReadStateRequest;
 import dev.tuvalu.ingest.proto.ReadStateResponse;
@@ -26,6 +29,7 @@ import dev.tuvalu.log.LogEditor;
 import dev.tuvalu.log.LogSettings;
 import dev.tuvalu.log.StoredNames;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -35,6 +39,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The only ingest node has lost its leadership to a repair, which reads its state and stores an edited checkpoint. */
 final class FingerprintEditorTest {
+    private static final DeleteRowsRequest DELETION = DeleteRowsRequest.newBuilder()
+            .setBatchId("erasure")
+            .setFeature("user")
+            .addIds(7)
+            .build();
+
     private final IngestCluster cluster = new IngestCluster(1, 1, "cluster.partitions = 1, ingest.retry_horizon = 1m");
     private final Node node = cluster.nodes.getFirst();
     private final EventLoop loop = cluster.client.getContext().controlLoop();
@@ -85,6 +95,85 @@ final class FingerprintEditorTest {
                 .containsExactly(1L);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void sourceIsRemovedUnlessAnIntactBatchFollowsItsUncertainOne(boolean hasIntactBatch) {
+        FingerprintEditor editor = readCopyAfter(createSourceBatch(0), createSourceBatch(1));
+        editor.addBatch(summarizedBatches.get(0), Outcome.UNCERTAIN);
+        editor.addBatch(summarizedBatches.get(1), hasIntactBatch ? Outcome.INTACT : Outcome.UNTRAINED);
+        restartFromCheckpoint(editor);
+
+        assertThat(editor.listRemovedSources(header)).hasSize(hasIntactBatch ? 0 : 1);
+        assertThat(cluster.awaitValue(node.ingest.listSources()).getSourcesList())
+                .hasSize(hasIntactBatch ? 1 : 0);
+    }
+
+    @Test
+    void removedSourceAcceptsEventsOnlyAfterItsOffsetIsSet() {
+        FingerprintEditor editor = readCopyAfter(createSourceBatch(0));
+        editor.addUnknownEntry(/* followsHeader= */ false);
+        editor.markOffsetsLost(Instant.EPOCH);
+        restartFromCheckpoint(editor);
+
+        assertRefused(createSourceBatch(0));
+        var update = UpdateSourcesRequest.newBuilder().setBatchId("rewind");
+        update.addSourcesBuilder().setName("source");
+        var _ = cluster.awaitValue(node.ingest.updateSources(update.build()));
+        assertThat(isDuplicate(createSourceBatch(0))).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lostFingerprintsRefuseUnlistedBatchesUntilTheHorizonOrTheRemovalOfTheMarker(boolean removesMarker) {
+        FingerprintEditor editor = readCopyAfter(createBatch(0));
+        editor.markFingerprintsLost();
+        restartFromCheckpoint(editor);
+        cluster.runForMillis(50_000);
+        cluster.failOver(node);
+
+        assertThat(isDuplicate(createBatch(0))).isTrue();
+        assertThat(isDuplicate(createSourceBatch(0))).isFalse();
+        assertThat(cluster.awaitFailure(node.ingest.sendEvents(createBatch(1)))).hasMessageContaining("tuvalu recover");
+        assertThat(cluster.awaitFailure(node.ingest.deleteRows(DELETION))).hasMessageContaining("tuvalu recover");
+        if (removesMarker) {
+            var _ = cluster.awaitValue(node.ingest.updateSources(UpdateSourcesRequest.newBuilder()
+                    .setBatchId("removal")
+                    .addRemovedNames(SourceNames.LOST_FINGERPRINTS_MARKER)
+                    .build()));
+            cluster.failOver(node);
+        } else {
+            cluster.runForMillis(30_000);
+        }
+        assertThat(isDuplicate(createBatch(1))).isFalse();
+    }
+
+    @Test
+    void uncertainOrderingMarkerIsAppendedAgain() {
+        StoredBatch marker = StoredBatch.newBuilder()
+                .setFingerprintHigh(1)
+                .setFingerprintLow(2)
+                .addAfterOffsets(1)
+                .build();
+        var _ = appendBatch(marker);
+        FingerprintEditor editor = readCopyAfter();
+        editor.addUnknownEntry(/* followsHeader= */ false);
+        restartFromCheckpoint(editor);
+
+        assertThat(appendBatch(marker).getDuplicate()).isFalse();
+        assertThat(appendBatch(marker).getDuplicate()).isTrue();
+    }
+
+    @Test
+    void uncertainDeletionIsRefusedAlthoughItsAnnouncementIsIntact() {
+        cluster.awaitToken(node.ingest.deleteRows(DELETION));
+        FingerprintEditor editor = readCopyAfter();
+        editor.addBatch(summarizedBatches.getLast(), Outcome.UNCERTAIN);
+        restartFromCheckpoint(editor);
+
+        assertThat(cluster.awaitFailure(node.ingest.deleteRows(DELETION)).getCode())
+                .isEqualTo(ErrorCode.DATA_LOSS);
+    }
+
     @Test
     void removalCoversTheSourcesOfTheHeaderAndOfLaterBatches() {
         var _ = readCopyAfter(createSourceBatch(0));
@@ -106,11 +195,7 @@ final class FingerprintEditorTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void removalWithdrawsAnAnnouncementWhoseDeletionIsLost(boolean isInHeader) {
-        cluster.awaitToken(node.ingest.deleteRows(DeleteRowsRequest.newBuilder()
-                .setBatchId("erasure")
-                .setFeature("user")
-                .addIds(7)
-                .build()));
+        cluster.awaitToken(node.ingest.deleteRows(DELETION));
         var _ = readCopyAfter();
         List<StoredBatch> announcements = summarizedBatches.stream()
                 .filter(StoredBatch::hasAnnouncedDeletion)
@@ -177,13 +262,17 @@ final class FingerprintEditorTest {
         cluster.failOver(node);
     }
 
+    private AppendBatchResponse appendBatch(StoredBatch batch) {
+        return cluster.awaitValue(cluster.call(node, LeaderMethods.APPEND_BATCH, batch, Duration.ofSeconds(5)));
+    }
+
     private boolean isDuplicate(SendEventsRequest batch) {
         return cluster.awaitValue(node.ingest.sendEvents(batch)).getDuplicate();
     }
 
     private void assertRefused(SendEventsRequest batch) {
         TuvaluException error = cluster.awaitFailure(node.ingest.sendEvents(batch));
-        assertThat(error.getCode()).isEqualTo(ErrorCode.INVALID_ARGUMENT);
+        assertThat(error.getCode()).isEqualTo(ErrorCode.DATA_LOSS);
         assertThat(error).hasMessageContaining("tuvalu recover");
     }
 

@@ -3,23 +3,22 @@ package dev.tuvalu.ingest;
 import static dev.tuvalu.ingest.TestBatches.createBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.storage.EventEntryCodec;
+import dev.tuvalu.ingest.proto.EventPosition;
 import dev.tuvalu.ingest.proto.PartitionHeader;
+import dev.tuvalu.log.CheckpointStore;
 import dev.tuvalu.log.LogEditor;
 import dev.tuvalu.log.StoredNames;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Retries after the repair of lost entries that no running ingest node remembers. */
 final class UnknownLostEntryTest {
     @Test
-    @ExpectedToFail(
-            value = "Nothing identifies a batch whose fingerprint is lost everywhere",
-            withExceptions = AssertionError.class)
     void retryIsNotAppendedAfterTheLossOfEveryCopyOfItsFingerprint() {
         var cluster = new IngestCluster(1, 1, "cluster.partitions = 1");
         IngestCluster.Node node = cluster.nodes.getFirst();
@@ -34,6 +33,22 @@ final class UnknownLostEntryTest {
                         replacement -> replacement.appendEntries(heartbeats).thenApply(_ -> replacement), loop)
                 .thenComposeAsync(
                         replacement -> replacement.commitLedger(0, List.of()).thenApply(_ -> true), loop));
+        PartitionHeader start = PartitionHeader.newBuilder()
+                .addPositions(EventPosition.getDefaultInstance())
+                .build();
+        var editor = new FingerprintEditor(start);
+        editor.markFingerprintsLost();
+        var store = new CheckpointStore(StoredNames.getFingerprintCheckpointName(0), cluster.client.getStorage(), loop);
+        cluster.awaitValue(CompletableFuture.completedFuture(store)
+                .thenComposeAsync(CheckpointStore::begin, loop)
+                .thenComposeAsync(
+                        writer -> {
+                            for (ByteString chunk : editor.encodeCheckpoint(start)) {
+                                var _ = writer.append(chunk);
+                            }
+                            return writer.commit(0, 0).thenApply(_ -> true);
+                        },
+                        loop));
         node.process.restart();
         cluster.publishPlacement();
         cluster.awaitLeadership(node);
@@ -46,9 +61,6 @@ final class UnknownLostEntryTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The repair cannot tell which source a lost entry advanced",
-            withExceptions = AssertionError.class)
     void sourceOffsetDoesNotCoverTheRecordsOfAnUnknownLostEntry() {
         PartitionHeader header = PartitionHeader.newBuilder()
                 .addSourceOffsets(PartitionHeader.SourceOffset.newBuilder()

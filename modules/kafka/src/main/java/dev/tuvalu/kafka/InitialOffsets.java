@@ -84,8 +84,8 @@ record InitialOffsets(
         for (TopicPartition partition : isNewGroup ? absent.reversed() : absent) {
             long startOffset = requireNonNull(startOffsets.get(partition));
             if (!skips.containsKey(partition)) {
-                checkNotRestoredWithoutOffset(partition, offsets);
                 checkNotConsumed(partition, startOffset, committed.get(partition));
+                checkNotRestoredWithoutOffset(partition, offsets);
             }
             firstOffsets.put(partition, !isNewGroup && partition.partition() > highestStoredIndex ? 0 : startOffset);
         }
@@ -97,7 +97,7 @@ record InitialOffsets(
                 SourceNames.findUnknownOffsetsTime(offsets.sources().values());
         if (snapshotTime.isPresent() && topic.hasRecordsBefore(partition, snapshotTime.get())) {
             throw new KafkaException(
-                    "The cluster was restored from a snapshot without offsets, which may have trained the records of %s before %s; pass --skip-to with that time, with offsets, or with start"
+                    "The cluster was restored from a snapshot without offsets, or has lost offsets in a recovery, and may have trained the records of %s before %s; pass --skip-to with that time, with offsets, or with start"
                             .formatted(partition, snapshotTime.get()));
         }
     }

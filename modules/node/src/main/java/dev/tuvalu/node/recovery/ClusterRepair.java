@@ -53,6 +53,7 @@ final class ClusterRepair {
                     partition,
                     eventStartOffsets.get(partition),
                     highestWatermark,
+                    shards.stream().anyMatch(ShardDiagnosis::hasRowsWithUnknownWatermarks),
                     view.listMembers(Role.INGEST)));
         }
     }

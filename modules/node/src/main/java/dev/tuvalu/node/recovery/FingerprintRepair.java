@@ -4,6 +4,7 @@ import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.TextFormat;
 import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.core.storage.EventEntryCodec;
 import dev.tuvalu.ingest.FingerprintEditor;
@@ -14,6 +15,7 @@ import dev.tuvalu.ingest.proto.PartitionHeader;
 import dev.tuvalu.log.CheckpointStore;
 import dev.tuvalu.log.CheckpointWriter;
 import dev.tuvalu.log.Log;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +31,7 @@ final class FingerprintRepair {
     private final CheckpointStore store;
     private final CheckpointScan checkpoint;
     private final LogScan log;
+    private final long startOffset;
     private final boolean isCheckpointLost;
     /** Present only if it is newer than the checkpoint. */
     private final Optional<IngestCopy> memory;
@@ -45,7 +48,11 @@ final class FingerprintRepair {
         this.store = store;
         this.checkpoint = checkpoint;
         this.log = log;
-        isCheckpointLost = checkpoint.getLostFragmentCount() > 0 || checkpoint.getOldestVersion() < startOffset;
+        this.startOffset = startOffset;
+        // An interrupted repair can leave a checkpoint that has only an offset.
+        isCheckpointLost = checkpoint.getLostFragmentCount() > 0
+                || checkpoint.getOldestVersion() < startOffset
+                || (checkpoint.getFragmentCount() == 0 && checkpoint.getOldestVersion() > 0);
         // A copy from before the padding of an earlier repair lacks that repair's changes.
         long supersededOffset = Math.max(checkpoint.getOldestVersion(), log.getEndOffset() - Log.PADDING_ENTRY_COUNT);
         memory = newestCopy.filter(copy -> isCheckpointLost || copy.getEndOffset() > supersededOffset);
@@ -59,32 +66,64 @@ final class FingerprintRepair {
     }
 
     /** See {@link #replaceCheckpoint} for the parameters. */
-    List<Finding> listFindings(RangeSet<Long> lostOffsets, long trainedOffset) {
+    List<Finding> listFindings(RangeSet<Long> lostOffsets, long trainedOffset, long untrainedOffset) throws Exception {
         List<Finding> findings = new ArrayList<>();
         if (isCheckpointLost) {
             findings.add(new Finding("Its fingerprint checkpoint has no intact copy."));
         }
-        // A running leader may have truncated the log beyond an intact checkpoint since that was read.
-        RangeSet<Long> missing = isCheckpointLost ? addTruncatedOffsets(lostOffsets) : lostOffsets;
-        long storedOffset = isCheckpointLost ? 0 : checkpoint.getOldestVersion();
-        long recordedOffset = memory.map(IngestCopy::getEndOffset).orElse(storedOffset);
-        RangeSet<Long> remembered = missing.subRangeSet(Range.closedOpen(storedOffset, recordedOffset));
+        RangeSet<Long> remembered = listUnstoredOffsets(lostOffsets).subRangeSet(Range.lessThan(getRecordedOffset()));
         if (!remembered.isEmpty()) {
             findings.add(new Finding("The memory of %s has the fingerprints of the batches at offsets %s."
                     .formatted(memory.orElseThrow().node().getName(), LogScan.formatOffsets(remembered, 0))));
             if (findSourceCopy(addTruncatedOffsets(lostOffsets), trainedOffset).isEmpty()) {
-                findings.add(new Finding("LOST: their source offsets.", Loss.FINGERPRINTS, Loss.ROW_OPERATIONS));
+                findings.add(new Finding("LOST: their source offsets.", Loss.SOURCE_OFFSETS, Loss.ROW_OPERATIONS));
             }
         }
-        RangeSet<Long> unrecorded = missing.subRangeSet(Range.atLeast(recordedOffset));
+        RangeSet<Long> unrecorded = listUnrecordedOffsets(lostOffsets);
         if (!unrecorded.isEmpty()) {
             findings.add(new Finding(
-                    "LOST: the fingerprints and source offsets of the batches at offsets %s, so a retry of one trains again."
+                    "LOST: the fingerprints and source offsets of the batches at offsets %s."
                             .formatted(LogScan.formatOffsets(unrecorded, 0)),
-                    Loss.FINGERPRINTS,
+                    Loss.SOURCE_OFFSETS,
                     Loss.ROW_OPERATIONS));
         }
+        if (unrecorded.intersects(Range.lessThan(untrainedOffset))) {
+            findings.add(new Finding(
+                    "Some shard may have trained those, so the partition refuses new batches.", Loss.FINGERPRINTS));
+        }
+        RangeSet<Long> missing = addTruncatedOffsets(lostOffsets);
+        if (trainedOffset < startOffset || lostOffsets.intersects(Range.atLeast(trainedOffset))) {
+            PartitionHeader position = selectPosition(missing, trainedOffset, readStoredChunks());
+            var editor = new FingerprintEditor(position);
+            addEntries(editor, missing, trainedOffset, untrainedOffset);
+            editor.listRemovedSources(position).forEach(source -> findings.add(describeRemoval(source)));
+        }
         return findings;
+    }
+
+    private static Finding describeRemoval(PartitionHeader.SourceOffset source) {
+        return new Finding(
+                "POSSIBLY LOST: records of source \"%s\" below offset %d, so that source is removed."
+                        .formatted(TextFormat.escapeBytes(source.getNameBytes()), source.getOffset()),
+                Loss.EVENTS,
+                Loss.SOURCE_OFFSETS);
+    }
+
+    /** Returns the offsets of the entries that neither the log nor the checkpoint has. */
+    private RangeSet<Long> listUnstoredOffsets(RangeSet<Long> lostOffsets) {
+        // A running leader may have truncated the log beyond an intact checkpoint since that was read.
+        return isCheckpointLost
+                ? addTruncatedOffsets(lostOffsets)
+                : lostOffsets.subRangeSet(Range.atLeast(checkpoint.getOldestVersion()));
+    }
+
+    /** Returns the offsets of the entries whose fingerprints exist nowhere. */
+    private RangeSet<Long> listUnrecordedOffsets(RangeSet<Long> lostOffsets) {
+        return listUnstoredOffsets(lostOffsets).subRangeSet(Range.atLeast(getRecordedOffset()));
+    }
+
+    private long getRecordedOffset() {
+        return memory.map(IngestCopy::getEndOffset).orElse(0L);
     }
 
     /**
@@ -109,12 +148,19 @@ final class FingerprintRepair {
                 editor.addChunk(FingerprintChunk.parseFrom(chunk));
             }
         } else {
-            return;
+            editor = new FingerprintEditor(createStartPosition());
         }
         RangeSet<Long> missing = addTruncatedOffsets(lostOffsets);
-        addKnownBatches(editor, missing, trainedOffset, untrainedOffset);
-        addUnknownEntries(editor, missing.subRangeSet(Range.atLeast(trainedOffset)));
+        addEntries(editor, missing, trainedOffset, untrainedOffset);
         PartitionHeader position = selectPosition(missing, trainedOffset, storedChunks);
+        if (listUnrecordedOffsets(lostOffsets).intersects(Range.lessThan(untrainedOffset))) {
+            editor.markFingerprintsLost();
+        }
+        if (!editor.listRemovedSources(position).isEmpty()
+                || lacksTrainedSourceOffsets(lostOffsets, trainedOffset, untrainedOffset)) {
+            editor.markOffsetsLost(
+                    Instant.ofEpochMilli(context.node().controlLoop().getUnixMillis()));
+        }
         long offset = getOffset(position);
         CheckpointWriter writer = context.runOnLoop(store::begin);
         for (ByteString chunk : editor.encodeCheckpoint(position)) {
@@ -154,6 +200,14 @@ final class FingerprintRepair {
                 .orElse(Map.of());
     }
 
+    private boolean lacksTrainedSourceOffsets(RangeSet<Long> lostOffsets, long trainedOffset, long untrainedOffset) {
+        RangeSet<Long> unknownOffsets =
+                findSourceCopy(addTruncatedOffsets(lostOffsets), trainedOffset).isPresent()
+                        ? listUnrecordedOffsets(lostOffsets)
+                        : listUnstoredOffsets(lostOffsets);
+        return unknownOffsets.intersects(Range.lessThan(untrainedOffset));
+    }
+
     private List<ByteString> readStoredChunks() throws Exception {
         List<ByteString> chunks = new ArrayList<>();
         if (!isCheckpointLost) {
@@ -181,8 +235,7 @@ final class FingerprintRepair {
                         Math.min(trainedOffset, copy.getSummarizedOffset()), copy.getSummarizedOffset())));
     }
 
-    private void addKnownBatches(
-            FingerprintEditor editor, RangeSet<Long> missing, long trainedOffset, long untrainedOffset)
+    private void addEntries(FingerprintEditor editor, RangeSet<Long> missing, long trainedOffset, long untrainedOffset)
             throws Exception {
         long summarizedOffset = memory.map(IngestCopy::getSummarizedOffset).orElse(log.getEndOffset());
         long memoryEndOffset = memory.map(IngestCopy::getEndOffset).orElse(log.getEndOffset());
@@ -195,6 +248,7 @@ final class FingerprintRepair {
             memory.orElseThrow().listBatches(offset).forEach(batch -> editor.addBatch(batch, outcome));
         }
         readBatches(memoryEndOffset, log.getEndOffset(), addIntactBatch);
+        addUnknownEntries(editor, missing.subRangeSet(Range.atLeast(trainedOffset)));
     }
 
     private void readBatches(long fromOffset, long toOffset, Consumer<StoredBatch> consumer) throws Exception {

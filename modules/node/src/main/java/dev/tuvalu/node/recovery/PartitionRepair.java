@@ -32,6 +32,7 @@ final class PartitionRepair {
     private final LogEditor editor;
     private final FingerprintRepair fingerprints;
     private final LogScan log;
+    private final long startOffset;
     /** No shard has any effect of the entries from this offset on. */
     private final long trainedEndOffset;
     /** The offset below which entries are known to have existed. */
@@ -46,17 +47,20 @@ final class PartitionRepair {
             int partition,
             long startOffset,
             LogPosition highestWatermark,
+            boolean hasUnknownWatermarks,
             List<Member> ingestNodes)
             throws Exception {
         this.context = context;
+        this.startOffset = startOffset;
         editor = context.openLog(StoredNames.getEventLogName(partition));
         Optional<IngestCopy> copy = IngestCopy.findNewestCopy(context, ingestNodes, partition);
         CheckpointStore store = context.openCheckpoints(StoredNames.getFingerprintCheckpointName(partition));
         var checkpoint = new CheckpointScan(context, store);
         log = new LogScan(context, editor);
         fingerprints = new FingerprintRepair(context, store, checkpoint, log, startOffset, copy);
-        trainedEndOffset = highestWatermark.offset() + (highestWatermark.eventIndex() > 0 ? 1 : 0);
-        knownEndOffset = Math.max(log.getEndOffset(), Math.max(trainedEndOffset, fingerprints.getKnownEndOffset()));
+        long watermarkEndOffset = highestWatermark.offset() + (highestWatermark.eventIndex() > 0 ? 1 : 0);
+        knownEndOffset = Math.max(log.getEndOffset(), Math.max(watermarkEndOffset, fingerprints.getKnownEndOffset()));
+        trainedEndOffset = hasUnknownWatermarks ? knownEndOffset : watermarkEndOffset;
     }
 
     long getKnownEndOffset() {
@@ -86,16 +90,21 @@ final class PartitionRepair {
                             .formatted(LogScan.formatOffsets(untrained, 0)),
                     Loss.EVENTS,
                     Loss.ROW_OPERATIONS));
-            findings.addAll(findSourceGaps(untrained));
+        }
+        if (!untrained.isEmpty() || trainedOffset < startOffset) {
+            findings.addAll(findSourceGaps(untrained, trainedOffset < startOffset));
         }
         if (!log.isEndCertain()) {
             findings.add(new Finding(
                     ("POSSIBLY LOST: events from offset %d on, if any were acknowledged by the missing disks alone,"
                                     + " with their fingerprints and source offsets, and any deletions, imports and restores among them.")
                             .formatted(knownEndOffset),
-                    Loss.values()));
+                    Loss.EVENTS,
+                    Loss.SHARD_UPDATES,
+                    Loss.SOURCE_OFFSETS,
+                    Loss.ROW_OPERATIONS));
         }
-        findings.addAll(fingerprints.listFindings(listLostOffsets(), trainedOffset));
+        findings.addAll(fingerprints.listFindings(listLostOffsets(), trainedOffset, trainedEndOffset));
         return findings;
     }
 
@@ -135,8 +144,12 @@ final class PartitionRepair {
                 log.getStartOffset(), keptSpans.stream().map(LedgerSpan::ledger).toList()));
     }
 
-    private List<Finding> findSourceGaps(RangeSet<Long> untrainedOffsets) throws Exception {
+    private List<Finding> findSourceGaps(RangeSet<Long> untrainedOffsets, boolean lacksTruncatedEntries)
+            throws Exception {
         var gaps = new SourceGaps();
+        if (lacksTruncatedEntries) {
+            gaps.addLostEntry();
+        }
         log.readEntries(log.getStartOffset(), log.getEndOffset(), (offset, entry) -> {
             if (untrainedOffsets.contains(offset)) {
                 gaps.addLostEntry();

@@ -87,6 +87,10 @@ final class ShardDiagnosis {
         return baseStep;
     }
 
+    boolean hasRowsWithUnknownWatermarks() {
+        return baseStep.isEmpty() && !isCheckpointGone();
+    }
+
     /** Returns the latest step that survives anywhere, or the default instance. */
     Step getLatestStep() {
         Step stored = lastStoredStep.orElse(Step.getDefaultInstance());
