@@ -73,6 +73,7 @@ record PlacementPlanner(ControllerSettings settings, int shardCount, int partiti
             ShardAssignment assignment = shards.get(shard);
             ShardReplicas shardReplicas = replicas.assignShard(shard, assignment);
             ShardHolders holders = shardResult.shards().get(shard);
+            reserveCutOffCopies(assignment, holders, observation.listNodes(Role.TRAINER));
             placement.addShards(describeWriters(assignment, holders, observation.controller())
                     .addAllReplicas(Lists.transform(shardReplicas.holders(), LiveNode::getName))
                     .addAllLoaded(listLoaded(shard, holders.trainers, shardReplicas.offered())));
@@ -87,6 +88,23 @@ record PlacementPlanner(ControllerSettings settings, int shardCount, int partiti
                     describePartition(partitions.get(partition), leaders.get(partition), workers.get(partition)));
         }
         return new Plan(placement.build(), replicas.getAssignments());
+    }
+
+    /** Until another owner writes, the stored shard may be unreadable, and a cut-off trainer may have the only or the newest copy. */
+    private static void reserveCutOffCopies(ShardAssignment previous, ShardHolders holders, List<LiveNode> trainers) {
+        if (holders.trainers.isEmpty()
+                || holders.getOwner().getReport().getWritersList().stream()
+                        .anyMatch(writer -> writer.getIndex() == holders.shard && writer.getActive())) {
+            return;
+        }
+        trainers.stream()
+                .filter(trainer -> trainer.getHealth() == LiveNode.Health.CUT_OFF && trainer.hasLoaded(holders.shard))
+                .filter(trainer ->
+                        !holders.trainers.contains(trainer) && !holders.absentNames.contains(trainer.getName()))
+                .map(LiveNode::getName)
+                .filter(name -> name.equals(previous.getOwner())
+                        || previous.getStandbysList().contains(name))
+                .forEach(holders.absentNames::add);
     }
 
     private NodePool createPool(Observation observation, Role role, List<String> assignedNames) {

@@ -7,8 +7,11 @@ import static dev.tuvalu.controller.PlacementQueries.listTrainerCopies;
 import static dev.tuvalu.controller.PlacementQueries.listTrainers;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.typesafe.config.ConfigFactory;
 import dev.tuvalu.controller.LiveNode.Health;
+import dev.tuvalu.controller.proto.HeartbeatRequest;
 import dev.tuvalu.core.cluster.ClusterView;
+import dev.tuvalu.core.proto.NodeReport;
 import dev.tuvalu.core.proto.PartitionAssignment;
 import dev.tuvalu.core.proto.Placement;
 import dev.tuvalu.core.proto.Role;
@@ -17,6 +20,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -103,6 +107,35 @@ final class WriterPlacementTest {
         fixture.addNode("trainer-0").health = Health.CUT_OFF;
 
         assertThat(fixture.converge()).isEqualTo(copyCount);
+    }
+
+    @Test
+    void cutOffTrainerKeepsItsCopyUntilTheNewOwnerWrites() {
+        int shard = listAssignedShards(createCluster(3), "trainer-0").getFirst();
+        fixture.addNode("trainer-0").health = Health.CUT_OFF;
+        fixture.converge();
+        ShardAssignment assignment = fixture.getPlacement().getShards(shard);
+        assertThat(assignment.getStandbysList()).contains("trainer-0");
+
+        var report = NodeReport.newBuilder().setReady(true).addLoadedShards(shard);
+        report.addWritersBuilder().setIndex(shard).setActive(true);
+        List<LiveNode> nodes = fixture.nodes.values().stream()
+                .map(node -> new LiveNode(
+                        HeartbeatRequest.newBuilder()
+                                .setMember(node.member)
+                                .setReport(report)
+                                .build(),
+                        node.uptime,
+                        /* hasLaggedRecently= */ false,
+                        /* hasRecentHeartbeat= */ true))
+                .toList();
+        nodes.forEach(node -> node.setHealth(fixture.addNode(node.getName()).health));
+        Plan plan = new PlacementPlanner(ControllerSettings.fromConfig(ConfigFactory.load()), 16, 16)
+                .computePlan(
+                        fixture.getPlan(),
+                        new PlacementPlanner.Observation(PlannerFixture.CONTROLLER, nodes, Set.of()));
+
+        assertThat(listAssignedShards(plan.placement(), "trainer-0")).doesNotContain(shard);
     }
 
     @Test
