@@ -18,6 +18,7 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.util.Properties;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
@@ -25,6 +26,8 @@ import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.BookKeeper;
 import org.apache.bookkeeper.client.BookKeeper.DigestType;
 import org.apache.bookkeeper.conf.ClientConfiguration;
+import org.apache.bookkeeper.net.BookieId;
+import org.apache.bookkeeper.proto.BookieProtocol;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.client.ZKClientConfig;
@@ -61,6 +64,8 @@ class SecurityIT {
         assertBookiesRefuse(ledgerId, this::useAnotherSecret);
         assertBookiesRefuse(
                 ledgerId, client -> client.setProperty(BookieAuthentication.INSTANCE_ID_PROPERTY, "another-cluster"));
+
+        assertBookieRefusesAnotherId(ledgerId);
 
         ZKClientConfig withoutSasl = new ZKClientConfig();
         withoutSasl.setProperty(ZKClientConfig.ENABLE_CLIENT_SASL_KEY, "false");
@@ -121,12 +126,36 @@ class SecurityIT {
         assertThatThrownBy(() -> readWithPlainClient(ledgerId, change)).isInstanceOf(BKException.class);
     }
 
-    private void readWithPlainClient(long ledgerId, Consumer<ClientConfiguration> change) throws Exception {
+    /** An ID in the form of an address resolves to that address, like the cached ID of a node that was replaced there. */
+    private void assertBookieRefusesAnotherId(long ledgerId) throws Exception {
+        BookieId otherId = BookieId.parse(
+                TestCluster.HOST + ":" + cluster.getStorageNodes().getFirst().getPort());
+        try (BookKeeper client = new BookKeeper(createClientConfiguration().setBookieAddressResolverEnabled(false))) {
+            var resultCode = new CompletableFuture<Integer>();
+            client.getClientCtx()
+                    .getBookieClient()
+                    .readEntry(
+                            otherId,
+                            ledgerId,
+                            99,
+                            (code, _, _, _, _) -> resultCode.complete(code),
+                            null,
+                            BookieProtocol.FLAG_NONE);
+            assertThat(resultCode.join()).isEqualTo(BKException.Code.BookieHandleNotAvailableException);
+        }
+    }
+
+    private ClientConfiguration createClientConfiguration() throws Exception {
         ClientConfiguration configuration =
                 BookKeeperConfigurations.createClientConfiguration(StorageSettings.fromConfig(cluster.getConfig()));
         configuration.setProperty(
                 BookieAuthentication.INSTANCE_ID_PROPERTY,
                 cluster.getStorageNodes().getFirst().readDiskRecord().cluster());
+        return configuration;
+    }
+
+    private void readWithPlainClient(long ledgerId, Consumer<ClientConfiguration> change) throws Exception {
+        ClientConfiguration configuration = createClientConfiguration();
         change.accept(configuration);
         try (BookKeeper client = new BookKeeper(configuration);
                 var ledger = client.openLedgerNoRecovery(ledgerId, DigestType.CRC32C, new byte[0])) {

@@ -25,6 +25,7 @@ import org.apache.bookkeeper.client.BKException.Code;
 import org.apache.bookkeeper.conf.AbstractConfiguration;
 import org.apache.bookkeeper.conf.ClientConfiguration;
 import org.apache.bookkeeper.conf.ServerConfiguration;
+import org.apache.bookkeeper.net.BookieId;
 import org.apache.bookkeeper.proto.BookieConnectionPeer;
 import org.apache.bookkeeper.proto.BookieProtocol;
 import org.apache.bookkeeper.proto.ClientConnectionPeer;
@@ -43,7 +44,8 @@ import org.slf4j.LoggerFactory;
  * </ol>
  *
  * <p>The key includes BookKeeper's instance ID, so a writer of a deleted cluster cannot append to a new bookie that has
- * the same address and secret.
+ * the same address and secret. The bookie's HMAC also covers its ID, so a client with the cached address of a replaced bookie
+ * does not take the replacement's "no such entry" for the response of the former one.
  *
  * <p>BookKeeper's client accepts a bookie that responds "authentication disabled", without telling its provider. That
  * is right only for external bookies.
@@ -60,7 +62,7 @@ public final class BookieAuthentication {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(BookieAuthentication.class);
     private static final String CLIENT_PURPOSE = "bookie-client";
-    private static final String SERVER_PURPOSE = "bookie-server";
+    private static final String SERVER_PURPOSE = "bookie-server/";
     private static final int NONCE_BYTES = 16;
     private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(5);
     private static final SecureRandom RANDOM = new SecureRandom();
@@ -90,8 +92,11 @@ public final class BookieAuthentication {
             var _ = channel.close();
         });
 
+        private String bookieId = "";
+
         @Override
         public void init(ServerConfiguration configuration) {
+            bookieId = configuration.getBookieId();
             loadSettings(configuration);
         }
 
@@ -142,7 +147,7 @@ public final class BookieAuthentication {
                 } else if (isValidProof(request, key, CLIENT_PURPOSE, nonces)) {
                     removeLimits.run();
                     completion.operationComplete(Code.OK, null);
-                    response.operationComplete(Code.OK, createProof(key, SERVER_PURPOSE, nonces));
+                    response.operationComplete(Code.OK, createProof(key, SERVER_PURPOSE + bookieId, nonces));
                 } else {
                     response.operationComplete(Code.UnauthorizedAccessException, AuthToken.NULL);
                 }
@@ -210,9 +215,20 @@ public final class BookieAuthentication {
             if (nonces == null) {
                 nonces = Bytes.concat(clientNonce, response.getData());
                 request.operationComplete(Code.OK, createProof(settings.key, CLIENT_PURPOSE, nonces));
+                return;
+            }
+            Object channelClient = PrivateFields.readField(peer, "this$0", Object.class);
+            BookieId expectedId = PrivateFields.readField(channelClient, "bookieId", BookieId.class);
+            finished = isValidProof(response, settings.key, SERVER_PURPOSE + expectedId.getId(), nonces);
+            if (finished) {
+                completion.operationComplete(Code.OK, null);
             } else {
-                finished = isValidProof(response, settings.key, SERVER_PURPOSE, nonces);
-                completion.operationComplete(finished ? Code.OK : Code.UnauthorizedAccessException, null);
+                // A failed authentication would end a ledger's writer, whereas an unreachable bookie is replaced.
+                LOGGER.warn(
+                        "The bookie at {} does not prove the cluster secret and the ID {}",
+                        peer.getRemoteAddr(),
+                        expectedId);
+                peer.disconnect();
             }
         }
 
