@@ -19,6 +19,8 @@ public final class CheckpointStore {
     private final MetadataCell<CheckpointMetadata> cell;
     private final LedgerStore ledgers;
     private final LoopFutures futures;
+    /** The metadata version of a checkpoint of which an attachment was unreadable. */
+    private long damagedVersion = MetadataStore.ABSENT_VERSION;
 
     public CheckpointStore(String name, Storage storage, EventLoop loop) {
         this.futures = new LoopFutures(loop);
@@ -33,7 +35,13 @@ public final class CheckpointStore {
 
     /** Starts a checkpoint. Of the checkpoints that begin from the same committed one, at most one commits. */
     public CompletableFuture<CheckpointWriter> begin() {
-        return futures.mapValue(cell.readLinearizable(), replaced -> new CheckpointWriter(cell, ledgers, replaced));
+        return futures.mapValue(cell.readLinearizable(), replaced -> {
+            var writer = new CheckpointWriter(cell, ledgers, replaced, () -> damagedVersion = replaced.version());
+            if (replaced.version() == damagedVersion) {
+                writer.disableRetention();
+            }
+            return writer;
+        });
     }
 
     /** Returns the size of a recently committed checkpoint, or 0 without one. */

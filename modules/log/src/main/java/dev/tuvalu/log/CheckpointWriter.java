@@ -32,6 +32,7 @@ public final class CheckpointWriter {
     private final MetadataCell<CheckpointMetadata> cell;
     private final LedgerStore ledgers;
     private final LoopFutures futures;
+    private final Runnable onUnreadableAttachment;
     private final Versioned<CheckpointMetadata> replaced;
     private final CheckpointMetadata.Builder checkpoint =
             CheckpointMetadata.newBuilder().setFormatVersion(MetadataCell.FORMAT_VERSION);
@@ -43,11 +44,15 @@ public final class CheckpointWriter {
     private boolean commitSent;
 
     CheckpointWriter(
-            MetadataCell<CheckpointMetadata> cell, LedgerStore ledgers, Versioned<CheckpointMetadata> replaced) {
+            MetadataCell<CheckpointMetadata> cell,
+            LedgerStore ledgers,
+            Versioned<CheckpointMetadata> replaced,
+            Runnable onUnreadableAttachment) {
         this.cell = cell;
         this.ledgers = ledgers;
         this.futures = cell.futures();
         this.replaced = replaced;
+        this.onUnreadableAttachment = onUnreadableAttachment;
     }
 
     /** Completes once the chunk, which may have any size, is stored. */
@@ -67,11 +72,15 @@ public final class CheckpointWriter {
         retainsAttachments = false;
     }
 
-    /** Keeps an attachment of the committed checkpoint, and returns false if that has none with {@code key}. */
+    /** Keeps an attachment of the committed checkpoint, and returns false if that has none with {@code key}. If its last
+     * fragment is unreadable, this checkpoint fails, and the store's next one retains nothing. */
     public boolean retainAttachment(long key) {
         Optional<CheckpointLedger> attachment =
                 retainsAttachments ? CheckpointReader.findAttachment(replaced.value(), key) : Optional.empty();
-        attachment.ifPresent(this::addAttachment);
+        attachment.ifPresent(retained -> {
+            addAttachment(retained);
+            enqueueOperation(() -> readLastFragment(retained));
+        });
         return attachment.isPresent();
     }
 
@@ -127,6 +136,16 @@ public final class CheckpointWriter {
         return checkpoint
                 .addLedgers(attachment)
                 .setByteCount(checkpoint.getByteCount() + attachment.getAttachmentByteCount());
+    }
+
+    private CompletableFuture<?> readLastFragment(CheckpointLedger attachment) {
+        return futures.handleFailure(
+                ledgers.read(
+                        attachment.getLedgerId(), attachment.getEntryCount() - 1, 1, ChunkFragments.MAX_PAYLOAD_BYTES),
+                error -> {
+                    onUnreadableAttachment.run();
+                    return CompletableFuture.failedFuture(error);
+                });
     }
 
     private CompletableFuture<FragmentLedger> createLedger() {

@@ -56,6 +56,29 @@ final class CheckpointStoreTest {
     }
 
     @Test
+    void writesAnAttachmentAgainOnceItsLedgerIsLost() {
+        CheckpointWriter first = writeChunk(FIRST_CHUNK);
+        fixture.awaitValue(first.appendAttachment(7, SECOND_CHUNK));
+        fixture.awaitValue(first.commit(1, 1));
+        long ledgerId = CheckpointReader.findAttachment(fixture.awaitValue(store.readMetadata()), 7)
+                .orElseThrow()
+                .getLedgerId();
+        fixture.awaitValue(node.storage().getStorage().ledgers().delete(ledgerId));
+
+        CheckpointWriter second = writeChunk(FIRST_CHUNK);
+        assertThat(second.retainAttachment(7)).isTrue();
+        assertThat(fixture.awaitFailure(second.commit(2, 2))).isNotNull();
+
+        CheckpointWriter third = writeChunk(FIRST_CHUNK);
+        assertThat(third.retainAttachment(7)).isFalse();
+        fixture.awaitValue(third.appendAttachment(7, SECOND_CHUNK));
+        fixture.awaitValue(third.commit(3, 3));
+        CheckpointWriter fourth = writeChunk(FIRST_CHUNK);
+        assertThat(fourth.retainAttachment(7)).isTrue();
+        fixture.awaitValue(fourth.commit(4, 4));
+    }
+
+    @Test
     void refusesDecreasingOldestVersion() {
         fixture.awaitValue(writeChunk(FIRST_CHUNK).commit(10, 12));
 
