@@ -27,7 +27,7 @@ import java.util.stream.Stream;
  * quorum, then the storage nodes that refuse the coordinators' data, then the logs and checkpoints.
  *
  * <p>A repair locks every log first and unlocks them last, so an interrupted one leaves no log that is inconsistent and
- * writable. The next run finds the locks, and replaces everything.
+ * writable. The next run finds the locks, or the coordinators' record of the accepted loss, and replaces everything.
  */
 public final class ClusterRecovery {
     /** Longer than an election with abstaining coordinators, which needs no operator. */
@@ -137,7 +137,12 @@ public final class ClusterRecovery {
             output.accept("An earlier repair was interrupted, and has left the logs locked.");
         }
         var rollbacks = new MetadataRollbacks(context.storage().metadata());
-        boolean isRolledBack = lackedQuorum || !rollbacks.listRollbacks().isEmpty();
+        boolean hasUnrepairedLoss = !lackedQuorum && rollbacks.hasUnrepairedLoss();
+        if (hasUnrepairedLoss) {
+            output.accept("An earlier repair was interrupted after it had restored the coordinators' quorum.");
+        }
+        boolean isRolledBack =
+                lackedQuorum || hasUnrepairedLoss || !rollbacks.listRollbacks().isEmpty();
         if (!acceptsLoss && isRolledBack) {
             describeRollbacks(rollbacks.listRollbacks());
             describeConsequences(Stream.of(Loss.values()));
@@ -172,6 +177,7 @@ public final class ClusterRecovery {
         var repair = new ClusterRepair(context, isRolledBack || wasInterrupted);
         describeDamage(context, repair.describeDamage(), isRolledBack || wasInterrupted);
         repair.repairDamage(output);
+        rollbacks.recordRepair(computeClockEpoch());
         setLocked(context, logs, false);
         output.accept("The logs are repaired. Trainers and replicas now load the shards that were stored again.");
         return false;

@@ -18,10 +18,13 @@ import java.util.function.Function;
 /**
  * The storage nodes that refuse to start because their disks are newer than the coordinators' data, under which they
  * would delete the ledgers that it lacks. Each is stored as a line {@code BOOKIE_ID=SECONDS}. The operator's acceptance
- * is the value of the node's {@link DiskCounter}, which the node's next increment empties. Methods block.
+ * is the value of the node's {@link DiskCounter}, which the node's next increment empties. Two epochs
+ * show whether a quorum that was formed without some disks still needs its repair. Methods block.
  */
 public final class MetadataRollbacks {
     private static final String PATH = "/disks-ahead";
+    private static final String ACCEPTED_EPOCH_PATH = "/loss-accepted";
+    private static final String REPAIRED_EPOCH_PATH = "/loss-repaired";
     private static final ByteString ACCEPTED = ByteString.copyFromUtf8("accepted");
 
     private final MetadataStore metadata;
@@ -53,6 +56,33 @@ public final class MetadataRollbacks {
 
     public void reportRollback(String bookieId, Duration lostTime) throws Exception {
         updateLines(lines -> lines.put(bookieId, Long.toString(lostTime.toSeconds())));
+    }
+
+    /** Records that the coordinators have formed a quorum without some disks, for a repair that raised their epoch to {@code epoch}. */
+    public void recordAcceptedLoss(long epoch) throws Exception {
+        raiseEpoch(ACCEPTED_EPOCH_PATH, epoch);
+    }
+
+    /** Returns whether the logs may not have been repaired since an accepted loss. */
+    public boolean hasUnrepairedLoss() throws Exception {
+        return readEpoch(ACCEPTED_EPOCH_PATH) > readEpoch(REPAIRED_EPOCH_PATH);
+    }
+
+    /** Covers the recorded losses, and those up to {@code epoch} that a coordinator records later. */
+    public void recordRepair(long epoch) throws Exception {
+        raiseEpoch(REPAIRED_EPOCH_PATH, Math.max(epoch, readEpoch(ACCEPTED_EPOCH_PATH)));
+    }
+
+    private long readEpoch(String path) throws Exception {
+        return parseEpoch(await(metadata.readLinearizable(path)));
+    }
+
+    private void raiseEpoch(String path, long epoch) throws Exception {
+        updateValue(path, stored -> ByteString.copyFromUtf8(Long.toString(Math.max(epoch, parseEpoch(stored)))));
+    }
+
+    private static long parseEpoch(VersionedValue stored) {
+        return stored.value().isEmpty() ? 0 : Long.parseLong(stored.value().toStringUtf8());
     }
 
     private void updateLines(Consumer<Map<String, String>> change) throws Exception {

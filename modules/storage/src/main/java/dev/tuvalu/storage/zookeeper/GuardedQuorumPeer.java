@@ -155,6 +155,10 @@ final class GuardedQuorumPeer extends QuorumPeer {
         return currentEpoch;
     }
 
+    long getMinEpoch() {
+        return minEpoch;
+    }
+
     @Override
     protected Leader makeLeader(FileTxnSnapLog files) throws IOException, X509Exception {
         return new Leader(this, new LeaderZooKeeperServer(files, this, database)) {

@@ -8,6 +8,7 @@ import dev.tuvalu.storage.common.StorageSettings;
 import dev.tuvalu.storage.disk.DiskCounter;
 import dev.tuvalu.storage.disk.DiskRecord;
 import dev.tuvalu.storage.disk.DurableFiles;
+import dev.tuvalu.storage.disk.MetadataRollbacks;
 import dev.tuvalu.storage.disk.ProcessRestart;
 import dev.tuvalu.storage.disk.TransactionLogRepair;
 import java.io.IOException;
@@ -54,6 +55,8 @@ public final class QuorumMember {
     private volatile @Nullable PeriodicTask counterTask;
 
     private volatile boolean closed;
+    /** The epoch of the repair that lets this server join a quorum, until the metadata records it; otherwise 0. */
+    private volatile long acceptedLossEpoch;
 
     private QuorumMember(StorageSettings storage, ServerSettings settings) throws IOException {
         this.storage = storage;
@@ -122,6 +125,9 @@ public final class QuorumMember {
     }
 
     public void acceptLoss() {
+        if (!ready.isDone()) {
+            acceptedLossEpoch = peer.getMinEpoch();
+        }
         guard.acceptLoss();
     }
 
@@ -237,7 +243,14 @@ public final class QuorumMember {
         if (!closed) {
             var metadata = new ZooKeeperMetadataStore(FailoverZooKeeper.open(storage), storage.metadataRoot());
             DiskCounter counter = new DiskCounter(directory, record, metadata);
-            counterTask = PeriodicTask.start("disk-counter", DiskCounter.INTERVAL, counter::increment);
+            counterTask = PeriodicTask.start("disk-counter", DiskCounter.INTERVAL, () -> {
+                // The command that accepted the loss may have ended before it has locked the logs.
+                if (acceptedLossEpoch > 0) {
+                    new MetadataRollbacks(metadata).recordAcceptedLoss(acceptedLossEpoch);
+                    acceptedLossEpoch = 0;
+                }
+                counter.increment();
+            });
         }
     }
 

@@ -48,6 +48,21 @@ class MetadataRollbacksTest {
     };
 
     @Test
+    void acceptedLossIsUnrepairedUntilARepairCoversItsEpoch() throws Exception {
+        var rollbacks = new MetadataRollbacks(store);
+        assertThat(rollbacks.hasUnrepairedLoss()).isFalse();
+        rollbacks.recordAcceptedLoss(100);
+        assertThat(rollbacks.hasUnrepairedLoss()).isTrue();
+
+        rollbacks.recordRepair(90);
+        rollbacks.recordAcceptedLoss(100);
+        assertThat(rollbacks.hasUnrepairedLoss()).isFalse();
+
+        rollbacks.recordAcceptedLoss(101);
+        assertThat(rollbacks.hasUnrepairedLoss()).isTrue();
+    }
+
+    @Test
     void acceptanceKeepsAConcurrentReport() throws Exception {
         var rollbacks = new MetadataRollbacks(store);
         rollbacks.reportRollback("early", Duration.ofSeconds(1));
