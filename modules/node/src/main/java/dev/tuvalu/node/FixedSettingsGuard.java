@@ -4,6 +4,8 @@ import static dev.tuvalu.core.storage.StoredMessages.parseMessage;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.Empty;
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.core.runtime.RpcMethod;
@@ -14,6 +16,7 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -35,18 +38,28 @@ public final class FixedSettingsGuard {
 
     private FixedSettingsGuard() {}
 
-    /** Checks a coordinator against the stored settings, storing its own in a new cluster, and then serves them. */
-    static CompletableFuture<FixedSettings> checkCoordinator(NodeContext context, MetadataStore store) {
+    /**
+     * Checks a coordinator against the stored settings, storing its own in a new cluster, and then serves them. It begins after
+     * {@code joinedQuorum}, because the store may be reachable through the other coordinators alone.
+     */
+    static CompletableFuture<FixedSettings> checkCoordinator(
+            NodeContext context, MetadataStore store, CompletableFuture<?> joinedQuorum) {
         Function<VersionedValue, CompletableFuture<FixedSettings>> parseOrCreate =
                 stored -> stored.version() == MetadataStore.ABSENT_VERSION
                         ? createSettings(context, store)
                         : completedFuture(parseMessage("fixed settings", FixedSettings.parser(), stored.value()));
-        return checkSettings(
-                        context, attempt -> store.read(PATH).thenComposeAsync(parseOrCreate, context.controlLoop()))
-                .thenApply(settings -> {
-                    context.transport().register(GET_FIXED_SETTINGS, request -> completedFuture(settings));
-                    return settings;
-                });
+        CompletableFuture<FixedSettings> checked = joinedQuorum.thenCompose(_ -> checkSettings(
+                context, attempt -> store.read(PATH).thenComposeAsync(parseOrCreate, context.controlLoop())));
+        context.transport()
+                .register(
+                        GET_FIXED_SETTINGS,
+                        _ -> checked.state() == Future.State.SUCCESS
+                                ? checked
+                                : CompletableFuture.failedFuture(new TuvaluException(
+                                        ErrorCode.UNAVAILABLE,
+                                        "%s waits for a quorum of the coordinators; its log names those that are missing"
+                                                .formatted(context.name()))));
+        return checked;
     }
 
     /** Checks any other node against the settings that a coordinator serves. */

@@ -106,7 +106,8 @@ public final class Nodes implements AutoCloseable {
         coordinator.ifPresent(server -> resources.addResource(
                 server.resignWhileSlow(() -> cluster.getView().isSlow(settings.name()))));
         if (settings.role() == Role.COORDINATOR) {
-            assembler.startCoordinator(connectStorage(cluster, metrics));
+            assembler.startCoordinator(
+                    connectStorage(cluster, metrics), coordinator.orElseThrow().getReadiness());
             return assembler.getStarted();
         }
         kernels.join();

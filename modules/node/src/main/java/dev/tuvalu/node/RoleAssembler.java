@@ -79,6 +79,11 @@ public final class RoleAssembler {
     }
 
     public void startCoordinator(Storage storage) {
+        startCoordinator(storage, completedFuture(null));
+    }
+
+    /** The node becomes a member only after {@code joinedQuorum}. */
+    void startCoordinator(Storage storage, CompletableFuture<?> joinedQuorum) {
         Supplier<StatusResponse> status = () -> StatusResponse.newBuilder()
                 .setRole(EnumNames.formatName(Role.COORDINATOR))
                 .setReady(true)
@@ -95,7 +100,7 @@ public final class RoleAssembler {
                         NodeReport.newBuilder().setReady(true).build()));
         var sealer = new LogSealer(context, cluster, storage);
         var collector = new LedgerCollector(storage, context.controlLoop(), LogSettings.fromConfig(context.config()));
-        startAfter(FixedSettingsGuard.checkCoordinator(unboundContext, storage.metadata()), clusterId -> {
+        startAfter(FixedSettingsGuard.checkCoordinator(unboundContext, storage.metadata(), joinedQuorum), clusterId -> {
             sealer.start();
             controller.start(clusterId);
             collector.start(controller::isActing);
