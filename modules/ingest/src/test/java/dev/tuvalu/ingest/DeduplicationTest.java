@@ -178,7 +178,8 @@ final class DeduplicationTest {
 
     @Test
     void remembersBatchUntilHorizonAcrossLeadersAndThenForgetsIt() {
-        startCluster("ingest.retry_horizon = 30s");
+        // Fingerprints are retained for a tenth longer, which makes 30 s.
+        startCluster("ingest.retry_horizon = 27s");
         cluster.sendBatch(first, BATCH);
         for (Node successor : new Node[] {second, first, second}) {
             cluster.runForMillis(7000);
@@ -187,8 +188,7 @@ final class DeduplicationTest {
         cluster.runForMillis(8000);
         assertThat(countCopiesAfterRetry(second)).isEqualTo(1);
 
-        // The retention exceeds this horizon by a tenth, for retries that are delayed in a node.
-        cluster.runForMillis(6000 + 3000);
+        cluster.runForMillis(6000);
         assertThat(countCopiesAfterRetry(second)).isEqualTo(2);
     }
 

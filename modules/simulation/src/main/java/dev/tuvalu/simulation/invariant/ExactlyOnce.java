@@ -18,12 +18,13 @@ import java.util.Set;
 final class ExactlyOnce implements Invariant {
     private final History history;
     private final Set<Fingerprint> loggedBatches = new HashSet<>();
-    private final boolean hasMaxRows;
+    private final long maxShardRows;
     private long expectedDenseEventCount;
 
     ExactlyOnce(History history) {
         this.history = history;
-        this.hasMaxRows = TableSettings.fromConfig(history.getConfig()).maxRows() > 0;
+        this.maxShardRows = TableSettings.fromConfig(history.getConfig())
+                .getMaxShardRows(history.getSchema().shardCount());
     }
 
     @Override
@@ -37,9 +38,14 @@ final class ExactlyOnce implements Invariant {
 
     @Override
     public void checkStep(CommittedStep step) {
+        // Under table.max_rows any other row is evicted before a row of the step is omitted.
+        boolean fillsShard = step.changes().stream()
+                        .filter(change -> change.after().isPresent() && change.coveredEventCount() > 0)
+                        .count()
+                >= maxShardRows;
         for (RowChange change : step.changes()) {
             // NoEarlyExpiry verifies that a shard omits a new row only at its row capacity.
-            boolean isOmitted = (history.getMaxTableBytes() > 0 || hasMaxRows || change.assignedValue() != null)
+            boolean isOmitted = (history.getMaxTableBytes() > 0 || fillsShard || change.assignedValue() != null)
                     && !change.before().isPresent()
                     && !change.after().isPresent();
             verify(
