@@ -10,8 +10,12 @@ their source offsets, the repair removes the partition's sources, so a consumer 
 
 **Cost.** A takeover that cannot continue from the kept state holds two sets of fingerprints until it ends.
 
-**Not fixed.** If the ingest nodes have restarted too, nothing distinguishes the retry of a lost fingerprint from a new batch, and the report says so. Refusing every batch for a
-retry horizon would leave the cluster without service for an hour; an operator can get the same by holding back retries.
-`UnknownLostEntryTest` shows it, marked as expected to fail.
+**Second fix.** That left the case in which the ingest nodes have restarted too. Nothing then distinguishes a retry from a new batch, so the first attempt only reported it.
+The repair now records the loss in the checkpoint, and `RepairGuard` refuses every unlisted batch, deletion and import for a retry horizon. It does so only if some shard may have
+trained the entries. A removed source had the same fault, because its first batch started at offset 0 again; a marker source makes the leader and `consume` refuse that.
 
-**Tests.** `RecoveryIT.trainersKeepTheModelWhenEveryStorageDiskIsLost`, which had asserted the loss, and `FingerprintEditorTest`.
+**Its cost.** Such a partition takes no ordinary events for an hour, unless the operator removes `#fingerprints-lost` and so takes responsibility for the retries. After a loss of offsets,
+a new Kafka group needs `--skip-to` too.
+
+**Tests.** `RecoveryIT.trainersKeepTheModelWhenEveryStorageDiskIsLost` covers the refusal, and `DormantRecoveryIT` the ingest nodes' memory. `UnknownLostEntryTest`, whose
+imitation of a repair now also stores the checkpoint, and `FingerprintEditorTest`.

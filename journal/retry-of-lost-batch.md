@@ -18,7 +18,11 @@ The refused fingerprints get a second of their own in the set, so they need no e
 
 **Cost.** Without a summary, retries of batches that were trained and truncated are refused too. The repair holds a partition's fingerprints in memory, up to three times.
 
-**Not fixed.** A source's offset still skips lost records that some shard has trained, or that no ingest node remembers. The report warns of that.
-`UnknownLostEntryTest` shows it, marked as expected to fail. Removing those sources, as after lost offsets, is the untried remedy.
+**Second fix.** A source's offset still skipped lost records that some shard had trained, or that no ingest node remembered. `SourceEditor` removes such a source, unless a surviving batch
+ends at its offset, and the report names it. The gaps before a surviving batch are reported, also those that lie before the log's start. After the loss of an unknown entry, idle sources are
+removed too, and their consumers need `--skip-to`.
 
-**Test.** `FingerprintEditorTest`.
+The second storage tester, a model, read that the refusal was `INVALID_ARGUMENT`, which says that nothing was saved. It is `DATA_LOSS`, also for a deletion whose announcement is intact, which
+had been told to retry. An uncertain ordering marker was refused as well, which kept `DeletionCompleter` from finishing for a retry horizon; it is appended again.
+
+**Tests.** `FingerprintEditorTest` and `UnknownLostEntryTest`.

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import dev.tuvalu.api.v1.SourceRange;
 import dev.tuvalu.log.proto.CheckpointLedger;
 import dev.tuvalu.log.proto.CheckpointMetadata;
+import dev.tuvalu.node.recovery.InterruptedRepair;
 import dev.tuvalu.storage.StorageClient;
 import java.io.IOException;
 import java.util.List;
@@ -55,11 +56,15 @@ class DormantRecoveryIT extends RecoveryFixture {
 
     @Test
     @Order(2)
-    void checkpointSuppliesTheRowsWithoutATrainer() throws IOException {
+    void checkpointSuppliesTheRowsWithoutATrainer() throws Exception {
         killWriters();
         deleteLastLedger("/logs/deltas-0");
+        InterruptedRepair.runRepair(cluster.getLocalCluster().loadConfig(), /* commitsCheckpoint= */ true);
+        InterruptedRepair.runRepair(cluster.getLocalCluster().loadConfig(), /* commitsCheckpoint= */ false);
 
-        assertThat(acceptLoss()).contains("Shard 0: Stored");
+        assertThat(acceptLoss())
+                .contains("was interrupted", "Shard 0: Stored")
+                .doesNotContainPattern("Shard 0: .*LOST");
 
         startAllNodes();
         sendBatchAndCheckCounts();

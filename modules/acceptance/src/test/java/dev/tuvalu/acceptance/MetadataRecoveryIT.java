@@ -5,11 +5,12 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import com.typesafe.config.Config;
+import dev.tuvalu.api.SourceNames;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.api.v1.Column;
 import dev.tuvalu.api.v1.RowsResponse;
-import dev.tuvalu.api.v1.SendEventsRequest;
-import dev.tuvalu.api.v1.SourceRange;
+import dev.tuvalu.api.v1.UpdateSourcesRequest;
+import dev.tuvalu.client.TuvaluClient;
 import dev.tuvalu.log.Log;
 import dev.tuvalu.log.LogSettings;
 import dev.tuvalu.log.proto.LogMetadata;
@@ -80,10 +81,6 @@ class MetadataRecoveryIT extends RecoveryFixture {
     @Test
     @Order(3)
     void lostEntriesThatWereTrainedAreReportedWithTheirFingerprints() throws Exception {
-        SendEventsRequest sourceBatch = createBatch(List.of(9000L))
-                .setSource(SourceRange.newBuilder().setName("bulk").setEndOffset(1))
-                .build();
-        sendBatch(sourceBatch);
         sendBatchAndCheckCounts();
         // Sealing closes the ledgers that have the batch, so the logs' ends stay certain.
         killWriters();
@@ -93,20 +90,17 @@ class MetadataRecoveryIT extends RecoveryFixture {
         }
 
         assertThat(acceptLoss())
-                .contains(
-                        "LOST: the fingerprints and source offsets", "refuses new batches", "Deleted rows may return");
+                .contains("LOST: the fingerprints and source offsets", "is given --skip-to", "Deleted rows may return");
 
         startAllNodes();
-        waitUntilRefused(
-                createBatch(USER_IDS)
-                        .setBatchId("batch-" + (expectedEventCount - 1))
-                        .build(),
-                "fingerprints are lost");
-        waitUntilRefused(sourceBatch, "has removed offsets");
-        assertThat(cluster.runCommand("sources", "--remove", "#fingerprints-lost")
-                        .output())
-                .contains("#offsets-lost-before/")
-                .doesNotContain("bulk", "#fingerprints-lost");
+        var removal = UpdateSourcesRequest.newBuilder()
+                .setBatchId("no-retries")
+                .addRemovedNames(SourceNames.LOST_FINGERPRINTS_MARKER);
+        await().atMost(TIMEOUT).ignoreExceptions().untilAsserted(() -> {
+            try (TuvaluClient client = cluster.connectClient()) {
+                client.updateSources(removal.build()).join();
+            }
+        });
         sendBatchAndCheckCounts();
     }
 

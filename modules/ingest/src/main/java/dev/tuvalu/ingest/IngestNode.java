@@ -167,6 +167,11 @@ public final class IngestNode implements IngestService {
                     .setDetail(
                             "Batches of fewer than 100 events are refused at the limit of ingest.max_fingerprints, until older ones leave ingest.retry_horizon");
         }
+        if (partitions.stream().anyMatch(Partition::hasLostFingerprints)) {
+            report.addProblemsBuilder()
+                    .setCause(Problem.Cause.EVENTS_REFUSED)
+                    .setDetail(RepairGuard.LOST_FINGERPRINTS_MESSAGE);
+        }
         return report.setReady(isReady())
                 .addAllWriters(partitions.stream()
                         .filter(partition -> partition.getProgress().state() != State.UNASSIGNED)

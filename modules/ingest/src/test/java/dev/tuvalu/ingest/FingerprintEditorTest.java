@@ -135,6 +135,10 @@ final class FingerprintEditorTest {
         assertThat(isDuplicate(createSourceBatch(0))).isFalse();
         assertThat(cluster.awaitFailure(node.ingest.sendEvents(createBatch(1)))).hasMessageContaining("tuvalu recover");
         assertThat(cluster.awaitFailure(node.ingest.deleteRows(DELETION))).hasMessageContaining("tuvalu recover");
+        assertThat(node.ingest.createReport().getProblemsList())
+                .singleElement()
+                .asString()
+                .contains("EVENTS_REFUSED");
         if (removesMarker) {
             var _ = cluster.awaitValue(node.ingest.updateSources(UpdateSourcesRequest.newBuilder()
                     .setBatchId("removal")
