@@ -8,4 +8,4 @@ A lead of the storage tester, a model, found by reading.
 
 **Cost.** One more commit in a rerun.
 
-**Test.** None reaches the window.
+**Test.** `DormantRecoveryIT.checkpointSuppliesTheRowsWithoutATrainer` interrupts a repair after that commit, and the rerun before it.
