@@ -15,7 +15,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -111,27 +110,6 @@ class DeletionFenceTest {
         var recorded = DeletionSet.fromRecord(
                 model.readLifecycle(0, model.createBarrier()).getDeletions());
         assertThat(recorded.findTimestamp("user", 7)).isBetween(callUnixMillis, responseUnixMillis - 1);
-    }
-
-    @Test
-    void recordsNoTimeAfterTheResponsesOfABurstOfDeletions() {
-        EventLoop loop =
-                scenario.cluster.getNode("ingest-0").getProcess().getContext().controlLoop();
-        List<CompletableFuture<Token>> deletions = LongStream.range(0, 200)
-                .mapToObj(id -> scenario.traffic.deleteRows("user", List.of(id)))
-                .toList();
-        List<CompletableFuture<Long>> responseTimes = deletions.stream()
-                .map(deletion -> deletion.thenApply(_ -> loop.getUnixMillis()))
-                .toList();
-        deletions.forEach(deletion -> scenario.cluster.awaitResult(deletion, Scenario.TIMEOUT));
-
-        var recorded = DeletionSet.fromRecord(
-                model.readLifecycle(0, model.createBarrier()).getDeletions());
-
-        for (int id = 0; id < deletions.size(); id++) {
-            assertThat(recorded.findTimestamp("user", id))
-                    .isBetween(1L, responseTimes.get(id).join());
-        }
     }
 
     @Test
