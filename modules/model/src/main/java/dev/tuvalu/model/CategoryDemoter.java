@@ -62,12 +62,35 @@ final class CategoryDemoter {
     }
 
     /**
-     * Moves a record's category toward the mean of all categories, and then to the last rank. If that is impossible or not
-     * requested, it moves below the next lower one.
+     * Moves a record's category toward the mean of all categories, and if requested below the next lower one.
      *
      * @param embedding the user's leading {@code JACOBIAN_LENGTH} values, which are changed in place
      */
-    void demoteCategory(SkipRecords records, int record, boolean toLastRank, float[] embedding) {
+    void lowerCategory(SkipRecords records, int record, boolean belowNeighbors, float[] embedding) {
+        int skipped = computeLogits(records, record, embedding);
+        removeAdvantage(skipped, embedding);
+        if (belowNeighbors) {
+            moveBelowNeighbors(skipped, embedding);
+        }
+    }
+
+    /** Like {@link #lowerCategory}, and then to the last rank or, if that is impossible, below the next lower one. */
+    void moveToLastRank(SkipRecords records, int record, float margin, float[] embedding) {
+        int skipped = computeLogits(records, record, embedding);
+        removeAdvantage(skipped, embedding);
+        if (!solver.moveToLastRank(
+                jacobians,
+                categories.getSize(),
+                skipped,
+                margin,
+                category -> computeLogit(category, embedding),
+                embedding)) {
+            moveBelowNeighbors(skipped, embedding);
+        }
+    }
+
+    /** Fills {@code jacobians} and {@code logits}, and returns the index of the record's category. */
+    private int computeLogits(SkipRecords records, int record, float[] embedding) {
         cacheCategory(records, record);
         int skipped = categoryIndexes[records.getCategoryHash(record)];
         int count = categories.getSize();
@@ -78,12 +101,7 @@ final class CategoryDemoter {
             categories.readJacobian(category, jacobians, category * JACOBIAN_LENGTH);
             logits[category] = computeLogit(category, embedding);
         }
-        removeAdvantage(skipped, embedding);
-        if (!toLastRank
-                || !solver.moveToLastRank(
-                        jacobians, count, skipped, category -> computeLogit(category, embedding), embedding)) {
-            moveBelowNeighbors(skipped, embedding);
-        }
+        return skipped;
     }
 
     /** Lowers the skipped category toward the mean logit of all categories, less the margin. */

@@ -13,9 +13,6 @@ import java.util.function.IntToDoubleFunction;
  * under one linear constraint per category. Hildreth's method solves that, one dual variable at a time.
  */
 final class LastRankSolver {
-    /** Covers the error of the logits, which lack the dense network and the other features. */
-    private static final float LOGIT_MARGIN = 0.5f;
-
     /** Keeps the change out of the directions that no category uses, from which no gradient would remove it. */
     private static final float RIDGE = 0.1f;
 
@@ -46,10 +43,16 @@ final class LastRankSolver {
      * Changes {@code embedding} in place, or returns false if the update of one step cannot take {@code skipped} at least
      * half of the way to the last rank.
      *
+     * @param margin the logit by which {@code skipped} is to lie below the others
      * @param computeLogit returns a category's logit at {@code embedding}
      */
     boolean moveToLastRank(
-            float[] jacobians, int count, int skipped, IntToDoubleFunction computeLogit, float[] embedding) {
+            float[] jacobians,
+            int count,
+            int skipped,
+            float margin,
+            IntToDoubleFunction computeLogit,
+            float[] embedding) {
         for (int category = 0; category < count; category++) {
             logits[category] = (float) computeLogit.applyAsDouble(category);
         }
@@ -60,7 +63,7 @@ final class LastRankSolver {
         Arrays.fill(dualValues, 0, count, 0);
         for (int pass = 0; pass < PASS_COUNT; pass++) {
             for (int other = 0; other < count; other++) {
-                float excess = computeLead(jacobians, skipped, other) + LOGIT_MARGIN;
+                float excess = computeLead(jacobians, skipped, other) + margin;
                 if (other != skipped && (excess > 0 || dualValues[other] > 0)) {
                     float slope = computeDirection(normal, 0);
                     float dualValue = Math.clamp(dualValues[other] + excess / (slope + MIN_SLOPE), 0, MAX_DUAL_VALUE);

@@ -10,7 +10,7 @@ package dev.tuvalu.model;
  * order. A run therefore tolerates as many positive events of its category as it has skips, at any position.
  */
 final class SkipCounter {
-    private static final int MAX_POSITIVE_COUNT = 3;
+    static final int MAX_POSITIVE_COUNT = 3;
     private static final int SECOND_SKIP_BIT = 1 << 2;
     private static final int TAG_SHIFT = 3;
     private static final int TAG_COUNT = (1 << 9) - 1;

@@ -1,33 +1,37 @@
 package dev.tuvalu.model;
 
 import dev.tuvalu.core.data.KeyBatch;
-import dev.tuvalu.core.data.RowBatch;
 import dev.tuvalu.core.data.Schema;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 
 /**
- * Detects <i>runs</i>, three successive skips of a user that have one category, and lowers that category for the user. A learning
- * rate that reacted as strongly would add noise at every event; see journal/skip-runs.md.
+ * Detects <i>runs</i>, three skips of one category among a user's latest skips, and lowers that category for the user. A
+ * learning rate that reacted as strongly would add noise at every event; see journal/skip-runs.md.
  *
- * <p>The shard's owner does this, because only it sees all events of a user, whatever their batches and workers. It keeps
- * a {@link SkipCounter} in place of the 6 lowest mantissa bits of each half of the optimizer state.
+ * <p>The shard's owner does this, because only it sees all events of a user, whatever their batches and workers. It finds
+ * successive skips with a {@link SkipCounter} in place of the 6 lowest mantissa bits of each half of the optimizer state,
+ * and the others with a {@link SkipHistory} of each recently active user, which is not stored.
  */
 public final class SkipRuns {
+    /** The heap of one user's {@link SkipHistory} with its map entry. */
+    public static final int HISTORY_BYTES = 288;
+
     /**
      * A longer pause ends a user's session. A run that ends right after the pause has a smaller effect, because skips on
      * different days say little about her next swipe.
      */
     private static final long MAX_SESSION_PAUSE_MILLIS = 5 * 60_000;
 
-    // More events than these, so soon after earlier ones, come from a replay or a shared ID. Their gradient is so
-    // damped
-    // that runs would outweigh it.
-    private static final int MAX_BURST_EVENTS = 10;
+    /** A step is part of a <i>burst</i> if it has more events of a user than this, under {@code BURST_MILLIS} after her previous one. */
+    private static final int MAX_STEP_EVENTS = 10;
+
     private static final long BURST_MILLIS = 100;
 
-    /** Bounds the work for one user in one step. */
-    private static final int MAX_RUNS_PER_STEP = 4;
+    /** A longer burst comes from a replay or a shared ID. Its gradient is so damped that runs would outweigh it. */
+    private static final int MAX_BURST_EVENTS = 200;
 
     private static final int HALF_BITS = 6;
     private static final int HALF_MASK = (1 << HALF_BITS) - 1;
@@ -35,9 +39,9 @@ public final class SkipRuns {
     private static final int NO_RECORD = -1;
 
     private final int userTable;
-    private final int changedLength;
+    private final int maxHistoryCount;
     private final CategoryDemoter demoter = new CategoryDemoter();
-    private final float[] embedding = new float[SkipRecords.JACOBIAN_LENGTH];
+    private final SkipReaction reaction;
     private final SkipRecords records = new SkipRecords();
 
     // A circular list of each row's records: its last record by row, and the successor by record.
@@ -45,12 +49,16 @@ public final class SkipRuns {
     private int[] nextRecords = new int[0];
     private int rowCount;
 
-    /** The records that complete the runs of the latest {@link #detectRuns}. */
-    private final SkipRecords runEnds = new SkipRecords();
+    /** By the hash of the user's key, from the least recently active user. */
+    private final SequencedMap<Long, SkipHistory> histories = new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
 
-    public SkipRuns(Schema schema, ModelSettings settings) {
+    /** Belongs to the user of the latest {@link #detectRuns}. */
+    private SkipHistory history = new SkipHistory();
+
+    public SkipRuns(Schema schema, ModelSettings settings, int maxHistoryCount) {
         userTable = findUserTable(schema, settings);
-        changedLength = Math.min(schema.dimension(), embedding.length);
+        this.maxHistoryCount = maxHistoryCount;
+        reaction = new SkipReaction(demoter, schema.dimension());
     }
 
     /** Returns the feature that has the users' rows, or -1 without a responsive pair whose user embedding learns. */
@@ -109,42 +117,64 @@ public final class SkipRuns {
      * @param nextEvidence the optimizer's result for {@code getEvidence(state)}
      */
     public int detectRuns(
-            int row, long keyHash, long previousEventCount, long idleMillis, int state, int nextEvidence) {
+            int row,
+            long keyHash,
+            long previousEventCount,
+            int eventCount,
+            long idleMillis,
+            int state,
+            int nextEvidence) {
+        history = findHistory(keyHash, computeRowChecksum(previousEventCount, state));
+        history.remainingEventCount = Math.max(0, history.remainingEventCount - eventCount);
         int counter = (state >>> Short.SIZE & HALF_MASK) << HALF_BITS | (state & HALF_MASK);
         if (idleMillis > MAX_SESSION_PAUSE_MILLIS) {
             counter = SkipCounter.endSession(counter);
+            history.endSession();
         }
-        runEnds.clear();
+        reaction.clearRuns();
         if (lastRecords[row] != NO_RECORD) {
             counter = scanRecords(lastRecords[row], counter);
         }
+        boolean isBurst = eventCount > MAX_STEP_EVENTS && idleMillis < BURST_MILLIS;
+        if (isBurst && history.burstEventCount > MAX_BURST_EVENTS) {
+            reaction.clearRuns();
+        } else {
+            history.burstEventCount = isBurst ? history.burstEventCount + eventCount : 0;
+        }
         // Stochastic rounding, because one event changes the evidence by less than its remaining precision.
         int dither = (int) KeyBatch.hashKey(0, keyHash + previousEventCount) & STATE_MASK;
-        return getEvidence(nextEvidence + dither) | (counter >>> HALF_BITS) << Short.SIZE | (counter & HALF_MASK);
+        int nextState =
+                getEvidence(nextEvidence + dither) | (counter >>> HALF_BITS) << Short.SIZE | (counter & HALF_MASK);
+        history.rowChecksum = computeRowChecksum(previousEventCount + eventCount, nextState);
+        return nextState;
     }
 
     /**
-     * Adds the changes for the runs that {@link #detectRuns} has just found to {@code update}, and returns whether there
-     * were any.
+     * Adds the {@link SkipReaction} for the user of the latest {@link #detectRuns} to {@code update}, and returns whether
+     * the update must be exact.
      *
      * @param weights holds the user's committed weights at {@code offset}
      */
     public boolean applyRuns(int eventCount, long idleMillis, short[] weights, int offset, float[] update) {
-        if (runEnds.getSize() == 0 || (eventCount > MAX_BURST_EVENTS && idleMillis < BURST_MILLIS)) {
-            return false;
-        }
-        for (int column = 0; column < changedLength; column++) {
-            embedding[column] = weights[offset + column] * RowBatch.WEIGHT_UNIT + update[column];
-        }
         boolean isWithinSession = idleMillis <= MAX_SESSION_PAUSE_MILLIS || eventCount > 1;
-        for (int run = 0; run < runEnds.getSize(); run++) {
-            demoter.demoteCategory(runEnds, run, isWithinSession, embedding);
+        return reaction.applyRuns(history, isWithinSession, weights, offset, update);
+    }
+
+    /** Starts a new history if the row has been deleted or replaced, or if the user's previous step was not committed. */
+    private SkipHistory findHistory(long keyHash, long rowChecksum) {
+        SkipHistory found = histories.get(keyHash);
+        if (found == null || found.rowChecksum != rowChecksum) {
+            found = new SkipHistory();
+            histories.put(keyHash, found);
+            if (histories.size() > maxHistoryCount) {
+                histories.pollFirstEntry();
+            }
         }
-        for (int column = 0; column < changedLength; column++) {
-            float change = embedding[column] - weights[offset + column] * RowBatch.WEIGHT_UNIT;
-            update[column] = VectorMath.clipValue(change, LearningRate.MAX_UPDATE);
-        }
-        return true;
+        return found;
+    }
+
+    private static long computeRowChecksum(long eventCount, int state) {
+        return eventCount << Integer.SIZE | Integer.toUnsignedLong(state);
     }
 
     private int scanRecords(int lastRecord, int counter) {
@@ -152,15 +182,18 @@ public final class SkipRuns {
         do {
             record = nextRecords[record];
             int hash = records.getCategoryHash(record);
-            if (records.isSkip(record) && SkipCounter.completesRun(counter, hash)) {
-                int last = runEnds.getSize() - 1;
-                boolean replacesLast =
-                        last >= 0 && (runEnds.getCategoryHash(last) == hash || last + 1 == MAX_RUNS_PER_STEP);
-                runEnds.setRecord(replacesLast ? last : last + 1, records, record);
+            if (records.isSkip(record)) {
+                int span = history.addSkip(hash);
+                if (SkipCounter.completesRun(counter, hash)) {
+                    reaction.addRun(records, record, SkipReaction.SUCCESSIVE_SPAN);
+                } else if (span != SkipHistory.NO_RUN) {
+                    reaction.addRun(records, record, span);
+                }
+                counter = SkipCounter.addSkip(counter, hash);
+            } else {
+                history.addPositiveEvent(hash);
+                counter = SkipCounter.addPositiveEvent(counter, hash);
             }
-            counter = records.isSkip(record)
-                    ? SkipCounter.addSkip(counter, hash)
-                    : SkipCounter.addPositiveEvent(counter, hash);
         } while (record != lastRecord);
         return counter;
     }

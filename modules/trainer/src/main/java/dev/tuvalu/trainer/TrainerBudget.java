@@ -4,6 +4,7 @@ import dev.tuvalu.core.data.RequestLimits;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.model.DenseGradient;
 import dev.tuvalu.model.ModelSettings;
+import dev.tuvalu.model.SkipRuns;
 
 /**
  * Divides a trainer's heap among its workers and owners, so that no schema, backlog or placement exhausts it. The
@@ -14,9 +15,15 @@ import dev.tuvalu.model.ModelSettings;
  * @param resendBufferBytes the uncommitted gradients at which a worker pauses
  * @param stallBufferBytes the gradients that a worker keeps for stalled shards
  * @param maxStepRows the changed rows at which a step takes no further gradients
+ * @param maxSkipHistoryCount the users whose latest skips an owner keeps
  */
 public record TrainerBudget(
-        int maxBatchEvents, int maxBatchesInFlight, long resendBufferBytes, long stallBufferBytes, long maxStepRows) {
+        int maxBatchEvents,
+        int maxBatchesInFlight,
+        long resendBufferBytes,
+        long stallBufferBytes,
+        long maxStepRows,
+        int maxSkipHistoryCount) {
     private static final int MAX_BATCHES_IN_FLIGHT = 4;
 
     private static final int MAX_BATCH_EVENTS = 8192;
@@ -32,6 +39,7 @@ public record TrainerBudget(
     private static final int HEAP_PER_RESEND_BUFFERS = 24;
     private static final int HEAP_PER_STALL_BUFFERS = 8;
     private static final int HEAP_PER_STEP_BUFFERS = 12;
+    private static final int HEAP_PER_SKIP_HISTORIES = 24;
 
     static TrainerBudget divideHeap(
             long heapBytes,
@@ -56,6 +64,10 @@ public record TrainerBudget(
                 Math.clamp(inFlightStepBytes / eventStepBytes / batchEventCount, 1, MAX_BATCHES_IN_FLIGHT),
                 Math.min(resendBufferBytes, workerHeapBytes / HEAP_PER_RESEND_BUFFERS),
                 workerHeapBytes / HEAP_PER_STALL_BUFFERS,
-                Math.max(1, stepBytes / RequestLimits.computeMaxStepRowBytes(schema)));
+                Math.max(1, stepBytes / RequestLimits.computeMaxStepRowBytes(schema)),
+                Math.clamp(
+                        heapBytes / Math.max(1, ownerCount) / HEAP_PER_SKIP_HISTORIES / SkipRuns.HISTORY_BYTES,
+                        1,
+                        Integer.MAX_VALUE));
     }
 }

@@ -15,7 +15,6 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SequentialEvaluatorTest {
     @ParameterizedTest
@@ -25,7 +24,6 @@ class SequentialEvaluatorTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Runs of skips cost more AUC than int2 leaves", withExceptions = AssertionError.class)
     void steppedTrainingWithInt2StaysCloseToTheSequentialReference() {
         assertCloseToReference("table.update_encoding = int2");
     }

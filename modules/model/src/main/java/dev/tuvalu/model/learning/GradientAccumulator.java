@@ -13,6 +13,8 @@ import java.util.BitSet;
 
 /** The shard owner's side of training: sums the pushes of one step per row, and runs the optimizer once per row. */
 public final class GradientAccumulator implements RowUpdates {
+    private static final int DEFAULT_SKIP_HISTORY_COUNT = 1 << 18;
+
     private final GradientCodec codec;
     private final KeyIndex keyIndex = new KeyIndex();
     private final int dimension;
@@ -24,11 +26,16 @@ public final class GradientAccumulator implements RowUpdates {
     private final float[] biasDrifts;
 
     public GradientAccumulator(Schema schema, ModelSettings settings) {
+        this(schema, settings, DEFAULT_SKIP_HISTORY_COUNT);
+    }
+
+    /** {@code maxSkipHistoryCount} limits the users whose latest skips {@link SkipRuns} keeps on the heap. */
+    public GradientAccumulator(Schema schema, ModelSettings settings, int maxSkipHistoryCount) {
         dimension = schema.dimension();
         codec = new GradientCodec(schema.getFeatureCount());
         sums = new RowGradients(schema);
         optimizer = new RowOptimizer(schema, settings);
-        skipRuns = new SkipRuns(schema, settings);
+        skipRuns = new SkipRuns(schema, settings, maxSkipHistoryCount);
         embedding = new float[dimension];
         biasDrifts = new float[schema.getObjectiveCount()];
     }
@@ -95,7 +102,13 @@ public final class GradientAccumulator implements RowUpdates {
             return nextEvidence;
         }
         int nextState = skipRuns.detectRuns(
-                index, getKeys().getHash(index), previousEventCount, idleMillis, optimizerState, nextEvidence);
+                index,
+                getKeys().getHash(index),
+                previousEventCount,
+                getEventCount(index),
+                idleMillis,
+                optimizerState,
+                nextEvidence);
         if (skipRuns.applyRuns(getEventCount(index), idleMillis, weights, offset, update)) {
             rowsWithRuns.set(index);
         }

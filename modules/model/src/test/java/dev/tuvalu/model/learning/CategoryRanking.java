@@ -33,6 +33,13 @@ final class CategoryRanking {
         return Arrays.stream(logits).filter(logit -> logit > logits[category]).count();
     }
 
+    /** Returns the category's rank in a request with only the categories {@code others} beside it. */
+    long computeRank(int category, int[] others) {
+        return Arrays.stream(others)
+                .filter(other -> logits[other] > logits[category])
+                .count();
+    }
+
     /** Returns the category's logit minus the mean logit. */
     double computeAdvantage(int category) {
         return logits[category] - Arrays.stream(logits).average().orElseThrow();

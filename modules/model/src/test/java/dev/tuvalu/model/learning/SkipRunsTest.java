@@ -5,12 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Splitter;
 import com.typesafe.config.Config;
 import dev.tuvalu.core.data.EventBatch;
+import dev.tuvalu.core.data.RowBatch;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.model.DenseNetwork;
 import dev.tuvalu.model.ModelSettings;
+import dev.tuvalu.model.RowOptimizer;
+import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -22,6 +26,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class SkipRunsTest {
     /** Leaves runs as the only cause of a noticeable change of the user's embedding. */
     private static final String NEGLIGIBLE_GRADIENTS = "cluster.shards = 1, model.request.embedding_variance = 1e-6\n";
+
+    private static final float NOTICEABLE_CHANGE = 0.01f;
 
     @ParameterizedTest
     @ValueSource(strings = {"B aaa", "B a a a", "B a+a+a", "B a a+aB", "BaaaA", "B AAaaa", "b b a aa"})
@@ -36,21 +42,85 @@ class SkipRunsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"B aa", "B AAA", "B a b c", "B AAAa", "B a AAA a AAA a", "B aaa AAAA a", "aaa"})
+    @ValueSource(
+            strings = {
+                "B aa",
+                "B AAA",
+                "B a b c",
+                "B AAAa",
+                "B a AAA a AAA a",
+                "B aaa AAAA a",
+                "aaa",
+                "B a b AAAA a c a",
+                "B a b a c .a"
+            })
     void ignoresFewerSkipsSkipsAmongManyPositiveEventsAndTheOnlyCategory(String sequence) {
         assertThat(hasRunInLastStep("", sequence)).isFalse();
     }
 
-    @Test
-    @ExpectedToFail(value = "A skip of another category ends a run", withExceptions = AssertionError.class)
-    void detectsARunAmongSkipsOfOtherCategories() {
-        assertThat(hasRunInLastStep("", "B a b a c d a")).isTrue();
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "B a b a c d a",
+                "B a b c a d e a",
+                "B a a b a",
+                "B A a B b A a C c A a",
+                "B ab+ac+adB",
+                "B a b a b a"
+            })
+    void detectsARunAmongSkipsOfOtherCategories(String sequence) {
+        assertThat(hasRunInLastStep("", sequence)).isTrue();
     }
 
     @Test
-    @ExpectedToFail(value = "Runs are ignored in a user's rapid large steps", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "A run lies within seven skips", withExceptions = AssertionError.class)
+    void detectsARunAmongManySkipsOfOtherCategories() {
+        assertThat(hasRunInLastStep("", "B a b c d a e f a")).isTrue();
+    }
+
+    @Test
     void detectsARunInALargeStepThatCloselyFollowsAnother() {
         assertThat(hasRunInLastStep("", "B ,BBBBBBBBBaaa")).isTrue();
+    }
+
+    @Test
+    void ignoresRunsInALongBurstUntilItEnds() {
+        String burst = "B" + (" ," + "B".repeat(20)).repeat(20);
+        assertThat(hasRunInLastStep("", burst + " ,BBBBBBBBBaaa")).isFalse();
+        assertThat(hasRunInLastStep("", burst + " BBBBBBBBBaaa")).isTrue();
+        assertThat(hasRunInLastStep("", burst + " ,aaa")).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"B a b a a, 3", "B a b a c a, 2", "B a b c a d e a, 1"})
+    void undoesTheChangeForARunAmongOtherSkipsAfterLaterEvents(String sequence, int duration) {
+        var user = new TrainedUser("", 1);
+        user.trainSteps(sequence + " B".repeat(duration - 1));
+        assertThat(user.getMagnitude()).isGreaterThan(NOTICEABLE_CHANGE);
+        user.trainSteps("B");
+        assertThat(user.getMagnitude()).isLessThan(NOTICEABLE_CHANGE);
+    }
+
+    @Test
+    void keepsAChangeForSuccessiveSkips() {
+        var user = new TrainedUser("", 1);
+        user.trainSteps("B a a a" + " B".repeat(20));
+        assertThat(user.getMagnitude()).isGreaterThan(NOTICEABLE_CHANGE);
+    }
+
+    @Test
+    void aReplacedRowInheritsNeitherSkipsNorTheEmbedding() {
+        var user = new TrainedUser("", 1);
+        user.trainSteps("B a a a b");
+        user.deleteRow();
+        assertThat(user.trainSteps("a")).isFalse();
+        assertThat(user.trainSteps("BBBBB")).isFalse();
+    }
+
+    @Test
+    void detectsOnlySuccessiveSkipsAfterTheEvictionOfAHistory() {
+        assertThat(new TrainedUser("", 0).trainSteps("B a a a")).isTrue();
+        assertThat(new TrainedUser("", 0).trainSteps("B a b a a")).isFalse();
     }
 
     @Test
@@ -88,15 +158,64 @@ class SkipRunsTest {
     }
 
     private static boolean hasRunInLastStep(String overrides, String sequence) {
-        Config config = TestTrainer.parseConfig(NEGLIGIBLE_GRADIENTS + overrides);
-        Schema schema = Schema.fromConfig(config);
-        ModelSettings settings = ModelSettings.fromConfig(config);
-        var batch = new TrainingBatch(schema, settings);
-        var accumulator = new GradientAccumulator(schema, settings);
-        var update = new float[schema.dimension() + 1];
-        int state = 0;
-        long eventCount = 0;
-        for (String step : Splitter.on(' ').split(sequence)) {
+        return new TrainedUser(overrides, 1).trainSteps(sequence);
+    }
+
+    /** One user's row and its owner. All other rows keep their initial values. */
+    private static final class TrainedUser {
+        private final Schema schema;
+        private final ModelSettings settings;
+        private final GradientAccumulator accumulator;
+        private final short[] weights;
+        private int state;
+        private long eventCount;
+
+        TrainedUser(String overrides, int maxSkipHistoryCount) {
+            Config config = TestTrainer.parseConfig(NEGLIGIBLE_GRADIENTS + overrides);
+            schema = Schema.fromConfig(config);
+            settings = ModelSettings.fromConfig(config);
+            accumulator = new GradientAccumulator(schema, settings, maxSkipHistoryCount);
+            weights = new short[schema.dimension() + 1];
+        }
+
+        /** Returns whether the last step noticeably lowers one of its categories. */
+        boolean trainSteps(String sequence) {
+            boolean hasRun = false;
+            for (String step : Splitter.on(' ').split(sequence)) {
+                short[] previous = weights.clone();
+                trainStep(step);
+                hasRun = step.chars()
+                        .filter(Character::isLetter)
+                        .anyMatch(letter ->
+                                computeLogit(weights, letter) < computeLogit(previous, letter) - NOTICEABLE_CHANGE);
+            }
+            return hasRun;
+        }
+
+        float getMagnitude() {
+            return RowBatch.WEIGHT_UNIT
+                    * (float) Math.sqrt(IntStream.range(0, schema.dimension())
+                            .mapToDouble(column -> weights[column] * weights[column])
+                            .sum());
+        }
+
+        void deleteRow() {
+            Arrays.fill(weights, (short) 0);
+            state = 0;
+            eventCount = 0;
+        }
+
+        private double computeLogit(short[] userRow, int letter) {
+            var categoryRow = new short[userRow.length];
+            new RowOptimizer(schema, settings).initializeRow(3, Character.toLowerCase(letter), categoryRow, 0);
+            return IntStream.range(0, schema.dimension())
+                    .mapToDouble(column ->
+                            userRow[column] * RowBatch.WEIGHT_UNIT * categoryRow[column] * RowBatch.WEIGHT_UNIT)
+                    .sum();
+        }
+
+        private void trainStep(String step) {
+            var batch = new TrainingBatch(schema, settings);
             accumulator.clear();
             for (String push : Splitter.on('+').split(step.replaceAll("[.,]", ""))) {
                 var events = new EventBatch(schema);
@@ -112,9 +231,12 @@ class SkipRunsTest {
                     .findFirst()
                     .orElseThrow();
             long idleMillis = step.startsWith(".") ? 3_600_000 : step.startsWith(",") ? 50 : 1_000;
-            state = accumulator.computeUpdate(user, new short[update.length], 0, eventCount, idleMillis, state, update);
+            var update = new float[weights.length];
+            state = accumulator.computeUpdate(user, weights, 0, eventCount, idleMillis, state, update);
             eventCount += accumulator.getEventCount(user);
+            for (int column = 0; column < schema.dimension(); column++) {
+                weights[column] = (short) (weights[column] + Math.round(update[column] / RowBatch.WEIGHT_UNIT));
+            }
         }
-        return IntStream.range(0, schema.dimension()).anyMatch(column -> Math.abs(update[column]) > 0.01);
     }
 }

@@ -51,13 +51,15 @@ final class SkipTrials {
     }
 
     private final boolean hasLists;
+    private final int otherSkipCount;
     private final SplittableRandom random;
     private final TrafficGenerator generator;
     private final long[] categories;
     private final EventBatch traffic = new EventBatch(4);
     private final Map<Long, long[]> histories = new HashMap<>();
 
-    private SkipTrials(long seed, boolean hasLists) {
+    private SkipTrials(long seed, boolean hasLists, int otherSkipCount) {
+        this.otherSkipCount = otherSkipCount;
         this.hasLists = hasLists;
         random = new SplittableRandom(seed);
         var population = new Population(20_000, random.nextLong());
@@ -67,9 +69,12 @@ final class SkipTrials {
                 .toArray();
     }
 
-    /** With {@code hasLists}, the schema has eight features, two of which are lists, and three objectives. */
-    static List<Trial> runTrials(long seed, boolean hasLists, int historyEvents) {
-        var trials = new SkipTrials(seed, hasLists);
+    /**
+     * @param hasLists selects a schema with eight features, two of which are lists, and three objectives
+     * @param otherSkipCount the user's skips of other categories after each of the three
+     */
+    static List<Trial> runTrials(long seed, boolean hasLists, int historyEvents, int otherSkipCount) {
+        var trials = new SkipTrials(seed, hasLists, otherSkipCount);
         long[] users = trials.random.longs(USER_COUNT).toArray();
         try (var trainer = new TestTrainer(hasLists ? LIST_SCHEMA : "", 2)) {
             trainer.trainSteps(500, events -> trials.addTraffic(events, STEP_EVENTS));
@@ -85,13 +90,22 @@ final class SkipTrials {
     private Trial runTrial(TestTrainer trainer, long user, int initialRank) {
         CategoryRanking before = rankCategories(trainer, user);
         int category = before.findCategory(initialRank);
+        for (int skip = 0; skip < 3; skip++) {
+            trainSkip(trainer, user, category);
+            for (int other = 0; other < otherSkipCount; other++) {
+                trainSkip(trainer, user, (category + random.nextInt(1, CATEGORY_COUNT)) % CATEGORY_COUNT);
+            }
+        }
+        trainer.commitAllSteps();
+        return new Trial(category, before, rankCategories(trainer, user));
+    }
+
+    private void trainSkip(TestTrainer trainer, long user, int category) {
         // Steps that hold only skips would lower every prediction, and with it the gradient of later skips.
-        trainer.trainSteps(3, events -> {
+        trainer.trainSteps(1, events -> {
             addTraffic(events, STEP_EVENTS);
             addEvent(events, user, random.nextLong(), random.nextLong(), categories[category], 0);
         });
-        trainer.commitAllSteps();
-        return new Trial(category, before, rankCategories(trainer, user));
     }
 
     private CategoryRanking rankCategories(TestTrainer trainer, long user) {

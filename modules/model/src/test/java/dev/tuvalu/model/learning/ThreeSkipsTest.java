@@ -20,11 +20,13 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The scored clips and authors are absent, so only the category's interaction with the user can change a rank. */
 class ThreeSkipsTest {
@@ -78,12 +80,20 @@ class ThreeSkipsTest {
     }
 
     /** The system property {@code tuvalu.skips.seeds} sets the number of seed sets. */
-    @ParameterizedTest(name = "lists and three objectives: {0}, a history of {1} events")
-    @CsvSource({"false, 0", "false, 3000", "true, 0", "true, 3000"})
-    void threeSkipsLowerRankForNearlyAllUsers(boolean hasLists, int historyEvents) {
-        List<Trial> trials = LongStream.range(0, Long.getLong("tuvalu.skips.seeds", 1))
+    @ParameterizedTest(name = "lists and three objectives: {0}, a history of {1} events, {2} other skips after each")
+    @CsvSource({
+        "false, 0, 0",
+        "false, 3000, 0",
+        "true, 0, 0",
+        "true, 3000, 0",
+        "false, 0, 1",
+        "false, 3000, 1",
+        "true, 0, 1"
+    })
+    void threeSkipsLowerRankForNearlyAllUsers(boolean hasLists, int historyEvents, int otherSkipCount) {
+        List<Trial> trials = LongStream.range(0, Long.getLong("tuvalu.skips.seeds", 2))
                 .parallel()
-                .mapToObj(index -> SkipTrials.runTrials(FIRST_SEED + index, hasLists, historyEvents))
+                .mapToObj(index -> SkipTrials.runTrials(FIRST_SEED + index, hasLists, historyEvents, otherSkipCount))
                 .flatMap(List::stream)
                 .toList();
 
@@ -96,16 +106,17 @@ class ThreeSkipsTest {
         double firstDrop = computeMeanDrop(favorites, 0);
         double secondDrop = computeMeanDrop(favorites, 1);
         System.out.printf(
-                "lists=%b history=%d: %d of %d trials failed, at ranks %s; a favorite fell by %.2f, the next by %.2f%n",
+                "lists=%b history=%d other_skips=%d: %d of %d trials failed, at ranks %s; a favorite fell by %.2f, the next by %.2f%n",
                 hasLists,
                 historyEvents,
+                otherSkipCount,
                 failedRanks.size(),
                 trials.size(),
                 TreeMultiset.create(failedRanks),
                 firstDrop,
                 secondDrop);
-        // 1% of the trials, plus two standard deviations of that count.
-        double expectedFailures = 0.01 * trials.size();
+        // The documented 0.7% of the trials, plus two standard deviations of that count.
+        double expectedFailures = 0.007 * trials.size();
         assertThat(failedRanks).hasSizeLessThanOrEqualTo((int) (expectedFailures + 2 * Math.sqrt(expectedFailures)));
         assertThat(firstDrop - secondDrop).isGreaterThan(0.7);
         // With lists, the skipped clips also enter the history, which changes every logit.
@@ -115,6 +126,28 @@ class ThreeSkipsTest {
                     .allMatch(trial -> trial.computeDrop(trial.category()) > 0)
                     .allMatch(trial -> historyEvents > 0 || trial.hasRankFallen());
         }
+    }
+
+    @Test
+    @ExpectedToFail(value = "A run leaves its category above some others", withExceptions = AssertionError.class)
+    void threeSkipsLowerTheRankAmongAnySixCategoriesWithSeveralObjectives() {
+        int requestCount = 0;
+        int failureCount = 0;
+        for (Trial trial : SkipTrials.runTrials(FIRST_SEED, true, 1000, 0)) {
+            for (int request = 0; request < 100; request++) {
+                int[] others = random.ints(0, CATEGORY_COUNT)
+                        .filter(category -> category != trial.category())
+                        .distinct()
+                        .limit(5)
+                        .toArray();
+                long initialRank = trial.before().computeRank(trial.category(), others);
+                if (initialRank < others.length) {
+                    requestCount++;
+                    failureCount += trial.after().computeRank(trial.category(), others) > initialRank ? 0 : 1;
+                }
+            }
+        }
+        assertThat((double) failureCount / requestCount).isLessThan(0.007);
     }
 
     /** The demo's traffic and feed, for every category and many users. */

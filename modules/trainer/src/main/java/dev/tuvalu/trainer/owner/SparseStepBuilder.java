@@ -55,7 +55,10 @@ final class SparseStepBuilder implements StepBuilder {
         this.state = state;
         this.schema = context.getSchema();
         this.loop = loop;
-        this.accumulator = new GradientAccumulator(context.getSchema(), context.modelSettings());
+        this.accumulator = new GradientAccumulator(
+                context.getSchema(),
+                context.modelSettings(),
+                context.computeBudget().maxSkipHistoryCount());
         var tableSettings = TableSettings.fromConfig(context.node().config());
         this.encoder = new StepEncoder(context.getSchema(), tableSettings);
         this.operationEncoder = new OperationEncoder(context.getSchema(), tableSettings);
