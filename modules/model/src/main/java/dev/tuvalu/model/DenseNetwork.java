@@ -119,6 +119,12 @@ public final class DenseNetwork {
         return new DenseNetwork(shape, parameters, labelWeights, seeds);
     }
 
+    DenseNetwork withGlobalBiases(float[] biases) {
+        float[] changed = parameters.clone();
+        System.arraycopy(biases, 0, changed, shape.getGlobalBiasOffset(0), biases.length);
+        return new DenseNetwork(shape, changed, labelWeights, embeddingSeeds);
+    }
+
     public ByteString encode() {
         ByteBuffer message = BinaryFormat.startMessage(HEADER_BYTES
                         + LabelWeights.getEncodedBytes(shape.objectiveCount())

@@ -22,7 +22,7 @@ public final class DenseOptimizer {
     private static final float MAX_SCALE_UPDATE = 0.05f;
 
     private static final int DIRECTION_COUNT = 16;
-    private static final float MAX_WEIGHT = 16;
+    static final float MAX_WEIGHT = 16;
 
     /** The next network and optimizer state, and the number of events that produced them. */
     public record Result(DenseNetwork network, ByteString state, long eventCount) {}
@@ -115,6 +115,10 @@ public final class DenseOptimizer {
             int offset = groupOffsets[group];
             int length = groupOffsets[group + 1] - offset;
             float limit = group < firstScaleGroup ? LearningRate.MAX_UPDATE : MAX_SCALE_UPDATE;
+            if (group >= firstBiasGroup && group < firstScaleGroup && network.getParameters()[offset] == 0) {
+                // An untrained global bias moves all the way to the workers' InitialBiases.
+                limit = MAX_WEIGHT;
+            }
             VectorMath.scaleAndClip(-rate, limit, changes, offset, changes, offset, length);
         }
         float[] parameters = network.getParameters();

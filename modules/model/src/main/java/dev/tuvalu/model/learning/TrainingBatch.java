@@ -10,6 +10,7 @@ import dev.tuvalu.model.BackwardPass;
 import dev.tuvalu.model.DenseGradient;
 import dev.tuvalu.model.DenseNetwork;
 import dev.tuvalu.model.ForwardPass;
+import dev.tuvalu.model.InitialBiases;
 import dev.tuvalu.model.InputBlock;
 import dev.tuvalu.model.InputGradients;
 import dev.tuvalu.model.ModelSettings;
@@ -117,6 +118,16 @@ public final class TrainingBatch {
 
     /** Predicts every event as a replica would from the same rows, and sums the gradients per row. */
     public void computeGradients(DenseNetwork network) {
+        sumGradients(network, probabilities);
+        if (InitialBiases.canEstimateBiases(network, labels, probabilities.length)) {
+            sumGradients(
+                    InitialBiases.estimateBiases(network, labels, probabilities),
+                    new float[probabilities.length][labels.getSize()]);
+        }
+    }
+
+    /** Replaces the gradients, and writes {@code predictions} by objective and event. */
+    private void sumGradients(DenseNetwork network, float[][] predictions) {
         embeddingSeeds = network.getEmbeddingSeeds();
         optimizer.setEmbeddingSeeds(embeddingSeeds);
         denseGradient.clear();
@@ -132,11 +143,11 @@ public final class TrainingBatch {
             for (int feature = 0; feature < featureCount; feature++) {
                 block.setRows(feature, rows, rowIndexes, first, count);
             }
-            forward.predictEvents(network, count, probabilities, first);
+            forward.predictEvents(network, count, predictions, first);
             for (int feature = 0; feature < featureCount; feature++) {
                 initializeAbsentRows(feature, first, count);
             }
-            InputGradients inputGradients = backward.propagateErrors(network, probabilities, labels, first, count);
+            InputGradients inputGradients = backward.propagateErrors(network, predictions, labels, first, count);
             if (first / InputBlock.BLOCK_SIZE % denseStride == densePhase) {
                 backward.addDenseGradient(network, count);
             }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CalibrationTest {
     /** These are predicted before any step is committed. */
@@ -20,11 +19,14 @@ class CalibrationTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The damped global bias needs a number of steps that does not fall with their event count",
-            withExceptions = AssertionError.class)
     void anEmptyModelIsCalibratedAt5000EventsAStep() {
         assertCalibrated(evaluateSteps(5000));
+    }
+
+    @Test
+    void anEmptyModelIsCalibratedAt1000And15000EventsAStep() {
+        assertCalibrated(evaluateSteps(1000));
+        assertCalibrated(evaluateSteps(15_000));
     }
 
     private static void assertCalibrated(Quality quality) {
