@@ -13,7 +13,7 @@ user whose previous step was under 100 ms ago; without that rule the parity test
 
 ## Tried and failed: skips of other categories in between
 
-A skip of another category still ends a run (`SkipRunsTest.detectsARunAmongSkipsOfOtherCategories`, expected to fail). Counters for several categories
+A skip of another category still ended a run, until [a later fix](skips-among-other-skips.md). Counters for several categories
 detect such runs, but they occur by chance far more often, and the model does not bear that many changes. "Synthetic" is the AUC of 1M events on 20,000 rows and
 64 categories. "Lists" counts the users of `SkipTrials` with three objectives and 3,000 events whose rank did not fall.
 
