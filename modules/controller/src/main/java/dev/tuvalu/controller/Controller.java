@@ -36,7 +36,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Every controller tracks liveness. The one that the stored placement names is <em>acting</em> while its view is
  * reliable and the metadata store responds. Another takes over when most nodes report that no acting controller responds to
- * them, when it omits writers that the other reaches, or when it is an outlier; a broken link between two controllers therefore changes nothing.
+ * them, when it omits nodes that the other reaches, or when it is an outlier; a broken link between two controllers therefore changes nothing.
  *
  * <p>A placement is published only after its compare-and-set, and its version is the stored version plus one, so each
  * version has one content even when two controllers act at once. A node that knows a higher version than the
@@ -239,7 +239,7 @@ public final class Controller {
         boolean isVacant = !isNamed()
                 && (plan.getVersion() == 0
                         || liveness.hasControllerTimedOut(plan.getVersion())
-                        || liveness.reachesMoreWriters(plan.placement()));
+                        || liveness.reachesMoreNodes(plan.placement()));
         if (!isDue && !isVacant && !hasNewSuspicion) {
             return;
         }

@@ -8,6 +8,7 @@ import dev.tuvalu.core.proto.Role;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -143,20 +144,27 @@ final class LivenessTracker {
     }
 
     /**
-     * Returns whether this controller reaches more ingest nodes and trainers than the acting one: those that vote against it
-     * and that it has omitted outnumber its members that are overdue here. The number only rises, so no two alternate.
+     * Returns whether this controller reaches more ingest nodes and trainers than the acting one, or as many and more replicas.
+     * That pair of numbers only rises, so no two alternate.
      */
-    boolean reachesMoreWriters(Placement placement) {
-        long omittedCount = listRecentVoters().stream()
-                .filter(node -> node.getRole() != Role.COORDINATOR && votesForTakeover(node, placement.getVersion()))
+    boolean reachesMoreNodes(Placement placement) {
+        long writerGain = computeGain(placement, Set.of(Role.INGEST, Role.TRAINER));
+        return writerGain > 0 || (writerGain == 0 && computeGain(placement, Set.of(Role.REPLICA)) > 0);
+    }
+
+    /** Counts the nodes that vote against the acting controller and that it has omitted, less its members that are overdue here. */
+    private long computeGain(Placement placement, Set<Role> roles) {
+        long omittedCount = nodes.values().stream()
+                .filter(node -> roles.contains(node.getRole())
+                        && isRecent(node)
+                        && votesForTakeover(node, placement.getVersion()))
                 .filter(node -> placement.getMembersList().stream()
                         .noneMatch(member -> member.getName()
                                 .equals(node.heartbeat.getMember().getName())))
                 .count();
         return omittedCount
-                > placement.getMembersList().stream()
-                        .filter(member -> member.getRole() == Role.INGEST || member.getRole() == Role.TRAINER)
-                        .filter(member -> !isRecent(member))
+                - placement.getMembersList().stream()
+                        .filter(member -> roles.contains(member.getRole()) && !isRecent(member))
                         .count();
     }
 

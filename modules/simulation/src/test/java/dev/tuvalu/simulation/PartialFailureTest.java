@@ -32,6 +32,23 @@ class PartialFailureTest {
     }
 
     @Test
+    void controllerThatIsCutOffFromTheReplicasIsReplaced() {
+        var scenario = startCluster(ClusterSpec.DEFAULT);
+        var cluster = scenario.cluster;
+        String controller = cluster.getView().getPlacement().getController();
+        List<SimulatedNode> replicas = cluster.listNodes(Role.REPLICA);
+
+        cutLinks(scenario, cluster.getNode(controller), replicas);
+
+        cluster.runUntil(
+                "another controller lists every replica",
+                () -> !cluster.getView().getPlacement().getController().equals(controller)
+                        && cluster.getView().listMembers(Role.REPLICA).size() == replicas.size(),
+                ofSeconds(8));
+        assertFailover(scenario);
+    }
+
+    @Test
     void ownerThatNoReplicaReachesLosesItsShards() {
         var scenario = startCluster(ClusterSpec.DEFAULT);
         SimulatedNode owner =
