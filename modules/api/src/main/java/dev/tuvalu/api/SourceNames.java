@@ -57,6 +57,12 @@ public final class SourceNames {
         return name.startsWith(LOST_OFFSETS_PREFIX);
     }
 
+    /** Returns whether the pseudo-source records a repair or a restore. */
+    public static boolean isMarker(String name) {
+        return name.equals(LOST_FINGERPRINTS_MARKER)
+                || UNKNOWN_OFFSETS_MARKER.matcher(name).matches();
+    }
+
     /** Returns a time before which the model may have trained records of sources that have no offset. */
     public static Optional<Instant> findUnknownOffsetsTime(Collection<Source> sources) {
         return sources.stream()

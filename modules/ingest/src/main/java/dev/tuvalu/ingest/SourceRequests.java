@@ -29,7 +29,7 @@ final class SourceRequests {
                 .build();
     }
 
-    /** The partition of a placeholder is unknown, so every partition stores it. Each also stores every hold, and applies every removal. */
+    /** The partition of a placeholder is unknown, so every partition stores it. Each also stores every hold and marker of lost offsets, and applies every removal. */
     static StoredBatch encodeUpdate(UpdateSourcesRequest request, int partition, int partitionCount) {
         var update = UpdateSourcesRequest.newBuilder()
                 .addAllSources(selectSources(request.getSourcesList(), partition, partitionCount))
@@ -69,6 +69,7 @@ final class SourceRequests {
         return sources.stream()
                 .filter(source -> SourceNames.isPlaceholder(source.getName())
                         || SourceNames.isHold(source.getName())
+                        || SourceNames.isLostOffsetsMarker(source.getName())
                         || computeRoutingHash(source).selectPartition(partitionCount) == partition)
                 .toList();
     }

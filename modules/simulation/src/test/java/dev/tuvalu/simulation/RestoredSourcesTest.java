@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tuvalu.api.SourceNames;
+import dev.tuvalu.api.v1.Source;
+import dev.tuvalu.api.v1.UpdateSourcesRequest;
 import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.dataset.snapshot.ModelRestorer;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.LongStream;
@@ -35,6 +38,27 @@ class RestoredSourcesTest {
         sendRecords(0, 10);
         snapshot = fixture.takeSnapshot();
         sendRecords(10, 20);
+    }
+
+    @Test
+    void rewindRemovesASourceWhoseOffsetWasLostAtTheSnapshot() throws IOException {
+        SimulatedModel model = fixture.createModel();
+        String name = model.listSources().getSources(0).getName();
+        String marker = SourceNames.formatLostOffsetsMarker(Instant.EPOCH);
+        var loss = UpdateSourcesRequest.newBuilder().setBatchId("loss").addRemovedNames(name);
+        loss.addSourcesBuilder().setName(marker);
+        var _ = model.updateSources(loss.build());
+        snapshot = fixture.takeSnapshot();
+        var skip = UpdateSourcesRequest.newBuilder().setBatchId("skip").addRemovedNames(marker);
+        skip.addSourcesBuilder().setName(name).setOffset(20);
+        var _ = model.updateSources(skip.build());
+
+        fixture.restoreSnapshot(snapshot, fixture.createModel(), REWIND);
+
+        assertThat(model.listSources().getSourcesList())
+                .extracting(Source::getName)
+                .containsExactly(marker);
+        assertThatThrownBy(() -> sendRecords(0, 10)).hasMessageContaining("tuvalu recover");
     }
 
     @Test

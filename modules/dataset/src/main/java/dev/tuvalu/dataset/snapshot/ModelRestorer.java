@@ -195,11 +195,29 @@ public final class ModelRestorer {
                     .setBatchId("restore-" + restoreId)
                     .addAllSources(sources)
                     .addAllExpectedSources(SnapshotSources.listExpectedSources(sources, currentSources));
-            while (cluster.updateSources(request.setObservedToken(barrier).build())
-                    .getFenced()) {
-                barrier = createOwnBarrier();
-            }
+            barrier = updateSources(request, barrier);
         }
+        // The snapshot's marker is set by now, so no consumer starts a removed source again by itself.
+        List<String> unknownNames = snapshot.getSources()
+                .filter(sources -> rewindSources && sources.hasUnknownOffsets())
+                .map(sources -> sources.listUnknownSources(currentSources))
+                .orElse(List.of());
+        for (List<String> names : Lists.partition(unknownNames, Limits.MAX_UPDATED_SOURCES)) {
+            barrier = updateSources(
+                    UpdateSourcesRequest.newBuilder()
+                            .setBatchId("restore-" + restoreId)
+                            .addAllRemovedNames(names),
+                    barrier);
+        }
+    }
+
+    /** Returns the barrier with which the update was accepted. */
+    private String updateSources(UpdateSourcesRequest.Builder request, String firstBarrier) {
+        String barrier = firstBarrier;
+        while (cluster.updateSources(request.setObservedToken(barrier).build()).getFenced()) {
+            barrier = createOwnBarrier();
+        }
+        return barrier;
     }
 
     /** Returns a barrier that covers the beginning of no later restore, or throws. */

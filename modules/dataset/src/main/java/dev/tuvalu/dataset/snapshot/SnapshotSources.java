@@ -56,18 +56,35 @@ public record SnapshotSources(SourceList before, SourceList after) {
 
     /** Returns the offsets that a restore sets. A rewind moves a source that began after the snapshot to 0. */
     List<Source> listChanges(SourceList current, boolean rewinds) {
+        boolean isComplete = !hasUnknownOffsets();
         var changes = new HashMap<>(SourceNames.indexSources(before.getSourcesList()));
         SourceNames.indexSources(current.getSourcesList()).forEach((fingerprint, source) -> {
             if (rewinds) {
-                changes.putIfAbsent(
-                        fingerprint,
-                        Source.newBuilder().setName(source.getName()).build());
+                if (isComplete) {
+                    changes.putIfAbsent(
+                            fingerprint,
+                            Source.newBuilder().setName(source.getName()).build());
+                }
             } else {
                 changes.computeIfPresent(
                         fingerprint, (_, stored) -> stored.getOffset() > source.getOffset() ? stored : null);
             }
         });
         return List.copyOf(changes.values());
+    }
+
+    /** Returns the sources that a rewind removes: the snapshot lacks their offsets, but its rows may reflect their records. */
+    List<String> listUnknownSources(SourceList current) {
+        Map<Fingerprint, Source> stored = SourceNames.indexSources(before.getSourcesList());
+        return current.getSourcesList().stream()
+                .map(Source::getName)
+                .filter(name -> !stored.containsKey(SourceNames.getFingerprint(name)) && !SourceNames.isMarker(name))
+                .toList();
+    }
+
+    /** Returns whether a repair or a restore had left sources without their offsets when the snapshot was taken. */
+    boolean hasUnknownOffsets() {
+        return SourceNames.findUnknownOffsetsTime(before.getSourcesList()).isPresent();
     }
 
     /** Like {@link #listChanges}, but refuses a source whose records have trained restored rows that already had them, or will get them again. */
