@@ -10,3 +10,6 @@ The owner rewrites a segment whose dormant rows are all removed, which deletes i
 **Cost.** The first start after an upgrade has no record, and compares the limit only with the files.
 
 **Tests.** `LocalDiskTest.refusesALoweredLimitWithoutSpaceForRewritesButNotAnUnchangedOne` and `TieredTableTest.segmentWhoseDormantRowsAreAllRemovedHasNoFile`.
+
+**Open.** With the files gone, 0 is accepted. But a shard whose checkpoint or later steps have dormant rows still needs a disk to load, and waits with that error. Nothing is lost.
+`DiskPlacementTest.modelThatHasJustShrunkIntoMemoryLoadsWithoutDisks` is expected to fail.

@@ -38,15 +38,20 @@ record CapacityCalculator(
 
     record Capacity(long shardRowCount, String reason) {}
 
-    /** Returns empty if no node has a limit. */
-    Optional<Capacity> computeCapacity(List<NodeMemory> nodes, Placement placement) {
-        List<NodeMemory> trainers = filterByRole(nodes, Role.TRAINER);
-        return Stream.of(
-                        computeTrainerCapacity(trainers),
-                        computeOwnerCapacity(trainers, placement),
-                        computeReplicaCapacity(filterByRole(nodes, Role.REPLICA)))
-                .flatMap(Optional::stream)
-                .min(Comparator.comparingLong(Capacity::shardRowCount));
+    /** Returns the capacity whichever nodes are alive, or empty if no node has a limit. */
+    Optional<Capacity> computeCapacity(List<NodeMemory> nodes) {
+        return selectLower(
+                computeTrainerCapacity(filterByRole(nodes, Role.TRAINER)),
+                computeReplicaCapacity(filterByRole(nodes, Role.REPLICA)));
+    }
+
+    /** The same, but at most what the owners of {@code placement} hold. */
+    Optional<Capacity> computeCurrentCapacity(List<NodeMemory> nodes, Placement placement) {
+        return selectLower(computeCapacity(nodes), computeOwnerCapacity(filterByRole(nodes, Role.TRAINER), placement));
+    }
+
+    static Optional<Capacity> selectLower(Optional<Capacity> first, Optional<Capacity> second) {
+        return Stream.concat(first.stream(), second.stream()).min(Comparator.comparingLong(Capacity::shardRowCount));
     }
 
     /**

@@ -10,13 +10,11 @@ import dev.tuvalu.table.TableLayout;
 import dev.tuvalu.table.TableSettings;
 import dev.tuvalu.table.dormant.FileLayout;
 import dev.tuvalu.table.dormant.RowShape;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntSupplier;
 import java.util.function.ToLongBiFunction;
 import java.util.function.ToLongFunction;
-import java.util.stream.Stream;
 
 /**
  * Computes the row count of a shard at which its owner starts to demote, and that at which it starts to evict: the highest at which the nodes of the {@link
@@ -48,19 +46,23 @@ final class RowCapacityPlanner {
         Placement.Builder placement = next.placement().toBuilder();
         CapacityCalculator memory =
                 createCalculator("table.max_memory", ShardPlanner.COPY_COUNT, TableLayout::computeRowCapacity);
-        memory.computeCapacity(nodes, next.placement())
+        memory.computeCurrentCapacity(nodes, next.placement())
                 .ifPresent(capacity -> placement
                         .setShardRowCapacity(capacity.shardRowCount())
                         .setRowCapacityReason(capacity.reason()));
         // Once rows are dormant, only these nodes hold sparse shards.
         List<NodeMemory> diskNodes =
                 nodes.stream().filter(node -> node.getMaxDiskBytes() > 0).toList();
-        Optional<Capacity> resident = memory.computeCapacity(
-                replaceLimits(diskNodes, node -> node.getMaxTableBytes() - computeSummaryBytes(node)),
-                next.placement());
+        List<NodeMemory> rowMemories =
+                replaceLimits(diskNodes, node -> node.getMaxTableBytes() - computeSummaryBytes(node));
+        Optional<Capacity> resident = memory.computeCapacity(rowMemories);
         if (resident.isPresent() && shouldUseDisks(previous.placement(), nodes, liveNodes, resident.get())) {
-            computeDormantCapacity(diskNodes, next.placement(), countAllocatedRows(liveNodes))
-                    .ifPresent(dormant -> addDisks(placement, resident.get(), dormant));
+            // After the loss of several machines, the owners demote more rows instead of evicting any.
+            long memoryRowCount = memory.computeCurrentCapacity(rowMemories, next.placement())
+                    .orElseThrow()
+                    .shardRowCount();
+            computeDormantCapacity(diskNodes, countAllocatedRows(liveNodes))
+                    .ifPresent(dormant -> addDisks(placement, resident.get(), dormant, memoryRowCount));
         }
         return new Plan(placement.build(), next.assignments(), nodes);
     }
@@ -69,8 +71,7 @@ final class RowCapacityPlanner {
      * Returns the dormant rows for which the disks have space, and whose summaries fit beside the memory that {@code allocatedRowCount}
      * rows have taken. Those can exceed their part of it, as after the removal of a trainer; standbys are then given up rather than rows.
      */
-    private Optional<Capacity> computeDormantCapacity(
-            List<NodeMemory> diskNodes, Placement placement, long allocatedRowCount) {
+    private Optional<Capacity> computeDormantCapacity(List<NodeMemory> diskNodes, long allocatedRowCount) {
         CapacityCalculator files = createCalculator(
                 "usable table.max_disk",
                 ShardPlanner.COPY_COUNT,
@@ -79,11 +80,9 @@ final class RowCapacityPlanner {
                 "file summaries beside the allocated rows, in table.max_memory",
                 /* trainerCopies= */ 1,
                 (layout, bytes) -> countSummarizedRows(layout, bytes, allocatedRowCount));
-        return Stream.of(
-                        files.computeCapacity(replaceLimits(diskNodes, this::computeUsableDiskBytes), placement),
-                        summaries.computeCapacity(diskNodes, placement))
-                .flatMap(Optional::stream)
-                .min(Comparator.comparingLong(Capacity::shardRowCount));
+        return CapacityCalculator.selectLower(
+                files.computeCapacity(replaceLimits(diskNodes, this::computeUsableDiskBytes)),
+                summaries.computeCapacity(diskNodes));
     }
 
     private static long countSummarizedRows(TableLayout layout, long copyBytes, long allocatedRowCount) {
@@ -132,12 +131,13 @@ final class RowCapacityPlanner {
                 .orElse(0));
     }
 
-    private static void addDisks(Placement.Builder placement, Capacity resident, Capacity dormant) {
+    private static void addDisks(
+            Placement.Builder placement, Capacity resident, Capacity dormant, long memoryRowCount) {
         // A shard that demotes rows leaves up to a quarter of its memory free.
         long rowCount = resident.shardRowCount() / 4 * 3 + dormant.shardRowCount();
         if (rowCount > placement.getShardRowCapacity()) {
             placement
-                    .setShardMemoryCapacity(resident.shardRowCount())
+                    .setShardMemoryCapacity(memoryRowCount)
                     .setShardRowCapacity(rowCount)
                     .setRowCapacityReason(resident.reason() + "; " + dormant.reason());
         }

@@ -6,6 +6,7 @@ import dev.tuvalu.core.proto.Placement;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DiskCapacityTest {
     private static final int SHARD_COUNT = 4;
@@ -113,6 +114,30 @@ class DiskCapacityTest {
     }
 
     @Test
+    void trainerThatOwnsEveryShardAfterAnOutageDemotesRowsButEvictsNone() {
+        PlannerFixture large = createFourTrainers(DISK_BYTES);
+        Placement before = large.getPlacement();
+
+        large.nodes.keySet().removeIf(name -> name.matches("trainer-[1-3]"));
+        large.converge();
+
+        assertThat(large.getPlacement().getShardRowCapacity()).isEqualTo(before.getShardRowCapacity());
+        assertThat(large.getPlacement().getShardMemoryCapacity()).isLessThan(before.getShardMemoryCapacity());
+    }
+
+    @Test
+    @ExpectedToFail(value = "Only eviction stops an owner's growth", withExceptions = AssertionError.class)
+    void outageOfSeveralTrainersWithoutDisksKeepsTheRowCapacity() {
+        PlannerFixture large = createFourTrainers(0);
+        long capacity = large.getPlacement().getShardRowCapacity();
+
+        large.nodes.keySet().removeIf(name -> name.matches("trainer-[1-3]"));
+        large.converge();
+
+        assertThat(large.getPlacement().getShardRowCapacity()).isEqualTo(capacity);
+    }
+
+    @Test
     void standbysYieldTheDiskToOwnersAfterTheLossOfATrainer() {
         fixture.addNode("trainer-2").maxDiskBytes = DISK_BYTES;
         fixture.trainerShardDiskBytes = DISK_BYTES * 3 / 10;
@@ -127,6 +152,17 @@ class DiskCapacityTest {
                     .hasSize(3);
         }
         assertThat(placement.getStandbyError()).contains("2 shards have no standby", "table.max_disk");
+    }
+
+    private static PlannerFixture createFourTrainers(long maxDiskBytes) {
+        var large = new PlannerFixture(16, 1, 0);
+        large.addNodes("trainer", 4);
+        large.nodes.values().forEach(node -> {
+            node.maxTableBytes = MEMORY_BYTES;
+            node.maxDiskBytes = maxDiskBytes;
+        });
+        large.converge();
+        return large;
     }
 
     private Placement planPlacement() {

@@ -110,6 +110,19 @@ class DiskPlacementTest {
     }
 
     @Test
+    @ExpectedToFail(value = "The log since the checkpoint has dormant rows", withExceptions = AssertionError.class)
+    void modelThatHasJustShrunkIntoMemoryLoadsWithoutDisks() {
+        var scenario =
+                Scenario.startIdle(TWO_TRAINERS.withOverrides("checkpoint.interval=1h", "feature_defaults.ttl=20s"));
+        trainIds(scenario, 0, 1200);
+        scenario.simulator.runFor(ofSeconds(30));
+
+        scenario.cluster.listNodes(Role.TRAINER).forEach(node -> node.restartWithOverrides("table.max_disk=0"));
+
+        scenario.trainRange(0, 10);
+    }
+
+    @Test
     void servingGroupsYieldTheDiskToOneCompleteCopy() {
         var scenario = Scenario.startIdle(ClusterSpec.DEFAULT
                 .withReplicas(4)
