@@ -1,9 +1,11 @@
-# `verify` cannot reach a host whose name has an underscore (the remainder of C9, open)
+# Commands failed for a node whose host name has an underscore (D5, the remainder of C9)
 
-**Found by** the clients tester, a model. Clients [route around such a node](client-unusable-node-url.md), but `verify` must call it.
+**Found by** two clients testers, both models. Clients [routed around such a node](client-unusable-node-url.md), but one such trainer ended `consume`, `snapshot` and `verify`.
 
-**Cause.** gRPC's name resolver and its check of the authority both use `java.net.URI`, which accepts no such host.
+**Cause.** gRPC's name resolver uses `java.net.URI`, which accepts no such host, so creating a connection threw.
 
-**Not fixed.** Resolving the name once would miss a changed address, so it takes a name resolver of our own. That was not attempted.
+**Fix.** `UnderscoreResolver` resolves those names, again after each lost connection. Over TLS the node counts as unreachable, with the reason, because Java verifies no such name.
 
-**Test.** `TuvaluClientTest.createsAClientForAHostNameWithAnUnderscore`, expected to fail.
+**Not covered.** `bench` reads a node's metrics with the JDK's HTTP client, which refuses the name too.
+
+**Test.** `TuvaluClientTest.reachesAHostNameWithAnUnderscoreExceptOverTls`. `ignoresANodeWhoseUrlIsUnusable` has a space in its host name instead.

@@ -72,7 +72,8 @@ final class GrpcChannel implements AutoCloseable {
         boolean usesTls = url.startsWith("https://");
         checkArgument(usesTls || url.startsWith("http://"), URL_ERROR, url);
         URI uri = URI.create(url);
-        checkArgument(uri.getHost() != null && uri.getPort() > 0, URL_ERROR, url);
+        checkArgument(
+                (uri.getHost() != null && uri.getPort() > 0) || UnderscoreResolver.isApplicable(uri), URL_ERROR, url);
         ChannelCredentials credentials =
                 usesTls ? createTlsCredentials(settings.trustManagers()) : InsecureChannelCredentials.create();
         channel = createChannel(uri, credentials);
@@ -124,8 +125,10 @@ final class GrpcChannel implements AutoCloseable {
     }
 
     private static ManagedChannel createChannel(URI uri, ChannelCredentials credentials) {
-        return NettyChannelBuilder.forAddress(uri.getHost(), uri.getPort(), credentials)
-                .eventLoopGroup(IO_THREADS)
+        NettyChannelBuilder builder = uri.getHost() != null
+                ? NettyChannelBuilder.forAddress(uri.getHost(), uri.getPort(), credentials)
+                : NettyChannelBuilder.forTarget(UnderscoreResolver.formatTarget(uri), credentials);
+        return builder.eventLoopGroup(IO_THREADS)
                 .channelType(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
                 .directExecutor()
                 .disableRetry()

@@ -52,7 +52,7 @@ record ResolvedTopology(
                 new EndpointGroup(runtime, selectNodes.apply(isHealthy), membersAndSeeds));
     }
 
-    /** gRPC refuses some host names that resolve, such as those with an underscore. The other nodes must stay usable. */
+    /** A node may publish a malformed URL. The other nodes must stay usable. */
     private static boolean isUsable(String url, Function<String, Endpoint> resolveUrl) {
         if (url.isEmpty()) {
             return false;

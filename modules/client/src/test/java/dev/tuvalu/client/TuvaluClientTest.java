@@ -25,7 +25,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TuvaluClientTest {
     private static final ScoreRequest SCORE_REQUEST = ScoreRequest.getDefaultInstance();
@@ -114,19 +113,23 @@ class TuvaluClientTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "gRPC's resolver refuses a host name with an underscore",
-            withExceptions = IllegalArgumentException.class)
-    void createsAClientForAHostNameWithAnUnderscore() {
-        try (var node =
-                NodeClient.connect("http://replica_0:7481", createSettings().build())) {
-            assertThat(node.getUrl()).isEqualTo("http://replica_0:7481");
+    void reachesAHostNameWithAnUnderscoreExceptOverTls() {
+        firstReplica.host = "replica_0";
+        try (var plain = NodeClient.connect(
+                        firstReplica.getUrl(), createSettings().build());
+                var secure = NodeClient.connect(
+                        "https://replica_0:7481", createSettings().build())) {
+            assertThat(plain.getStatus()).succeedsWithin(TIMEOUT);
+            assertThat(secure.getStatus())
+                    .failsWithin(TIMEOUT)
+                    .withThrowableThat()
+                    .withMessageContaining("TLS cannot verify");
         }
     }
 
     @Test
     void ignoresANodeWhoseUrlIsUnusable() {
-        firstReplica.host = "replica_0";
+        firstReplica.host = "replica 0";
         try (var client = TuvaluClient.connect(
                 List.of(firstIngest.getUrl()), createSettings().build())) {
             assertThat(client.scoreCandidates(SCORE_REQUEST).join().getReplica())

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -261,13 +262,25 @@ public final class FileReplayer {
             events.clear();
         }
 
+        /** A batch that an earlier run has saved need not be acknowledged again once it is too late to send it. */
+        private Delivery waitForDelivery(PendingBatch batch) {
+            try {
+                return batch.delivery().join();
+            } catch (CompletionException error) {
+                if (progress.wasAcknowledgedEarlier(batch.index()) && !progress.isSafeToSend(batch.index())) {
+                    return Delivery.DUPLICATE;
+                }
+                throw error;
+            }
+        }
+
         /** Also removes the batches that have finished, so that the recorded progress is recent. */
         private void waitForBatches(int maxPendingCount) throws IOException {
             while (pendingBatches.size() > maxPendingCount
                     || (!pendingBatches.isEmpty()
                             && pendingBatches.element().delivery().isDone())) {
                 PendingBatch batch = pendingBatches.remove();
-                Delivery delivery = batch.delivery().join();
+                Delivery delivery = waitForDelivery(batch);
                 if (delivery == Delivery.DUPLICATE
                         || (delivery == Delivery.RESENT && progress.wasAcknowledgedEarlier(batch.index()))) {
                     duplicateCount += batch.eventCount();

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReplayProgress implements Closeable {
     private static final long FORMAT_VERSION = 1;
-    private static final int FILE_BYTES = 5 * Long.BYTES;
+    private static final int FILE_BYTES = 6 * Long.BYTES;
 
     /** An acknowledged batch is skipped in the last tenth of the horizon, in which its repetition could miss the deadline. */
     private static final double USABLE_HORIZON_FRACTION = 0.9;
@@ -35,12 +36,18 @@ public final class ReplayProgress implements Closeable {
      */
     public record Settings(Path directory, Duration retryHorizon, InstantSource clock, Consumer<String> printNote) {}
 
-    /** No batch was sent before {@code startMillis}, and none from {@code acknowledgedCount} on before {@code pendingSinceMillis}. */
-    private record State(long startMillis, long acknowledgedCount, long sentCount, long pendingSinceMillis) {}
+    /**
+     * No batch was sent before {@code startMillis}, and none from {@code acknowledgedCount} on before {@code pendingSinceMillis}.
+     * {@code horizonMillis} is the shortest horizon of any run, because a longer one brings no fingerprint back. */
+    private record State(
+            long startMillis, long acknowledgedCount, long sentCount, long pendingSinceMillis, long horizonMillis) {}
 
     private final Settings settings;
     private final @Nullable FileChannel file;
     private final State earlier;
+
+    /** Zero if it is unknown. */
+    private final long horizonMillis;
 
     private ReplayProgress(Settings settings, @Nullable FileChannel file) throws IOException {
         this.settings = settings;
@@ -49,8 +56,13 @@ public final class ReplayProgress implements Closeable {
         earlier = file != null
                         && file.read(bytes, 0) == FILE_BYTES
                         && bytes.flip().getLong() == FORMAT_VERSION
-                ? new State(bytes.getLong(), bytes.getLong(), bytes.getLong(), bytes.getLong())
-                : new State(settings.clock().millis(), 0, 0, 0);
+                ? new State(bytes.getLong(), bytes.getLong(), bytes.getLong(), bytes.getLong(), bytes.getLong())
+                : new State(settings.clock().millis(), 0, 0, 0, 0);
+        horizonMillis = LongStream.of(
+                        earlier.horizonMillis(), settings.retryHorizon().toMillis())
+                .filter(millis -> millis > 0)
+                .min()
+                .orElse(0);
     }
 
     static ReplayProgress openFile(Settings settings, String replayHash) throws IOException {
@@ -78,16 +90,13 @@ public final class ReplayProgress implements Closeable {
     /** Returns whether the cluster would detect it if an earlier run has saved the batch. */
     boolean isSafeToSend(long batchIndex) {
         double fraction = wasAcknowledgedEarlier(batchIndex) ? USABLE_HORIZON_FRACTION : 1;
-        return settings.retryHorizon().isZero()
-                || settings.clock().millis() - getFirstSendMillis(batchIndex)
-                        <= settings.retryHorizon().toMillis() * fraction;
+        return horizonMillis == 0
+                || settings.clock().millis() - getFirstSendMillis(batchIndex) <= horizonMillis * fraction;
     }
 
     /** Returns the time after which a batch of an earlier run could take effect twice, or 0 for no limit but the client's. */
     long getDeadlineMillis(long batchIndex) {
-        return wasSentEarlier(batchIndex) && !settings.retryHorizon().isZero()
-                ? getFirstSendMillis(batchIndex) + settings.retryHorizon().toMillis()
-                : 0;
+        return wasSentEarlier(batchIndex) && horizonMillis != 0 ? getFirstSendMillis(batchIndex) + horizonMillis : 0;
     }
 
     /** Returns a time that is not after the first attempt of a batch that this run is about to send. */
@@ -111,7 +120,8 @@ public final class ReplayProgress implements Closeable {
                     .putLong(
                             acknowledgedCount < earlier.sentCount() && earlier.acknowledgedCount() < earlier.sentCount()
                                     ? earlier.pendingSinceMillis()
-                                    : pendingSinceMillis);
+                                    : pendingSinceMillis)
+                    .putLong(horizonMillis);
             file.write(bytes.flip(), 0);
         }
     }

@@ -33,6 +33,8 @@ class FileReplayerTest {
     private static final Duration RETRY_HORIZON = Duration.ofHours(1);
 
     private Instant now = Instant.EPOCH;
+    private Duration retryHorizon = RETRY_HORIZON;
+    private Runnable beforeBatch = () -> {};
     private boolean losesResponses;
     private boolean resumesLegacyReplay;
     private final List<Long> savedDeadlines = new ArrayList<>();
@@ -65,6 +67,28 @@ class FileReplayerTest {
 
         assertThat(savedEventCount).isEqualTo(2_200);
         assertThat(result).isEqualTo(new FileReplayer.Result(2_200, 0));
+    }
+
+    @Test
+    void repetitionThatAnOutageDelaysBeyondTheHorizonReportsDuplicates() throws IOException {
+        replayText(REPEATED_EVENTS, "");
+        beforeBatch = this::passRetryHorizon;
+
+        replayText(REPEATED_EVENTS, "");
+
+        assertThat(savedEventCount).isEqualTo(2_200);
+        assertThat(result).isEqualTo(new FileReplayer.Result(2_200, 0));
+    }
+
+    @Test
+    void sendsNothingAgainAfterTheHorizonWasRaised() throws IOException {
+        replayText(REPEATED_EVENTS, "");
+        passRetryHorizon();
+        retryHorizon = RETRY_HORIZON.multipliedBy(10);
+
+        replayText(REPEATED_EVENTS, "");
+
+        assertThat(savedEventCount).isEqualTo(2_200);
     }
 
     @Test
@@ -215,7 +239,7 @@ class FileReplayerTest {
                             resumesLegacyReplay,
                             Double.POSITIVE_INFINITY,
                             new ReplayProgress.Settings(
-                                    directory.resolve("progress"), RETRY_HORIZON, () -> now, Assertions::fail));
+                                    directory.resolve("progress"), retryHorizon, () -> now, Assertions::fail));
             return history.getSummary().eventCount();
         }
     }
@@ -225,7 +249,9 @@ class FileReplayerTest {
             return CompletableFuture.completedFuture(
                     savedBatches.contains(Fingerprint.compute(batch)) ? Delivery.DUPLICATE : Delivery.ABSENT);
         }
-        if (savedBatches.size() >= batchLimit) {
+        beforeBatch.run();
+        boolean isLate = batch.getDeadlineUnixMs() != 0 && now.toEpochMilli() > batch.getDeadlineUnixMs();
+        if (isLate || savedBatches.size() >= batchLimit) {
             return CompletableFuture.failedFuture(new IOException("unreachable"));
         }
         if (savedBatches.add(Fingerprint.compute(batch))) {

@@ -14,6 +14,7 @@ import java.time.Duration;
  * @param maxEntryEvents the most events of an entry that has more than one batch
  */
 record IngestSettings(
+        int partitionCount,
         long maxPartitionFingerprints,
         Duration checkpointInterval,
         long maxPartitionBacklogBytes,
@@ -27,6 +28,7 @@ record IngestSettings(
     static IngestSettings fromConfig(Config config, Schema schema) {
         int partitionCount = schema.partitionCount();
         return new IngestSettings(
+                partitionCount,
                 Math.ceilDiv(readSize(config, "ingest.max_fingerprints"), partitionCount),
                 readDuration(config, "ingest.checkpoint_interval"),
                 Math.ceilDiv(readSize(config, "ingest.max_backlog"), partitionCount),

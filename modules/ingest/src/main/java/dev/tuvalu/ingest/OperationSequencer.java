@@ -195,8 +195,9 @@ final class OperationSequencer {
         });
     }
 
-    private static StoredBatch addFence(StoredBatch batch, RowKeys keys) {
-        List<Long> ids = keys.getIdsCount() > SourceFences.MAX_ID_COUNT ? List.of() : keys.getIdsList();
+    private StoredBatch addFence(StoredBatch batch, RowKeys keys) {
+        List<Long> ids =
+                keys.getIdsCount() > SourceFences.computeMaxFenceIds(partitionCount) ? List.of() : keys.getIdsList();
         return batch.toBuilder()
                 .setSourceFence(SourceFence.newBuilder().addAllIds(ids))
                 .build();

@@ -90,7 +90,7 @@ final class PartitionLeader {
         this.scope = scope;
         this.writer = recovered.writer();
         this.state = recovered.state();
-        this.fences = new SourceFences(state.getEndOffset());
+        this.fences = new SourceFences(state.getEndOffset(), context.settings().partitionCount());
         this.holds = new SourceHolds(state.sources().listSources(), scope.getNanos());
         this.checkpointer = new FingerprintCheckpointer(context, scope, state, recovered.checkpointOffset());
         this.deletionCompleter = new DeletionCompleter(context, scope, state, this::appendBatch);
@@ -165,7 +165,8 @@ final class PartitionLeader {
             holds.applyUpdate(batch.getSourceUpdate(), scope.getNanos());
         }
         if (batch.hasSourceFence()) {
-            fences.addFence(batch.getSourceFence(), response.thenApply(AppendBatchResponse::getOffset));
+            fences.addFence(
+                    batch.getSourceFence(), response.thenApply(AppendBatchResponse::getOffset), scope.getNanos());
         }
         uncommittedBytes += logged.getSerializedSize();
         queuedBatches.add(logged);
@@ -276,6 +277,7 @@ final class PartitionLeader {
 
     private void sendHeartbeats() {
         removeExpiredHolds();
+        fences.dropOldFences(scope.getNanos());
         Duration interval = context.settings().heartbeatInterval();
         long nowNanos = scope.getNanos();
         if (nowNanos - lastAppendNanos > interval.toNanos() / 2 && appendsInFlight < MAX_APPENDS_IN_FLIGHT) {

@@ -1,11 +1,13 @@
 package dev.tuvalu.ingest;
 
+import com.google.common.primitives.Longs;
 import dev.tuvalu.core.proto.SourceFence;
 import dev.tuvalu.core.proto.StoredBatch;
 import java.nio.ByteOrder;
-import java.nio.LongBuffer;
-import java.util.HashMap;
-import java.util.Map;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 
@@ -16,45 +18,96 @@ import java.util.concurrent.Future;
  * <p>A fence with IDs applies only to the batches that name one, in any feature, so a stream of deletions does not starve a
  * consumer. A general fence applies to everything, and so replaces all earlier ones. The takeover is one, which is why no fence
  * is stored.
+ *
+ * <p>The oldest fence with IDs becomes general when it is dropped. The later ones stay, so that a sender can read the record of
+ * deletions and send its batch while a bulk deletion continues.
  */
 final class SourceFences {
-    /** Bounds the heap at about 300 KB. */
-    static final int MAX_ID_COUNT = 4096;
+    /** This many of the latest IDs are retained at any age, and no more fences. */
+    static final int MIN_ID_COUNT = 4096;
 
-    private final Map<Long, CompletableFuture<Long>> endOffsetsById = new HashMap<>();
+    /** Further IDs are dropped at this age, because each batch is compared with those that its sender has not observed. */
+    static final Duration RETENTION = Duration.ofSeconds(30);
+
+    /** Every partition receives and retains the same IDs. These bound their sums over all partitions at 8 and 64 MiB. */
+    private static final int MAX_SENT_IDS = 1 << 20;
+
+    private static final int MAX_RETAINED_IDS = 1 << 23;
+
+    @SuppressWarnings("ArrayRecordComponent") // Fences are never compared.
+    private record IdFence(long[] sortedIds, CompletableFuture<Long> endOffset, long addedAtNanos) {}
+
+    private final int maxIdCount;
+    private final Deque<IdFence> idFences = new ArrayDeque<>();
+    private int idCount;
     private CompletableFuture<Long> generalEndOffset;
-    private CompletableFuture<Long> latestEndOffset;
 
-    SourceFences(long takeoverOffset) {
+    SourceFences(long takeoverOffset, int partitionCount) {
         generalEndOffset = CompletableFuture.completedFuture(takeoverOffset);
-        latestEndOffset = generalEndOffset;
+        maxIdCount = MAX_RETAINED_IDS / partitionCount;
     }
 
-    void addFence(SourceFence fence, CompletableFuture<Long> endOffset) {
-        latestEndOffset = endOffset;
-        if (fence.getIdsCount() == 0 || endOffsetsById.size() + fence.getIdsCount() > MAX_ID_COUNT) {
-            endOffsetsById.clear();
+    /** A deletion of more IDs is a general fence. */
+    static int computeMaxFenceIds(int partitionCount) {
+        return MAX_SENT_IDS / partitionCount;
+    }
+
+    void addFence(SourceFence fence, CompletableFuture<Long> endOffset, long nowNanos) {
+        if (fence.getIdsCount() == 0) {
+            idFences.clear();
+            idCount = 0;
             generalEndOffset = endOffset;
-        } else {
-            fence.getIdsList().forEach(id -> endOffsetsById.put(id, endOffset));
+            return;
+        }
+        long[] ids = Longs.toArray(fence.getIdsList());
+        Arrays.sort(ids);
+        idFences.add(new IdFence(ids, endOffset, nowNanos));
+        idCount += ids.length;
+        dropOldFences(nowNanos);
+    }
+
+    void dropOldFences(long nowNanos) {
+        while (idFences.size() > MIN_ID_COUNT
+                || idCount > maxIdCount
+                || (idCount > MIN_ID_COUNT && nowNanos - idFences.element().addedAtNanos() > RETENTION.toNanos())) {
+            IdFence oldest = idFences.remove();
+            idCount -= oldest.sortedIds().length;
+            generalEndOffset = oldest.endOffset();
         }
     }
 
     boolean isFenced(StoredBatch batch) {
-        if (!batch.hasObservedOffset() || hasObserved(batch, latestEndOffset)) {
+        if (!batch.hasObservedOffset()) {
             return false;
         }
-        LongBuffer ids = batch.getIds()
+        if (!hasObserved(batch, generalEndOffset)) {
+            return true;
+        }
+        if (idFences.isEmpty() || hasObserved(batch, idFences.getLast().endOffset())) {
+            return false;
+        }
+        var ids = new long[batch.getIds().size() / Long.BYTES];
+        batch.getIds()
                 .asReadOnlyByteBuffer()
                 .order(ByteOrder.LITTLE_ENDIAN)
-                .asLongBuffer();
-        while (ids.hasRemaining()) {
-            CompletableFuture<Long> endOffset = endOffsetsById.get(ids.get());
-            if (endOffset != null && !hasObserved(batch, endOffset)) {
+                .asLongBuffer()
+                .get(ids);
+        Arrays.sort(ids);
+        return idFences.reversed().stream()
+                .takeWhile(fence -> !hasObserved(batch, fence.endOffset()))
+                .anyMatch(fence -> haveCommonId(ids, fence.sortedIds()));
+    }
+
+    private static boolean haveCommonId(long[] first, long[] second) {
+        if (first.length > second.length) {
+            return haveCommonId(second, first);
+        }
+        for (long id : first) {
+            if (Arrays.binarySearch(second, id) >= 0) {
                 return true;
             }
         }
-        return !hasObserved(batch, generalEndOffset);
+        return false;
     }
 
     private static boolean hasObserved(StoredBatch batch, CompletableFuture<Long> endOffset) {

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A connector whose record of deletions is outdated cannot create a deleted row again. Each batch has its own source. */
 class DeletionFenceTest {
@@ -126,6 +127,31 @@ class DeletionFenceTest {
     }
 
     @Test
+    void bulkDeletionFencesOnlyItsIds() {
+        fixture.deleteUsers(10, 5010);
+        fixture.deleteUsers(5010, 10_010);
+
+        for (int round = 0; round < 12; round++) {
+            assertThat(isFenced(sendEvent(5009, initialToken))).isTrue();
+            assertThat(isFenced(sendEvent(2, initialToken))).isFalse();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A deletion whose IDs are too many to send to every partition is a general fence",
+            withExceptions = AssertionError.class)
+    void bulkDeletionFencesOnlyItsIdsWith32Partitions(@TempDir Path directory) {
+        fixture = new LifecycleFixture(directory, "cluster.partitions=32", "cluster.shards=1");
+        scenario = fixture.scenario;
+        String token = fixture.createModel().createBarrier();
+
+        fixture.deleteUsers(10, 33_010);
+
+        assertThat(isFenced(sendEvent(2, token))).isFalse();
+    }
+
+    @Test
     void fenceHoldsAfterATakeover() {
         fixture.deleteUsers(1, 2);
 
@@ -142,6 +168,7 @@ class DeletionFenceTest {
         fixture.deleteUsers(1, 2);
 
         fixture.deleteUsers(2, 2 + idCount);
+        scenario.simulator.runFor(Duration.ofSeconds(32));
 
         assertOnlyInitialTokenIsFenced();
     }
