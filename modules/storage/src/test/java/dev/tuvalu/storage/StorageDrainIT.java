@@ -13,7 +13,9 @@ import dev.tuvalu.core.storage.LedgerStore;
 import dev.tuvalu.core.storage.LedgerStore.LedgerWriter;
 import dev.tuvalu.storage.bookkeeper.DrainRequests;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -81,6 +83,30 @@ class StorageDrainIT {
             drained.start().waitUntilReady();
             Thread.sleep(DrainRequests.POLL_INTERVAL.multipliedBy(2));
             waitUntil(() -> assertThat(client.countWritableStorageNodes().get()).isEqualTo(4));
+        }
+    }
+
+    @Test
+    void repeatedDrainWaitsForTheThirdCopyOfALedgerThatTheFirstHasMoved(
+            @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
+        try (var cluster = new TestCluster(directory, 1, 5, "storage.repair_delay = 1h")) {
+            LedgerWriter writer = createLedger(cluster.startAll().connect().ledgers(), 20);
+            cluster.setAutoRecoveryEnabled(false);
+            writer.close().join();
+            List<NodeProcess> ensemble = cluster.readEnsemble(writer.getLedgerId());
+            HostAndPort drained = getAddress(ensemble.getFirst());
+            StorageClient client = cluster.connectClient();
+            ensemble.getLast().stop();
+            waitUntil(() -> assertThat(client.countWritableStorageNodes().get()).isEqualTo(4));
+            ThrowingRunnable assertDrainWaits = () -> assertThatThrownBy(
+                            () -> client.drainStorageNode(drained, Duration.ofSeconds(3)))
+                    .hasMessageContaining("are not all running");
+            waitUntil(assertDrainWaits);
+
+            waitUntil(assertDrainWaits);
+
+            ensemble.getLast().start();
+            client.drainStorageNode(drained, TIMEOUT);
         }
     }
 

@@ -13,6 +13,7 @@ import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.storage.LedgerStore;
 import dev.tuvalu.core.storage.MetadataStore.VersionedValue;
+import dev.tuvalu.storage.proto.StorageMember;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -70,6 +71,9 @@ public final class StorageDrain {
         this.requests = requests;
         this.address = address;
         this.bookie = findBookie();
+        if (membership.findMember(address).filter(StorageMember::getDraining).isPresent()) {
+            addFragmentsOfEarlierDrain();
+        }
     }
 
     /** Returns when no ledger refers to the node, and those that did have three copies on other machines. */
@@ -111,6 +115,7 @@ public final class StorageDrain {
         if (ledgerIds.isEmpty()) {
             return checkRemainingCopies(writable);
         }
+        membership.markDraining(bookie.getId());
         for (LedgerMetadata metadata : bookKeeper.readExistingMetadata(List.copyOf(ledgerIds))) {
             movedFragments.putAll(
                     metadata.getLedgerId(),
@@ -137,6 +142,17 @@ public final class StorageDrain {
             }
         }
         return obstacle;
+    }
+
+    /** Nothing tells which fragments that drain has moved, so every one counts that has a running node. */
+    private void addFragmentsOfEarlierDrain() throws Exception {
+        Set<BookieId> registered = bookKeeper.readRegisteredBookies();
+        for (LedgerMetadata metadata : bookKeeper.readExistingMetadata(bookKeeper.listLedgerIds())) {
+            movedFragments.putAll(
+                    metadata.getLedgerId(),
+                    Maps.filterValues(metadata.getAllEnsembles(), ensemble -> !Collections.disjoint(ensemble, registered))
+                            .keySet());
+        }
     }
 
     /** Another node may be missing or lack entries, and a concurrent repair may have chosen the same machine. */

@@ -91,6 +91,10 @@ public record StorageMembership(MetadataStore metadata) {
                         .addAllIncompleteLedgerIds(Ordering.natural().leastOf(incompleteLedgerIds, MAX_REPORTED_IDS)));
     }
 
+    void markDraining(String bookieId) throws Exception {
+        updateMember(bookieId, member -> member.setDraining(true));
+    }
+
     void clearReport(String bookieId) throws Exception {
         updateMember(bookieId, StorageMember.Builder::clearUnderReplicatedLedgerCount);
     }
