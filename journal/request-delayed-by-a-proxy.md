@@ -4,10 +4,13 @@
 
 **Cause.** A request did not state its age, so one that arrived after the fingerprint of its retry had expired looked new.
 
-**Fix.** Every write has an optional `deadline_unix_ms`, which the receiving node compares with its clock. The Java client, and so every command, sets it on each attempt. It takes the
-time from the topology, so its own clock does not matter. The deadline is half a horizon ahead, which tolerates that much difference between nodes in either direction.
+**Fix.** Every write has an optional `deadline_unix_ms`, which the receiving node compares with its clock. The Java client, and so every command, sets it on each attempt. It reads each
+ingest node's clock from that node's topology, so no two clocks need agree. The deadline is at most half a horizon ahead.
 
-**Cost.** A node whose clock is over half a horizon ahead refuses that client's writes, which then go through another node. Each attempt copies the request's header.
+**Failed attempt.** One clock for the whole cluster. The simulation's clocks differ by up to an hour, so nodes refused writes, and 19 cases of `SlowNodeTest`,
+`RackFailureTest` and `RoutingClientTest` failed.
+
+**Cost.** One call to each ingest node every 10 s. Until a node's first response, and after a jump of its clock, it may refuse an attempt. Each attempt copies the request's header.
 
 **No fix is possible** for a request without the field (the remainder of K22). Its late copy equals, byte for byte, a new request that the API must accept. Telling them apart takes either the
 fingerprints of all time, which no memory holds, or a required field, which would refuse every released client.

@@ -23,6 +23,7 @@ final class Endpoint implements AutoCloseable {
     private final NodeCalls client;
     private final ClientRuntime runtime;
     private final PeakLatency latency;
+    private final NodeClock clock;
     private final AtomicInteger inFlightCount = new AtomicInteger();
     private final AtomicBoolean probing = new AtomicBoolean();
     private volatile boolean suspected;
@@ -34,6 +35,7 @@ final class Endpoint implements AutoCloseable {
         client = runtime.connectNode(url);
         lastResponseNanos = runtime.getNanos();
         latency = new PeakLatency(lastResponseNanos);
+        clock = new NodeClock(runtime);
     }
 
     <R> CompletableFuture<R> startCall(Function<Endpoint, CompletableFuture<R>> operation) {
@@ -50,6 +52,10 @@ final class Endpoint implements AutoCloseable {
 
     NodeCalls getNode() {
         return client;
+    }
+
+    NodeClock getClock() {
+        return clock;
     }
 
     void recordLatency(double latencyNanos) {
@@ -69,6 +75,7 @@ final class Endpoint implements AutoCloseable {
         if (!suspected) {
             suspectedSinceNanos = runtime.getNanos();
             suspected = true;
+            clock.requestRead();
         }
     }
 

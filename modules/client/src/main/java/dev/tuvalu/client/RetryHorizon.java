@@ -11,8 +11,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
-import java.util.function.LongUnaryOperator;
-import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 
 /**
  * Keeps a write from being repeated once the cluster may have forgotten its first attempt, whether by the client or by a caller
@@ -23,25 +22,25 @@ final class RetryHorizon {
 
     private final ClientRuntime runtime;
     private final LongSupplier getHorizonMillis;
-    private final LongUnaryOperator estimateClusterTime;
+    private final ToLongFunction<Endpoint> estimateUnixMillis;
 
     /** The requests whose outcome is unknown, by identity, for as long as their callers keep them. */
     private final Map<Message, FirstAttempt> failedRequests =
             new MapMaker().weakKeys().makeMap();
 
     /** {@code getHorizonMillis} returns 0 for a cluster that does not publish its horizon. */
-    RetryHorizon(ClientRuntime runtime, LongSupplier getHorizonMillis, LongUnaryOperator estimateClusterTime) {
-        this.estimateClusterTime = estimateClusterTime;
+    RetryHorizon(ClientRuntime runtime, LongSupplier getHorizonMillis, ToLongFunction<Endpoint> estimateUnixMillis) {
+        this.estimateUnixMillis = estimateUnixMillis;
         this.runtime = runtime;
         this.getHorizonMillis = getHorizonMillis;
     }
 
     /**
-     * {@code startCall} receives the supplier of each attempt's request, which throws once it is too late. The attempts have
+     * {@code startCall} receives the function that creates each attempt's request, which throws once it is too late. The attempts have
      * deadlines, so that the cluster refuses one that a proxy has delayed.
      */
     <Q extends Message, R> CompletableFuture<R> startWrite(
-            Q request, Function<Supplier<Q>, CompletableFuture<R>> startCall) {
+            Q request, Function<Function<Endpoint, Q>, CompletableFuture<R>> startCall) {
         FirstAttempt first = failedRequests.getOrDefault(
                 request, new FirstAttempt(runtime.getNanos(), runtime.getWallClockMillis()));
         FieldDescriptor deadlineField = request.getDescriptorForType().findFieldByName("deadline_unix_ms");
@@ -51,14 +50,16 @@ final class RetryHorizon {
         }
         var result = new CompletableFuture<R>();
         var unused = startCall
-                .apply(() -> {
+                .apply(endpoint -> {
                     long remainingMillis = computeRemainingMillis(first, callerDeadline);
                     if (remainingMillis < 0) {
                         throw createError(ErrorCode.UNAVAILABLE);
                     }
-                    // Half of the horizon tolerates the most difference between the nodes' clocks, in both directions.
-                    long deadline = estimateClusterTime.applyAsLong(
-                            Math.min(remainingMillis, getHorizonMillis.getAsLong() / 2));
+                    // Half of the horizon tolerates the largest error of the estimate, in both directions.
+                    long nodeMillis = estimateUnixMillis.applyAsLong(endpoint);
+                    long deadline = nodeMillis == 0
+                            ? 0
+                            : nodeMillis + Math.min(remainingMillis, getHorizonMillis.getAsLong() / 2);
                     @SuppressWarnings("unchecked") // A builder builds its message's type.
                     Q attempt = (Q) request.toBuilder()
                             .setField(deadlineField, deadline)

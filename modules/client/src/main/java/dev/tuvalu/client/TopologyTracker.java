@@ -1,7 +1,6 @@
 package dev.tuvalu.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
@@ -9,7 +8,6 @@ import dev.tuvalu.api.v1.Topology;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -22,15 +20,14 @@ final class TopologyTracker implements AutoCloseable {
     private final ClientRuntime runtime;
     private final CallPolicy<Topology> refreshPolicy;
     private final Map<String, Endpoint> endpointsByUrl = new HashMap<>();
+    private final NodeClock anyNodeClock;
     private volatile ResolvedTopology resolved;
-    /** The cluster's Unix time minus the monotonic clock. Absent for a cluster that does not publish its time. */
-    private volatile OptionalLong clockOffsetMillis = OptionalLong.empty();
-
     private boolean closed;
 
     TopologyTracker(List<String> seedUrls, ClientSettings settings, ClientRuntime runtime) {
         this.seedUrls = List.copyOf(seedUrls);
         this.runtime = runtime;
+        anyNodeClock = new NodeClock(runtime);
         resolved = ResolvedTopology.resolveTopology(
                 runtime, Topology.getDefaultInstance(), this.seedUrls, this::getOrCreateEndpoint);
         refreshPolicy = CallPolicy.createFixedPolicy(
@@ -51,10 +48,10 @@ final class TopologyTracker implements AutoCloseable {
         return resolved;
     }
 
-    /** Returns the cluster's Unix time after {@code delayMillis}, or 0 if it is unknown. A delayed response makes it earlier. */
-    long estimateClusterTime(long delayMillis) {
-        OptionalLong offset = clockOffsetMillis;
-        return offset.isEmpty() ? 0 : offset.getAsLong() + NANOSECONDS.toMillis(runtime.getNanos()) + delayMillis;
+    /** Returns the Unix time of the endpoint's node, or until its first response that of another one, or 0 if neither is known. */
+    long estimateUnixMillis(Endpoint endpoint) {
+        long ownMillis = endpoint.getClock().estimateUnixMillis();
+        return ownMillis != 0 ? ownMillis : anyNodeClock.estimateUnixMillis();
     }
 
     @Override
@@ -74,6 +71,7 @@ final class TopologyTracker implements AutoCloseable {
 
     private void probeEndpoints() {
         resolved.topologySources().allEndpoints().forEach(Endpoint::probeIfSuspected);
+        readIngestClocks();
         scheduleUnlessClosed(PROBE_INTERVAL_NANOS, this::probeEndpoints);
     }
 
@@ -84,9 +82,7 @@ final class TopologyTracker implements AutoCloseable {
     }
 
     private synchronized void updateTopology(Topology response) {
-        if (response.getUnixMs() != 0) {
-            clockOffsetMillis = OptionalLong.of(response.getUnixMs() - NANOSECONDS.toMillis(runtime.getNanos()));
-        }
+        anyNodeClock.recordTime(response);
         Topology topology = response.toBuilder().clearUnixMs().build();
         if (closed || topology.equals(resolved.topology())) {
             return;
@@ -97,6 +93,15 @@ final class TopologyTracker implements AutoCloseable {
                 .filter(endpoint -> !members.contains(endpoint))
                 .forEach(Endpoint::close);
         endpointsByUrl.values().retainAll(members);
+        readIngestClocks();
+    }
+
+    private void readIngestClocks() {
+        if (anyNodeClock.estimateUnixMillis() != 0) {
+            resolved.ingestNodes()
+                    .allEndpoints()
+                    .forEach(endpoint -> endpoint.getClock().readIfDue(endpoint.getNode()));
+        }
     }
 
     private Endpoint getOrCreateEndpoint(String url) {

@@ -32,7 +32,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,7 +69,7 @@ public final class TuvaluClient implements AutoCloseable {
         tracker = new TopologyTracker(seedUrls, settings, runtime);
         ingestBytes = new ByteBudget("maxInFlightBytes", settings.maxInFlightBytes());
         readBytes = new ByteBudget("maxInFlightBytes", settings.maxInFlightBytes());
-        retryHorizon = new RetryHorizon(runtime, () -> getTopology().getRetryHorizonMs(), tracker::estimateClusterTime);
+        retryHorizon = new RetryHorizon(runtime, () -> getTopology().getRetryHorizonMs(), tracker::estimateUnixMillis);
         batcher = new ScoreBatcher(runtime);
         scoreRouter = new ReadRouter<>(
                 runtime, settings, () -> tracker.getResolvedTopology().replicas(), ScoreResponse::getAgeMs);
@@ -252,15 +251,15 @@ public final class TuvaluClient implements AutoCloseable {
         } catch (TuvaluException error) {
             return CompletableFuture.failedFuture(error);
         }
-        Function<Supplier<Q>, CompletableFuture<TokenResponse>> startAttempts = createAttempt -> startCall(
+        Function<Function<Endpoint, Q>, CompletableFuture<TokenResponse>> startAttempts = createAttempt -> startCall(
                 ingestBytes,
                 policy,
                 listener,
                 request,
-                endpoint -> call.apply(endpoint.getNode(), createAttempt.get()));
+                endpoint -> call.apply(endpoint.getNode(), createAttempt.apply(endpoint)));
         // A source's offset never expires.
         return request instanceof SendEventsRequest batch && batch.hasSource()
-                ? startAttempts.apply(() -> request)
+                ? startAttempts.apply(endpoint -> request)
                 : retryHorizon.startWrite(request, startAttempts);
     }
 
