@@ -98,9 +98,9 @@ class StorageDrainIT {
             StorageClient client = cluster.connectClient();
             ensemble.getLast().stop();
             waitUntil(() -> assertThat(client.countWritableStorageNodes().get()).isEqualTo(4));
-            ThrowingRunnable assertDrainWaits = () -> assertThatThrownBy(
-                            () -> client.drainStorageNode(drained, Duration.ofSeconds(3)))
-                    .hasMessageContaining("are not all running");
+            ThrowingRunnable assertDrainWaits =
+                    () -> assertThatThrownBy(() -> client.drainStorageNode(drained, Duration.ofSeconds(3)))
+                            .hasMessageContaining("are not all running");
             waitUntil(assertDrainWaits);
 
             waitUntil(assertDrainWaits);

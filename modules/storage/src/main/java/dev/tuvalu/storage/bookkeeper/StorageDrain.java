@@ -150,7 +150,8 @@ public final class StorageDrain {
         for (LedgerMetadata metadata : bookKeeper.readExistingMetadata(bookKeeper.listLedgerIds())) {
             movedFragments.putAll(
                     metadata.getLedgerId(),
-                    Maps.filterValues(metadata.getAllEnsembles(), ensemble -> !Collections.disjoint(ensemble, registered))
+                    Maps.filterValues(
+                                    metadata.getAllEnsembles(), ensemble -> !Collections.disjoint(ensemble, registered))
                             .keySet());
         }
     }
