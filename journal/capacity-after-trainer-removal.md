@@ -14,3 +14,6 @@ memory had not changed, and it assumed that every standby is kept.
 
 The tester also suspected that a step which trains the idlest dormant rows lacks candidates for eviction. It does not, because the loader counts each key outside the
 memory as an eviction. `TieredTableTest.stepThatTrainsTheIdlestDormantRowsEvictsNoRecentRow` passed without a change.
+
+The first version counted the allocated memory by rows alone. Rows are allocated in whole runs, so a small table seemed full, and
+`ExportTest` lost rows to eviction. The planner now takes the lower of the estimates by rows and by bytes.

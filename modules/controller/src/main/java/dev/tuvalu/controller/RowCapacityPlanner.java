@@ -61,17 +61,17 @@ final class RowCapacityPlanner {
             long memoryRowCount = memory.computeCurrentCapacity(rowMemories, next.placement())
                     .orElseThrow()
                     .shardRowCount();
-            computeDormantCapacity(diskNodes, countAllocatedRows(liveNodes))
+            computeDormantCapacity(diskNodes, liveNodes)
                     .ifPresent(dormant -> addDisks(placement, resident.get(), dormant, memoryRowCount));
         }
         return new Plan(placement.build(), next.assignments(), nodes);
     }
 
     /**
-     * Returns the dormant rows for which the disks have space, and whose summaries fit beside the memory that {@code allocatedRowCount}
+     * Returns the dormant rows for which the disks have space, and whose summaries fit beside the memory that
      * rows have taken. Those can exceed their part of it, as after the removal of a trainer; standbys are then given up rather than rows.
      */
-    private Optional<Capacity> computeDormantCapacity(List<NodeMemory> diskNodes, long allocatedRowCount) {
+    private Optional<Capacity> computeDormantCapacity(List<NodeMemory> diskNodes, List<LiveNode> liveNodes) {
         CapacityCalculator files = createCalculator(
                 "usable table.max_disk",
                 ShardPlanner.COPY_COUNT,
@@ -79,14 +79,18 @@ final class RowCapacityPlanner {
         CapacityCalculator summaries = createCalculator(
                 "file summaries beside the allocated rows, in table.max_memory",
                 /* trainerCopies= */ 1,
-                (layout, bytes) -> countSummarizedRows(layout, bytes, allocatedRowCount));
+                (layout, bytes) -> countSummarizedRows(layout, bytes, liveNodes));
         return CapacityCalculator.selectLower(
                 files.computeCapacity(replaceLimits(diskNodes, this::computeUsableDiskBytes)),
                 summaries.computeCapacity(diskNodes));
     }
 
-    private static long countSummarizedRows(TableLayout layout, long copyBytes, long allocatedRowCount) {
-        double freeFraction = Math.max(0, 1 - (double) allocatedRowCount / layout.computeRowCapacity(copyBytes));
+    private long countSummarizedRows(TableLayout layout, long copyBytes, List<LiveNode> liveNodes) {
+        // Both overestimate: rows are counted in whole runs, and a trainer's copy is larger than a replica's.
+        double allocatedFraction = Math.min(
+                (double) countAllocatedRows(liveNodes) / layout.computeRowCapacity(copyBytes),
+                (double) findAllocatedBytes(liveNodes) / Math.max(1, copyBytes));
+        double freeFraction = Math.max(0, 1 - allocatedFraction);
         return (long) ((freeFraction + SPARE_MEMORY_FRACTION)
                 * copyBytes
                 / FileLayout.getSummaryBytesPerRow(layout.getRowShape()));
@@ -125,10 +129,14 @@ final class RowCapacityPlanner {
 
     /** Returns the rows for which the largest shard has allocated memory. A table reuses that memory, but never frees it. */
     private long countAllocatedRows(List<LiveNode> liveNodes) {
-        return trainerLayout.computeRowCapacity(liveNodes.stream()
+        return trainerLayout.computeRowCapacity(findAllocatedBytes(liveNodes));
+    }
+
+    private static long findAllocatedBytes(List<LiveNode> liveNodes) {
+        return liveNodes.stream()
                 .mapToLong(node -> node.getReport().getTrainerRowBytes())
                 .max()
-                .orElse(0));
+                .orElse(0);
     }
 
     private static void addDisks(
