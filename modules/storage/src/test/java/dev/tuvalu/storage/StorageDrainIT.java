@@ -101,6 +101,7 @@ class StorageDrainIT {
             ThrowingRunnable assertDrainWaits =
                     () -> assertThatThrownBy(() -> client.drainStorageNode(drained, Duration.ofSeconds(3)))
                             .hasMessageContaining("are not all running");
+            // A slow attempt can time out before it checks the copies. After a successful one, none names them.
             waitUntil(assertDrainWaits);
 
             waitUntil(assertDrainWaits);
