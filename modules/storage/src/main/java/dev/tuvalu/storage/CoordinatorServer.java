@@ -52,7 +52,7 @@ public final class CoordinatorServer implements AutoCloseable {
     }
 
     /**
-     * Returns the condition of this server's disk while it waits for its first quorum, and otherwise the empty string.
+     * Returns the condition of this server's disk while it waits for a quorum, and otherwise the empty string.
      * With {@code acceptsLoss}, the running coordinators then form a quorum from the newest data among them.
      */
     public String inspectDisk(boolean acceptsLoss) {

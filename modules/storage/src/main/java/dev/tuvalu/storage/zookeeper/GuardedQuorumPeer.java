@@ -123,6 +123,18 @@ final class GuardedQuorumPeer extends QuorumPeer {
         super.setZabState(state);
     }
 
+    /** Returns the condition of this server's disk, or the empty string while it is part of a quorum. */
+    String describeDisk() {
+        return switch (guard.getState()) {
+            case EMPTY -> "has an empty disk";
+            case UNPROVEN -> "has a copied or torn disk";
+            case OUTDATED -> "has an old disk";
+            case RESTARTED, CURRENT -> "has its own disk";
+            case PROMOTED -> "votes with an empty, copied or old disk";
+            case SYNCHRONIZED -> getZabState() == ZabState.BROADCAST ? "" : "has its own disk";
+        };
+    }
+
     /** Has no effect unless this server leads, and every other one follows it and can take part in an election. */
     void resignLeadership() {
         Leader currentLeader = leader;

@@ -108,16 +108,9 @@ public final class QuorumMember {
         return ready.copy();
     }
 
-    /** Returns the condition of this server's disk, or the empty string once it has been part of a quorum. */
+    /** See {@link GuardedQuorumPeer#describeDisk}. */
     public String describeDisk() {
-        return switch (guard.getState()) {
-            case EMPTY -> "has an empty disk";
-            case UNPROVEN -> "has a copied or torn disk";
-            case OUTDATED -> "has an old disk";
-            case RESTARTED, CURRENT -> "has its own disk";
-            case PROMOTED -> "votes with an empty, copied or old disk";
-            case SYNCHRONIZED -> "";
-        };
+        return peer.describeDisk();
     }
 
     public void resignLeadership() {

@@ -7,6 +7,7 @@ import dev.tuvalu.storage.disk.DiskRecord;
 import java.util.Optional;
 import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.server.ZKDatabase;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.Vote;
 import org.junit.jupiter.api.Test;
 
@@ -24,6 +25,18 @@ class GuardedQuorumPeerTest {
         database.getDataTree().createNode("/ledgers", new byte[0], ZooDefs.Ids.OPEN_ACL_UNSAFE, 0, -1, 2, 2_000);
 
         assertThat(peer.identifyCluster()).isEqualTo(1_000);
+    }
+
+    @Test
+    void describesItsDiskAgainAfterItHasLostItsQuorum() throws Exception {
+        var guard = new VotingGuard(3, Optional.empty(), false, false, Ticker.systemTicker());
+        var peer = new GuardedQuorumPeer(guard, "/tuvalu", () -> {});
+        peer.setZabState(QuorumPeer.ZabState.BROADCAST);
+        assertThat(peer.describeDisk()).isEmpty();
+
+        peer.setZabState(QuorumPeer.ZabState.ELECTION);
+
+        assertThat(peer.describeDisk()).isEqualTo("has its own disk");
     }
 
     @Test
