@@ -35,9 +35,6 @@ final class FailureDetector {
 
     private static final int MIN_DISK_WAIT_PERCENT = 50;
 
-    /** Two failure timeouts, because a loaded loop can spend one on its queue. */
-    private static final int MAX_LOOP_STALL_HEARTBEATS = 2 * ControllerSettings.HEARTBEATS_PER_TIMEOUT;
-
     private record PeerGroup(Role role, boolean isScorer) {
         PeerGroup(Member member) {
             this(member.getRole(), member.getScorer());
@@ -45,6 +42,7 @@ final class FailureDetector {
     }
 
     private final ControllerSettings settings;
+    private final LoopStalls loopStalls = new LoopStalls();
     private final Map<PeerGroup, Probations> probationsByGroup = new HashMap<>();
 
     /** Since when each node has been unresponsive or stalled without interruption. */
@@ -60,6 +58,7 @@ final class FailureDetector {
     /** Sets the health of the live {@code nodes}, and returns whether another node has become slow. */
     boolean updateHealth(ClusterView view, List<LiveNode> nodes, long nowNanos) {
         var evidence = new ProbeEvidence(nodes, symptoms.keySet());
+        loopStalls.recordWaits(nodes, nowNanos);
         symptoms = findSymptoms(view, nodes, evidence, nowNanos);
         Set<String> previousNames = slowNames;
         slowNames = new TreeSet<>();
@@ -140,8 +139,8 @@ final class FailureDetector {
                 .collect(ImmutableSet.toImmutableSet());
         List<LiveNode> writers = listWriters(view.getPlacement(), nodes);
         Map<String, Symptom> found = new TreeMap<>();
-        candidates.forEach(
-                node -> found.compute(node.getName(), (_, _) -> findSymptom(node, nodes, writers, evidence)));
+        candidates.forEach(node -> found.compute(
+                node.getName(), (_, _) -> findSymptom(node, view.getPlacement(), nodes, writers, evidence)));
         evidence.findCutOffNodes(
                         Sets.filter(candidates, node -> found.get(node.getName()) != Symptom.UNRESPONSIVE),
                         node -> slowNames.contains(node.getName()))
@@ -158,10 +157,10 @@ final class FailureDetector {
     }
 
     private @Nullable Symptom findSymptom(
-            LiveNode node, List<LiveNode> nodes, List<LiveNode> writers, ProbeEvidence evidence) {
+            LiveNode node, Placement placement, List<LiveNode> nodes, List<LiveNode> writers, ProbeEvidence evidence) {
         if (evidence.isUnresponsive(node)
-                || node.getLoopStallHeartbeats() >= MAX_LOOP_STALL_HEARTBEATS
-                || evidence.isCutOffFromReplicas(node)) {
+                || loopStalls.isStalled(node, nodes)
+                || evidence.isCutOffFromReplicas(node, placement)) {
             return Symptom.UNRESPONSIVE;
         } else if (node.isStorageStalled(settings.failureTimeout()) && isStalledAlone(node, writers)) {
             return Symptom.STORAGE_STALL;

@@ -28,6 +28,9 @@ final class PeerProber {
     /** Longer than a retransmission, and than the stalls of a healthy virtual machine. Most of the short window. */
     static final int SUSPICION_TICKS = 11;
 
+    /** Longer than half the failure timeout, after which a node that has failed altogether has no recent heartbeat. */
+    static final int BROKEN_LINK_TICKS = Math.ceilDiv(3 * ControllerSettings.PROBES_PER_TIMEOUT, 4);
+
     private static final int LONG_WINDOW_TICKS = 150;
     private static final int MAX_SKIPPED_TICKS = 20;
 
@@ -54,7 +57,7 @@ final class PeerProber {
     private long suspicionTick;
     private long busyUntilNanos;
 
-    /** Creates a prober that runs {@code sendReports} when a suspicion begins or ends. */
+    /** Creates a prober that runs {@code sendReports} when a suspicion begins or ends, or a link times out. */
     PeerProber(EventLoop loop, Cluster cluster, ControllerSettings settings, Runnable sendReports) {
         this.loop = loop;
         this.cluster = cluster;
@@ -123,6 +126,7 @@ final class PeerProber {
         // The controllers' limits may be higher, so a new suspicion is repeated until it has had its effect.
         long ageTicks = tick - suspicionTick;
         if (ageTicks == 0
+                || failedLinks.values().stream().anyMatch(Subject::hasJustTimedOut)
                 || (ageTicks < SUSPICION_TICKS
                         && ageTicks % TICKS_PER_REPEATED_REPORT == 0
                         && !suspectedNames.stream().allMatch(cluster.getView()::isSlow))) {
@@ -155,6 +159,11 @@ final class PeerProber {
 
         boolean isWaiting() {
             return inFlight || failed;
+        }
+
+        /** The controller acts on a link's first or second timeout, which must not wait for a periodic heartbeat. */
+        boolean hasJustTimedOut() {
+            return waitTicks == BROKEN_LINK_TICKS || waitTicks == 2 * BROKEN_LINK_TICKS;
         }
 
         void sendProbe() {

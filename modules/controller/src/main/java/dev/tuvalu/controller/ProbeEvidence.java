@@ -2,13 +2,16 @@ package dev.tuvalu.controller;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import com.google.common.math.Quantiles;
 import com.google.common.math.Stats;
 import dev.tuvalu.controller.proto.ProbeReport;
+import dev.tuvalu.core.proto.Placement;
 import dev.tuvalu.core.proto.Role;
+import dev.tuvalu.core.proto.ShardAssignment;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -30,16 +33,13 @@ final class ProbeEvidence {
     /** With 2% loss, a node's links have about 12 losses in a window, apart from those with its worst peer. */
     private static final int MIN_LOSS_COUNT = 5;
 
-    /** Longer than half the failure timeout, after which a node that has failed altogether has no recent heartbeat. */
-    private static final int BROKEN_LINK_TICKS = Math.ceilDiv(3 * ControllerSettings.PROBES_PER_TIMEOUT, 4);
-
     private record Link(LiveNode observer, LiveNode subject, ProbeReport report) {
         LiveNode getPeer(LiveNode node) {
             return node.equals(subject) ? observer : subject;
         }
 
         int countTimeouts() {
-            return report.getWaitTicks() / BROKEN_LINK_TICKS;
+            return report.getWaitTicks() / PeerProber.BROKEN_LINK_TICKS;
         }
 
         Stream<LiveNode> streamNodes() {
@@ -52,6 +52,7 @@ final class ProbeEvidence {
     /** Links without an observer, on which data has failed. They are no sample of a node's links, so no average has them. */
     private final List<Link> failedLinks = new ArrayList<>();
 
+    private final Map<String, LiveNode> nodesByName;
     private final long replicaCount;
 
     /** The links of each node, in both directions, apart from those whose peer is an outlier. */
@@ -62,7 +63,7 @@ final class ProbeEvidence {
     /** The reports by and about the previous {@code outlierNames} say nothing about other nodes. */
     ProbeEvidence(List<LiveNode> nodes, Set<String> outlierNames) {
         this.outlierNames = outlierNames;
-        Map<String, LiveNode> nodesByName = Maps.uniqueIndex(nodes, LiveNode::getName);
+        nodesByName = Maps.uniqueIndex(nodes, LiveNode::getName);
         replicaCount =
                 nodes.stream().filter(node -> node.getRole() == Role.REPLICA).count();
         for (LiveNode observer : nodes) {
@@ -93,14 +94,46 @@ final class ProbeEvidence {
                                 >= computeAllowance(node, ProbeReport::getMaxWaitTicks, Quantiles.median()::compute));
     }
 
-    /** Returns whether most replicas cannot reach the node. As in {@link #findCutOffNodes}, a single link must wait twice as long. */
-    boolean isCutOffFromReplicas(LiveNode node) {
+    /**
+     * Returns whether most replicas, or most holders of any shard, cannot reach the node. A holder counts only if it reaches every
+     * other trainer, because one that is itself cut off would accuse each owner of its shard in turn.
+     */
+    boolean isCutOffFromReplicas(LiveNode node, Placement placement) {
         List<Link> broken = failedLinks.stream()
                 .filter(link -> link.subject().equals(node)
                         && link.observer().getRole() == Role.REPLICA
                         && link.countTimeouts() > 0)
                 .toList();
-        return 2L * broken.size() > replicaCount
+        List<Link> soleFailures =
+                broken.stream().filter(this::isObserversOnlyFailure).toList();
+        return isBrokenMajority(broken, replicaCount)
+                || (!soleFailures.isEmpty()
+                        && placement.getShardsList().stream().anyMatch(shard -> hasMostHolders(shard, soleFailures)));
+    }
+
+    private boolean isObserversOnlyFailure(Link link) {
+        return link.observer().getLinkReports().stream()
+                        .filter(report -> report.getWaitTicks() >= PeerProber.SUSPICION_TICKS
+                                && nodesByName.containsKey(report.getSubject()))
+                        .count()
+                == 1;
+    }
+
+    private boolean hasMostHolders(ShardAssignment shard, List<Link> broken) {
+        Set<LiveNode> holders = shard.getReplicasList().stream()
+                .flatMap(name -> Stream.ofNullable(nodesByName.get(name)))
+                .filter(replica -> !replica.isScorer())
+                .collect(ImmutableSet.toImmutableSet());
+        return isBrokenMajority(
+                broken.stream()
+                        .filter(link -> holders.contains(link.observer()))
+                        .toList(),
+                holders.size());
+    }
+
+    /** As in {@link #findCutOffNodes}, a single link must wait twice as long. */
+    private static boolean isBrokenMajority(List<Link> broken, long observerCount) {
+        return 2L * broken.size() > observerCount
                 && broken.stream().mapToInt(Link::countTimeouts).sum() >= 2;
     }
 

@@ -1,5 +1,6 @@
 package dev.tuvalu.simulation;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,6 +19,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Failures of some links or threads of a node, which keeps sending heartbeats. All durations are simulated. */
 class PartialFailureTest {
     private static final Duration MAX_FAILOVER_TIME = ofSeconds(3);
+    private static final ClusterSpec SINGLE_HOLDERS = new ClusterSpec(2, 3, 3, ClusterSpec.DEFAULT.overrides())
+            .withOverrides("cluster.shards=3", "serving.copies=1");
 
     @ParameterizedTest
     @EnumSource(names = {"INGEST", "TRAINER"})
@@ -60,7 +63,21 @@ class PartialFailureTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Only a majority of the replicas moves a shard", withExceptions = TuvaluException.class)
+    void ownerThatTheHoldersOfItsShardCannotReachLosesIt() {
+        var scenario = startCluster(new ClusterSpec(2, 4, 4, ClusterSpec.DEFAULT.overrides())
+                .withOverrides("cluster.shards=4", "serving.copies=2"));
+        var shards = scenario.cluster.getView().getPlacement().getShardsList();
+        var shard = shards.stream()
+                .filter(sparse -> !sparse.getOwner().equals(shards.getLast().getOwner()))
+                .findFirst()
+                .orElseThrow();
+
+        cutLinks(scenario, scenario.cluster.getNode(shard.getOwner()), scenario.cluster.listNodes(Role.REPLICA));
+
+        assertFailover(scenario);
+    }
+
+    @Test
     void ownerThatHalfOfTheReplicasCannotReachLosesItsShards() {
         var scenario = startCluster(ClusterSpec.DEFAULT.withReplicas(2).withOverrides("serving.copies=1"));
         var shard = scenario.cluster.getView().getShard(0);
@@ -69,6 +86,30 @@ class PartialFailureTest {
         cutLinks(scenario, scenario.cluster.getNode(shard.getOwner()), List.of(holder));
 
         assertFailover(scenario);
+    }
+
+    @Test
+    @ExpectedToFail(value = "A holder with several broken links moves no shard", withExceptions = TuvaluException.class)
+    void shardMovesToTheOnlyTrainerThatItsHolderReaches() {
+        var scenario = startCluster(SINGLE_HOLDERS);
+        var shard = scenario.cluster.getView().getShard(0);
+
+        cutLinks(
+                scenario,
+                scenario.cluster.getNode(shard.getReplicas(0)),
+                List.of(scenario.cluster.getNode(shard.getOwner()), scenario.cluster.getNode(shard.getStandbys(0))));
+
+        assertFailover(scenario);
+    }
+
+    @Test
+    void onlyHolderThatReachesNoTrainerLeavesNoneSlow() {
+        var scenario = startCluster(SINGLE_HOLDERS);
+
+        cutLinks(scenario, scenario.cluster.getNode("replica-0"), scenario.cluster.listNodes(Role.TRAINER));
+        scenario.simulator.runFor(ofSeconds(12));
+
+        assertThat(scenario.cluster.getView().listMembers(Role.TRAINER)).noneMatch(Member::getSlow);
     }
 
     @Test
@@ -109,6 +150,19 @@ class PartialFailureTest {
         scenario.simulator.runFor(MAX_FAILOVER_TIME);
         assertThat(scenario.cluster.getView().isWriterOrWorker(name)).isFalse();
         scenario.trainRange(0, 20);
+    }
+
+    @Test
+    void trainersWhoseDataLoopsAreAllBusyKeepTheirWork() {
+        var scenario = startCluster(ClusterSpec.DEFAULT);
+
+        for (SimulatedNode trainer : scenario.cluster.listNodes(Role.TRAINER)) {
+            trainer.getProcess().pauseDataLoops();
+            scenario.simulator.runFor(ofMillis(300));
+        }
+        scenario.simulator.runFor(MAX_FAILOVER_TIME);
+
+        assertThat(scenario.cluster.getView().listMembers(Role.TRAINER)).noneMatch(Member::getSlow);
     }
 
     private static Scenario startCluster(ClusterSpec spec) {
