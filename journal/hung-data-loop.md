@@ -7,6 +7,6 @@ Listed by a model from the detector's journal, and shown by the stress tester, a
 **Fix.** With each heartbeat, an ingest node or trainer queues a task on every data loop, and reports for how many heartbeats one has waited. After two failure timeouts the
 detector treats the node as unresponsive. Counting heartbeats keeps a pause of the whole process from looking like a hung loop.
 
-**Cost.** A loop that spends two failure timeouts on one task or on its queue loses its work too. The node is not restarted.
+**Cost.** A loop that spends two failure timeouts on one task or on its queue loses its work too, [unless its peers wait as well](evenly-stalled-data-loops.md). The node is not restarted.
 
 **Test.** `PartialFailureTest.nodeWithHungDataLoopsLosesItsWork`.

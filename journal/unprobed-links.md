@@ -9,7 +9,6 @@ reach kept its shards, and all scoring failed with `STALE`. No node was slow in 
 trainers. A trainer is also unresponsive when most replicas cannot reach it. The links stay out of the averages and of the observers' majorities, because only failures select them.
 Probing every link was rejected: it grows with the square of the cluster.
 
-**Cost.** The stream's timeout of 1.25 s precedes the probe, so these failovers are slower than those of observed links. A trainer that only a minority of the replicas cannot reach
-keeps its shards.
+**Cost.** The stream's timeout of 1.25 s precedes the probe, so these failovers are slower than those of observed links.
 
-**Test.** `PartialFailureTest`. Its `ownerThatHalfOfTheReplicasCannotReachLosesItsShards` shows the remaining case, and is expected to fail; no fix was tried.
+**Test.** `PartialFailureTest`. A [later fix](owner-cut-off-from-holders.md) covers a minority of the replicas.
