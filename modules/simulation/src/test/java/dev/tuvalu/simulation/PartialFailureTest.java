@@ -160,9 +160,11 @@ class PartialFailureTest {
             trainer.getProcess().pauseDataLoops();
             scenario.simulator.runFor(ofMillis(300));
         }
-        scenario.simulator.runFor(MAX_FAILOVER_TIME);
 
-        assertThat(scenario.cluster.getView().listMembers(Role.TRAINER)).noneMatch(Member::getSlow);
+        for (int index = 0; index < 30; index++) {
+            scenario.simulator.runFor(ofMillis(100));
+            assertThat(scenario.cluster.getView().listMembers(Role.TRAINER)).noneMatch(Member::getSlow);
+        }
     }
 
     private static Scenario startCluster(ClusterSpec spec) {
