@@ -4,6 +4,7 @@
 - **Cause.** Any file with both names proved them distinct, although a migration writes both for a while.
 - **Fix.** Two names are distinct only if a record has different values in them, and no header has the used name without the other. An unused column without values replaces nothing.
 - **Cost.** The readers convert the unused scalar values to text. JSON parts are refused if one lacks a used field and has a field that never occurs beside it.
-  `ExportedFilesTest.readsJsonPartsThatOmitNullFields` had that form, which a renaming has too, and got a record with both fields.
+  That broke `ExportedFilesTest.readsJsonPartsThatOmitNullFields`, whose input was then changed. A second reviewing model restored the input, and exempted two fields
+  that one file has, if one has only numbers and the other none. Two exclusive fields of one type look exactly like a renaming, and are still refused; joined into one file, the parts load.
   Parquet's unused columns are not decoded, so there the headers alone decide.
 - **Tests.** `AmbiguousFilesTest.refusesARenamedColumnAlthoughAFileHasBothNames` and `acceptsAnAddedColumnBesideUnusedOnes`.

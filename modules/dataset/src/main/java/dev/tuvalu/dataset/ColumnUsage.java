@@ -1,9 +1,14 @@
 package dev.tuvalu.dataset;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -12,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Compares the columns that the files of one input have, because an optional column can be absent by mistake. */
 final class ColumnUsage {
@@ -22,14 +28,31 @@ final class ColumnUsage {
         }
     }
 
-    /** @param differentColumns has the used columns whose value has differed from this column's in some record */
-    private record UnusedColumn(String name, BitSet differentColumns) {}
+    private enum ValueType {
+        NUMBER,
+        OTHER
+    }
+
+    /**
+     * @param differentColumns has the used columns whose value has differed from this column's in some record
+     * @param sameFileColumns has the used columns that some file has beside this column
+     */
+    private record UnusedColumn(
+            String name, BitSet differentColumns, BitSet sameFileColumns, Set<ValueType> valueTypes) {
+        UnusedColumn(String name) {
+            this(name, new BitSet(), new BitSet(), EnumSet.noneOf(ValueType.class));
+        }
+    }
+
+    /** Only JSON's values are classified. */
+    private static final Set<ValueType> ALL_VALUE_TYPES = Sets.immutableEnumSet(EnumSet.allOf(ValueType.class));
 
     /** Bounds the memory for JSON whose keys are data. */
     private static final int MAX_UNUSED_NAMES = 4096;
 
     private final Columns columns;
     private final Notices notices;
+    private final List<Set<ValueType>> valueTypesByColumn = new ArrayList<>();
     private final BitSet currentColumns = new BitSet();
     private final Set<String> currentUnusedNames = new LinkedHashSet<>();
 
@@ -48,6 +71,9 @@ final class ColumnUsage {
     ColumnUsage(Columns columns, Notices notices) {
         this.columns = columns;
         this.notices = notices;
+        for (int column = 0; column < columns.getCount(); column++) {
+            valueTypesByColumn.add(EnumSet.noneOf(ValueType.class));
+        }
     }
 
     void addRecord(RecordReader record) {
@@ -56,6 +82,14 @@ final class ColumnUsage {
             readNames(record);
         }
         currentUnusedColumns.forEach((position, unused) -> compareValues(record, position, unused));
+        if (record.omitsNullColumns()) {
+            for (int column = 0; column < columns.getCount(); column++) {
+                String value = record.getValue(column);
+                if (value != null && !value.isBlank()) {
+                    valueTypesByColumn.get(column).add(classifyValue(value));
+                }
+            }
+        }
         for (int column = currentColumns.nextClearBit(0);
                 column < columns.getCount();
                 column = currentColumns.nextClearBit(column + 1)) {
@@ -71,6 +105,8 @@ final class ColumnUsage {
                     files.computeIfAbsent(usedNames, _ -> new FileColumns(fileName, usedNames, new LinkedHashMap<>()));
             currentUnusedNames.forEach(name -> file.fileNamesByUnusedName().putIfAbsent(name, fileName));
         }
+        currentUnusedNames.forEach(name ->
+                requireNonNull(unusedColumnsByName.get(name)).sameFileColumns().or(currentColumns));
         currentColumns.clear();
         currentUnusedNames.clear();
         currentUnusedColumns.clear();
@@ -119,15 +155,31 @@ final class ColumnUsage {
 
     /**
      * An unused column is not a used one under another name if a record has different values in the two, and no header
-     * has the used name without the other.
+     * has the used name without the other. In JSON it suffices that one file has both, one with only numbers and the
+     * other with none.
      */
     private boolean areDistinct(String usedName, String unusedName) {
         int column = columns.findColumn(usedName);
         UnusedColumn unused = unusedColumnsByName.get(unusedName);
         Set<String> commonNames = commonNamesByColumn.get(column);
-        return unused != null
-                && unused.differentColumns().get(column)
-                && (commonNames == null || commonNames.contains(unusedName));
+        if (unused == null) {
+            return false;
+        }
+        if (commonNames != null) {
+            return unused.differentColumns().get(column) && commonNames.contains(unusedName);
+        }
+        Set<ValueType> usedTypes = valueTypesByColumn.get(column);
+        return unused.differentColumns().get(column)
+                || (unused.sameFileColumns().get(column)
+                        && !usedTypes.isEmpty()
+                        && Collections.disjoint(usedTypes, unused.valueTypes()));
+    }
+
+    /** @param text is null for a value that is not read, such as a list */
+    private static ValueType classifyValue(@Nullable String text) {
+        return text != null && (DecimalNumbers.parseShortInteger(text) >= 0 || DecimalNumbers.isNumber(text.strip()))
+                ? ValueType.NUMBER
+                : ValueType.OTHER;
     }
 
     private void readNames(RecordReader record) {
@@ -143,8 +195,7 @@ final class ColumnUsage {
             } else if (column < 0
                     && !name.isEmpty()
                     && (unusedColumnsByName.size() < MAX_UNUSED_NAMES || unusedColumnsByName.containsKey(name))) {
-                currentUnusedColumns.put(
-                        position, unusedColumnsByName.computeIfAbsent(name, _ -> new UnusedColumn(name, new BitSet())));
+                currentUnusedColumns.put(position, unusedColumnsByName.computeIfAbsent(name, UnusedColumn::new));
             }
         }
     }
@@ -155,6 +206,11 @@ final class ColumnUsage {
             return;
         }
         currentUnusedNames.add(unused.name());
+        if (record.omitsNullColumns()) {
+            unused.valueTypes().add(classifyValue(text));
+        } else {
+            unused.valueTypes().addAll(ALL_VALUE_TYPES);
+        }
         BitSet differentColumns = unused.differentColumns();
         for (int column = differentColumns.nextClearBit(0);
                 column < columns.getCount();

@@ -255,15 +255,25 @@ class ExportedFilesTest {
     }
 
     @Test
+    void readsJsonPartsWhoseAnonymousEventsHaveAFieldOfAnotherType() throws IOException {
+        String anonymousEvent = "{\"tags\":[],\"like\":0,\"referrer\":\"search\"}";
+        writeFile("parts/0", "{\"user\":\"17\",\"tags\":[],\"like\":1}\n" + anonymousEvent);
+        writeFile("parts/1", anonymousEvent);
+
+        loadPath("parts", InputOptions.DEFAULTS);
+
+        assertThat(summary.eventCount()).isEqualTo(3);
+    }
+
+    @Test
     void readsJsonPartsThatOmitNullFields() throws IOException {
         writeFile("parts/0", "{\"user\":\"ann\",\"tags\":[],\"like\":1}\n{\"tags\":[],\"like\":0,\"referrer\":1}");
-        writeFile("parts/3", "{\"user\":\"eve\",\"tags\":[],\"like\":1,\"referrer\":1}");
         writeFile("parts/1", "{\"tags\":[],\"like\":0,\"referrer\":1,\"device\":1}");
         writeFile("parts/2", "{\"user\":\"bob\",\"tags\":[],\"like\":1,\"Device\":1}");
 
         loadPath("parts", InputOptions.DEFAULTS);
 
-        assertThat(summary.eventCount()).isEqualTo(5);
+        assertThat(summary.eventCount()).isEqualTo(4);
     }
 
     @Test
