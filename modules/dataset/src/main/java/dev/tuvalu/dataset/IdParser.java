@@ -37,6 +37,8 @@ final class IdParser {
     private final SeparatorDetector bracketedSeparators = new SeparatorDetector(',');
     private boolean fileHasRVector;
     private @Nullable String firstSpaceSeparatedList;
+    private boolean fileHasUnquotedWord;
+    private @Nullable String firstPythonNullList;
 
     IdParser(Topology.Feature feature, int column, InputOptions options, Notices notices) {
         this.notices = notices;
@@ -82,6 +84,13 @@ final class IdParser {
                     + " may be one ID, because R omits c() around one element; --list-separator ',' keeps it,"
                     + " and --list-separator ' ' splits it");
         }
+        if (fileHasUnquotedWord && firstPythonNullList != null) {
+            throw new IOException(firstPythonNullList
+                    + " has None or nan, which may be an ID, because the column has strings without quotes;"
+                    + " --verbatim-ids reads it as an ID, and --null with that text omits it");
+        }
+        fileHasUnquotedWord = false;
+        firstPythonNullList = null;
         fileHasRVector = false;
         firstSpaceSeparatedList = null;
     }
@@ -137,6 +146,15 @@ final class IdParser {
                     && !list.hasBrackets()
                     && list.elements().size() > 1) {
                 firstSpaceSeparatedList = location.get() + ": " + ErrorMessages.quoteValue(value);
+            }
+        }
+        if (location != null) {
+            fileHasUnquotedWord |= list.hasUnquotedWord();
+            if (list.omitsPythonNull()) {
+                notices.recordOccurrence("lists whose element None or nan is read as a missing value", location);
+                if (firstPythonNullList == null) {
+                    firstPythonNullList = location.get() + ": " + ErrorMessages.quoteValue(value);
+                }
             }
         }
         return list.elements();

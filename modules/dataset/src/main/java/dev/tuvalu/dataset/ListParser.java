@@ -6,6 +6,7 @@ import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableSet;
 import dev.tuvalu.api.ErrorMessages;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.ToLongFunction;
@@ -15,8 +16,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Splits the text of a list. An {@link IllegalArgumentException} completes a sentence about the value. */
 final class ListParser {
-    /** @param elements has the empty string for a null */
-    record TextList(List<String> elements, boolean hasBrackets, boolean hasQuotes) {}
+    /**
+     * @param elements has the empty string for a null
+     * @param omitsPythonNull is whether one null was an unquoted None or nan, which is a string in SQL's notation
+     * @param hasUnquotedWord is whether one ID in brackets has a letter and no quotes, which Python never writes
+     */
+    record TextList(
+            List<String> elements,
+            boolean hasBrackets,
+            boolean hasQuotes,
+            boolean omitsPythonNull,
+            boolean hasUnquotedWord) {}
 
     static final String UNKNOWN_NOTATION = "is not a list in a known notation, such as a b, [a, b] or [\"a\", \"b\"]";
 
@@ -34,6 +44,12 @@ final class ListParser {
             + ")|\\bnp\\.\\w+\\((" + QuotedListTokenizer.QUOTED_ELEMENT + "|[^()]*+)\\)");
 
     private static final Pattern QUOTED_ELEMENT_START = Pattern.compile("(?:^|[\\s,;|])['\"]");
+
+    /** The strings that DuckDB quotes in a list. */
+    private static final Pattern SQL_QUOTED_STRING =
+            Pattern.compile("|(?i:null)|\\s.*|.*\\s|.*[\"'(),:=\\[\\]{}\\\\].*", Pattern.DOTALL);
+
+    private static final Pattern DOUBLE_QUOTED_ELEMENT_START = Pattern.compile("(?:^|,\\s)\"");
 
     /** Text with the brackets or quotes of another notation, or of a list that is cut off. */
     private static final Pattern OTHER_NOTATION = Pattern.compile(
@@ -101,7 +117,7 @@ final class ListParser {
         String text = value.strip();
         String content = findBracketedContent(text);
         if (content != null) {
-            return splitBracketedContent(content, selectUnquotedNullMarkers(text));
+            return splitBracketedContent(content, selectUnquotedNullMarkers(text, content));
         }
         if (assumesSeparator()) {
             checkArgument(
@@ -114,7 +130,7 @@ final class ListParser {
                             && !SPACED_SEPARATOR.matcher(text).find(),
                     "spaces");
         }
-        return new TextList(splitter.splitToStream(text).map(this::resolveNull).toList(), false, false);
+        return new TextList(splitter.splitToStream(text).map(this::resolveNull).toList(), false, false, false, false);
     }
 
     private @Nullable String findBracketedContent(String text) {
@@ -143,31 +159,61 @@ final class ListParser {
         String content = source.contains("np.") ? NUMPY_SCALAR.matcher(source).replaceAll("$1$2") : source;
         if ((content.indexOf('\'') >= 0 || content.indexOf('"') >= 0)
                 && QUOTED_ELEMENT_START.matcher(content).find()) {
-            return new TextList(
-                    QuotedListTokenizer.splitElements(
-                            content, quotedSeparators, element -> resolveUnquotedElement(element, unquotedNullMarkers)),
-                    true,
-                    true);
+            var unquotedElements = new ArrayList<String>();
+            List<String> elements = QuotedListTokenizer.splitElements(content, quotedSeparators, element -> {
+                unquotedElements.add(element);
+                return resolveUnquotedElement(element, unquotedNullMarkers);
+            });
+            return createBracketedList(elements, true, unquotedElements, unquotedNullMarkers);
         }
         List<String> elements = bracketedSplitter.splitToList(content);
         if (assumesSeparator() && hasStringElements && elements.size() == 1) {
             checkSeparator(OTHER_SEPARATORS.matchesNoneOf(elements.getFirst()), "commas");
         }
         ImmutableSet<String> nullMarkers = selectNullMarkers(elements);
-        return new TextList(
+        return createBracketedList(
                 elements.stream()
                         .map(element -> resolveUnquotedElement(element, nullMarkers))
                         .toList(),
-                true,
-                false);
+                false,
+                elements,
+                nullMarkers);
+    }
+
+    private TextList createBracketedList(
+            List<String> elements, boolean hasQuotes, List<String> unquotedElements, ImmutableSet<String> nullMarkers) {
+        boolean omitsPythonNull = false;
+        boolean hasUnquotedWord = false;
+        for (String element : unquotedElements) {
+            if (!hasStringElements || options.nullTexts().contains(element)) {
+                continue;
+            }
+            if (nullMarkers.contains(element)) {
+                omitsPythonNull |= element.equals("NaN") || hasOnlyPythonNulls(element);
+            } else {
+                hasUnquotedWord |= element.chars().anyMatch(Character::isLetter);
+            }
+        }
+        return new TextList(elements, true, hasQuotes, omitsPythonNull, hasUnquotedWord);
     }
 
     /** Returns the nulls beside quoted elements. SQL quotes only some strings, so there NA can be an ID. */
-    private ImmutableSet<String> selectUnquotedNullMarkers(String listText) {
+    private ImmutableSet<String> selectUnquotedNullMarkers(String listText, String content) {
         if (!hasStringElements || isRVector(listText)) {
             return IdParser.NULL_MARKERS;
         }
-        return listText.startsWith("{") && listText.indexOf('"') >= 0 ? SQL_NULLS : LITERAL_NULLS;
+        boolean isSql = (listText.startsWith("{") && listText.indexOf('"') >= 0)
+                || (options.verbatimIds() && listText.startsWith("[") && hasOnlySqlQuotes(content));
+        return isSql ? SQL_NULLS : LITERAL_NULLS;
+    }
+
+    /** Tests whether a list has quoted elements, and DuckDB would have quoted each of them in that way. */
+    private boolean hasOnlySqlQuotes(String content) {
+        return !content.contains("np.str_(")
+                && QUOTED_ELEMENT_START.matcher(content).find()
+                && !DOUBLE_QUOTED_ELEMENT_START.matcher(content).find()
+                && QuotedListTokenizer.splitElements(content, quotedSeparators, _ -> "").stream()
+                        .allMatch(SQL_QUOTED_STRING.asMatchPredicate());
     }
 
     /** A list without quotes is from SQL, in which None is a string, unless it has no other element. */
@@ -178,9 +224,11 @@ final class ListParser {
         if (options.verbatimIds()) {
             return ImmutableSet.of();
         }
-        boolean hasOnlyPythonNulls = elements.stream()
-                .allMatch(element -> Splitter.on(' ').splitToStream(element).allMatch(PYTHON_NULLS::contains));
-        return hasOnlyPythonNulls ? ImmutableSet.copyOf(elements) : SQL_NULLS;
+        return elements.stream().allMatch(ListParser::hasOnlyPythonNulls) ? ImmutableSet.copyOf(elements) : SQL_NULLS;
+    }
+
+    private static boolean hasOnlyPythonNulls(String text) {
+        return Splitter.on(' ').splitToStream(text).allMatch(PYTHON_NULLS::contains);
     }
 
     private String resolveUnquotedElement(String element, ImmutableSet<String> nullMarkers) {

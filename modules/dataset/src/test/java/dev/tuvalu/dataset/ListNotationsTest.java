@@ -26,6 +26,8 @@ class ListNotationsTest {
     @TempDir
     Path directory;
 
+    private List<String> notices = List.of();
+
     @ParameterizedTest
     @CsvSource(delimiterString = "=>", quoteCharacter = '`', textBlock = """
             ['surf' 'live set']                    => surf%live set
@@ -75,6 +77,9 @@ class ListNotationsTest {
                 "[b'surf']",
                 "['surf' ... 'pasta']",
                 "[surf, None]",
+                "[None]%[surf, pasta]",
+                "[nan, 'a,b']%[surf]",
+                "[NaN, 'a,b', surf]",
                 "live set%c(\"live set\", \"jazz\")",
                 "{NA,\"live set\"}",
                 "['live set', N/A]"
@@ -83,6 +88,27 @@ class ListNotationsTest {
         assertThatIOException()
                 .isThrownBy(() -> readIds("string", column, null))
                 .withMessageContaining("line 2, column 2 (tags)");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", quoteCharacter = '`', textBlock = """
+            [None, 'a,b']%[nan, 'it\\'s', NULL]%[None, jazz] => None%a,b%nan%it's%None%jazz
+            ['surf', None]%["chef's", nan]                   => surf%chef's
+            """)
+    void readsNoneAsAVerbatimIdUnlessTheQuotesArePythons(String column, String expectedIds) throws IOException {
+        assertThat(readIdsWithOptions("string", column, new InputOptions.Values(Set.of(), null, true)))
+                .isEqualTo(hashIds(expectedIds));
+    }
+
+    @Test
+    void notesAnOmittedNoneUnlessItIsANamedNull() throws IOException {
+        assertThat(readIds("string", "[None]%['a,b', nan]%['surf', null]", null))
+                .isEqualTo(hashIds("a,b%surf"));
+        assertThat(notices).anyMatch(notice -> notice.contains("None or nan is read as a missing value: 2"));
+
+        var values = new InputOptions.Values(Set.of("None"), null, false);
+        assertThat(readIdsWithOptions("string", "[None]%[surf]", values)).isEqualTo(hashIds("surf"));
+        assertThat(notices).noneMatch(notice -> notice.contains("None"));
     }
 
     @Test
@@ -106,6 +132,10 @@ class ListNotationsTest {
     }
 
     private List<Long> readIds(String idType, String column, @Nullable Character separator) throws IOException {
+        return readIdsWithOptions(idType, column, new InputOptions.Values(Set.of(), separator, false));
+    }
+
+    private List<Long> readIdsWithOptions(String idType, String column, InputOptions.Values values) throws IOException {
         EventSchema schema = TestSchemas.parseSchema(
                 "model.features = [user, tags], features.tags { max_ids = 5, id_type = %s }".formatted(idType));
         String rows = PARAMETERS
@@ -113,9 +143,9 @@ class ListNotationsTest {
                 .map(list -> "1,\"%s\",like\n".formatted(list.replace("\"", "\"\"")))
                 .collect(joining());
         Path file = Files.writeString(directory.resolve("events"), "user,tags,action\n" + rows);
-        var values = new InputOptions.Values(Set.of(), separator, false);
         var options = new InputOptions(Map.of(), List.of(), true, false, values, InputOptions.Events.DEFAULTS);
         try (var events = SortedEvents.loadFiles(List.of(file), schema, options)) {
+            notices = events.getSummary().notices();
             return ReplayedBatches.listBatches(events, directory)
                     .getFirst()
                     .getColumns(1)
