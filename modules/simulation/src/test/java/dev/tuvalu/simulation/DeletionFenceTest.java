@@ -168,8 +168,9 @@ class DeletionFenceTest {
         fixture.deleteUsers(1, 2);
 
         fixture.deleteUsers(2, 2 + idCount);
-        scenario.simulator.runFor(Duration.ofSeconds(32));
 
+        assertOnlyInitialTokenIsFenced();
+        scenario.simulator.runFor(Duration.ofSeconds(32));
         assertOnlyInitialTokenIsFenced();
     }
 

@@ -5,6 +5,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tuvalu.api.Token;
+import dev.tuvalu.api.v1.RowsRequest;
 import dev.tuvalu.core.proto.Role;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
@@ -86,11 +87,34 @@ class ExpiryTest {
         Token token = scenario.sendBatch(7);
         scenario.cluster.runUntil(
                 "the batch is trained", () -> scenario.cluster.getHistory().isTrained(token), Scenario.TIMEOUT);
-        scenario.cluster.runUntil(
-                "the trainer is ready", scenario.cluster.getNode("trainer-0")::isReady, ofMillis(200));
-        assertThat(scenario.readClip(scenario.cluster.getNode("trainer-0"), 7, token)
-                        .getEventCounts(0))
+        SimulatedNode trainer = scenario.cluster.getNode("trainer-0");
+        // A restarted trainer has no proof of its freshness yet.
+        var request = RowsRequest.newBuilder()
+                .setFeature("clip")
+                .addIds(7)
+                .setMinToken(token.encode())
+                .setMaxWaitMs(5000)
+                .setAllowStale(role == Role.TRAINER);
+        var immediateRead = scenario.cluster.getClient().getRows(trainer, request.build());
+        scenario.cluster.runUntil("the trainer is ready", trainer::isReady, ofMillis(200));
+
+        assertThat(scenario.readClip(trainer, 7, token).getEventCounts(0)).isEqualTo(2);
+        assertThat(scenario.cluster.awaitResult(immediateRead, Scenario.TIMEOUT).getEventCounts(0))
                 .isEqualTo(2);
+    }
+
+    @Test
+    void ingestOutageDoesNotCountTowardTheTtlOfAnIdleRow() {
+        var scenario = Scenario.startIdle(ClusterSpec.DEFAULT.withOverrides("feature_defaults.ttl=20s"));
+        scenario.trainRange(7, 8);
+
+        scenario.crashNodes(Role.INGEST);
+        scenario.simulator.runFor(ofSeconds(30));
+        scenario.restartNodes(Role.INGEST);
+        scenario.trainRange(8, 9);
+        scenario.simulator.runFor(ofSeconds(5));
+
+        assertThat(scenario.cluster.listNodes(Role.REPLICA)).allMatch(replica -> Scenario.countRows(replica) == 8);
     }
 
     @Test

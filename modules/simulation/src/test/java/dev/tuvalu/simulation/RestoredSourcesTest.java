@@ -120,6 +120,7 @@ class RestoredSourcesTest {
     @Test
     void restoreFailsIfASourceAdvancesAfterItsHoldHasExpired() throws IOException {
         SimulatedModel model = fixture.createModel();
+        model.expectsRefusedUpdate = true;
         model.beforeSourceUpdate = () -> {
             fixture.scenario.simulator.runFor(SourceNames.HOLD_TIMEOUT.plusSeconds(2));
             sendRecords(20, 30);

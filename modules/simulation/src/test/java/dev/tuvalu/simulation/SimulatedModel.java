@@ -35,6 +35,10 @@ final class SimulatedModel implements ClusterModel {
     Consumer<SnapshotPartRequest> beforeRead = _ -> {};
     Predicate<RowOperation> isLost = _ -> false;
     Runnable beforeSourceUpdate = () -> {};
+
+    /** Bypasses the traffic, which repeats each source update, checks it against the history, and fails on a refusal. */
+    boolean expectsRefusedUpdate;
+
     Runnable beforeSourceHold = () -> {};
     Runnable afterSourceHold = () -> {};
 
@@ -69,6 +73,12 @@ final class SimulatedModel implements ClusterModel {
     @Override
     public TokenResponse updateSources(UpdateSourcesRequest request) {
         beforeSourceUpdate.run();
+        if (!expectsRefusedUpdate) {
+            // Only a fenced response has no token.
+            boolean isFenced = cluster.awaitResult(scenario.traffic.updateSources(request), Scenario.TIMEOUT)
+                    .isEmpty();
+            return TokenResponse.newBuilder().setFenced(isFenced).build();
+        }
         return retryCall(() -> cluster.drawNode(Role.INGEST)
                 .callService(services -> services.ingest().updateSources(request)));
     }
