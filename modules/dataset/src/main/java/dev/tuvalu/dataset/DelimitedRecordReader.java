@@ -12,9 +12,11 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -28,12 +30,20 @@ final class DelimitedRecordReader implements RecordReader {
     private static final String QUOTE_REMEDY = "write a quote inside a quoted value as \"\", not as \\\""
             + " (in Spark, set the option escape to \"), or use --no-quoting if no value is quoted";
 
+    private static final Pattern DATE_START = Pattern.compile("\\d{4}[-/]\\d\\d");
+    private static final int MAX_SAMPLED_VALUES = 4096;
+    private static final int MAX_SAMPLED_LENGTH = 256;
+
+    private record ColumnValue(int position, String text) {}
+
     private final String fileName;
     private final BufferedReader text;
     private final DelimitedHeader header;
     private final RecordType type;
     private final Notices notices;
     private final Iterator<CsvRecord> records;
+    private final Set<ColumnValue> sampledValues = new HashSet<>();
+    private int sampledValueCount;
     private List<String> columnNames;
     private int[] positions;
 
@@ -81,7 +91,9 @@ final class DelimitedRecordReader implements RecordReader {
                 values = record.getFields();
                 int valueCount = countValues(values);
                 if (valueCount > 0 && !readRepeatedHeader()) {
+                    sampleValues();
                     checkLineBreaks();
+                    checkIndentedQuotes();
                     checkValueCount(valueCount);
                     return true;
                 }
@@ -191,7 +203,8 @@ final class DelimitedRecordReader implements RecordReader {
 
     /**
      * Tests whether the current values are an invalid record without a number or a label, and either repeat a name of
-     * the header, or are distinct texts for all used columns, where an earlier record had several numbers.
+     * the header, or are distinct texts for all used columns, where an earlier record had several numbers. A header has no
+     * date, and no value that an earlier record has in the same column.
      */
     private boolean isRenamedHeader() {
         if (values.stream().anyMatch(DelimitedRecordReader::isNumber)) {
@@ -199,7 +212,7 @@ final class DelimitedRecordReader implements RecordReader {
                     || values.stream().filter(DelimitedRecordReader::isNumber).count() > 1;
             return false;
         }
-        if (type.hasLabel(column -> selectValue(values, column)) || isRecord(values)) {
+        if (type.hasLabel(column -> selectValue(values, column)) || isRecord(values) || hasDataValue()) {
             return false;
         }
         Set<String> names = values.stream()
@@ -211,6 +224,38 @@ final class DelimitedRecordReader implements RecordReader {
         return names.size() > 1
                 && (columnNames.stream().map(Columns::normalizeName).anyMatch(names::contains)
                         || (hasNumericColumns && names.size() >= usedCount));
+    }
+
+    private boolean hasDataValue() {
+        return IntStream.range(0, values.size()).anyMatch(position -> {
+            String text = values.get(position).strip();
+            return !text.isEmpty()
+                    && (DATE_START.matcher(text).lookingAt()
+                            || sampledValues.contains(new ColumnValue(position, text)));
+        });
+    }
+
+    private void sampleValues() {
+        for (int position = 0; position < values.size() && sampledValueCount < MAX_SAMPLED_VALUES; position++) {
+            sampledValueCount++;
+            if (values.get(position).length() <= MAX_SAMPLED_LENGTH) {
+                sampledValues.add(new ColumnValue(position, values.get(position).strip()));
+            }
+        }
+    }
+
+    /** The parser takes a quote after a space for a character of the value, so it would become a part of a string ID. */
+    private void checkIndentedQuotes() throws InvalidRowException {
+        for (int position : positions) {
+            String value = position < 0 ? "" : getTextAt(position);
+            if (header.quoting()
+                    && !value.startsWith("\"")
+                    && value.stripLeading().startsWith("\"")) {
+                throw new InvalidRowException(
+                        "%s, column %d has a space before its opening quote; remove the space, or use --no-quoting if the quotes belong to the value"
+                                .formatted(describeLine(), position + 1));
+            }
+        }
     }
 
     private static boolean isNumber(String value) {

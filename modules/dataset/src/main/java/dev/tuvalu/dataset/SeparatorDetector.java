@@ -109,9 +109,13 @@ final class SeparatorDetector {
                 .toList();
         Set<String> knownParts = new HashSet<>(sampledElements);
         if (countsOppositeEnds) {
+            // A locale such as de-de does not show that the parts change their positions.
+            List<EndParts> unequalEnds = elements.stream()
+                    .filter(ends -> !ends.first().equals(ends.last()))
+                    .toList();
             knownParts.addAll(Sets.intersection(
-                    elements.stream().map(EndParts::first).collect(Collectors.toSet()),
-                    elements.stream().map(EndParts::last).collect(Collectors.toSet())));
+                    unequalEnds.stream().map(EndParts::first).collect(Collectors.toSet()),
+                    unequalEnds.stream().map(EndParts::last).collect(Collectors.toSet())));
         }
         knownParts.remove("");
         long compositeCount = elements.stream()

@@ -137,6 +137,7 @@ class AmbiguousFilesTest {
                 .toList();
         for (List<String> column : List.of(
                 uuids,
+                List.of("de-de", "fr-fr", "en-us"),
                 List.of("hip-hop", "trip-hop", "indie-pop", "pop-rock", "hard-rock", "rock-and-roll", "sci-fi"),
                 List.of("pop-rock", "rock-pop", "pop-rock hip-hop"))) {
             assertThat(loadTexts(formatTags(column)).eventCount()).isEqualTo(column.size());
@@ -174,6 +175,23 @@ class AmbiguousFilesTest {
         assertRefusal(
                 "lacks the columns [tags]",
                 (earlierFiles.replace('\'', '"') + "%user,topics,action\nbob,x,like").split("%"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "user,tags,action,target\nann,surf,like,clip\nann,jazz,follow,user\n",
+                "timestamp,user,action,target\n2024-01-01,bob,follow,user\n2024-01-02,ann,like,clip\n"
+            })
+    void skipsAnUnknownActionBesideAValueThatEqualsAColumnName(String text) throws IOException {
+        assertThat(loadTexts(text).skippedCount()).isEqualTo(1);
+    }
+
+    @Test
+    void refusesAQuotedIdAfterASpaceButNotAnUnusedValue() throws IOException {
+        assertRefusal("line 2, column 2 has a space before its opening quote", "action, user\nlike, \"ann\"\n");
+        assertThat(loadTexts("action, user, title\nlike, ann, \"Waves\"\n").eventCount())
+                .isEqualTo(1);
     }
 
     @Test
