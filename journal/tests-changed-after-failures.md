@@ -10,6 +10,6 @@ A model listed them from the history. I restored the first two, and ran the firs
 | K69: the loss test has ten seeds | Seed 20 takes 3.8 s. | [Open](late-detection-of-packet-loss.md) |
 | K69: `NoFlapping` has 3 s of load | | `SeededRunTest.noNodeBecomesSlowDuringALongLoadAfterTheFaults` has 35 s. The first 5 s stay exempt, because the observers' windows still hold the faults. |
 | K73: `SourceSelectorTest` expects nine changes in 30 s, not six | Fails | Not restored. The first interval fell from 1 s to 200 ms and got jitter. Six changes would keep a follower on its second slow source for 1 s, of a freshness bound of 5 s. |
-| K73: `ExpiryTest` waits up to 200 ms for a trainer's readiness | Not run | Not restored. Trainers read under the replicas' freshness rules, so a restarted one needs its proofs first. |
+| K73: `ExpiryTest` waits up to 200 ms for a trainer's readiness | Fails with `STALE` | Trainers read under the replicas' freshness rules, so a restarted one needs its proofs first. The test now also reads without waiting, with `allow_stale` only after the trainers' restart. |
 
 The new tests cost CI seven more seeded runs.
