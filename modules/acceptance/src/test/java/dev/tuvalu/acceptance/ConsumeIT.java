@@ -52,32 +52,54 @@ class ConsumeIT {
     private static KafkaBroker broker;
 
     @AutoClose
-    private static TestCluster cluster;
+    private static TestCluster sharedCluster;
+
+    private TestCluster cluster;
 
     @AutoClose
     private ConsumerProcesses consumers;
 
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    private Path directory;
+
     @BeforeAll
     static void startServers(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws IOException {
         broker = new KafkaBroker(directory.resolve("kafka"));
-        cluster = TestCluster.startCluster(
+        sharedCluster = startCluster(directory, Duration.ofHours(1));
+    }
+
+    private static TestCluster startCluster(Path directory, Duration retryHorizon) throws IOException {
+        return TestCluster.startCluster(
                 directory.resolve("cluster"),
                 "--replicas=1",
                 "--set=cluster.shards=2",
                 "--set=cluster.partitions=2",
                 "--set=node.max_warm_up=0s",
                 "--set=ingest.checkpoint_interval=1s",
-                "--set=ingest.retry_horizon=" + RETRY_HORIZON.toMillis() + "ms");
+                "--set=ingest.retry_horizon=" + retryHorizon.toMillis() + "ms");
     }
 
     @BeforeEach
-    void prepareConsumers(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws IOException {
+    void selectSharedCluster() throws IOException {
+        selectCluster(sharedCluster);
+    }
+
+    private void selectCluster(TestCluster selected) throws IOException {
+        cluster = selected;
         consumers = new ConsumerProcesses(cluster, broker, directory);
         consumers.addKafkaProperties("session.timeout.ms=3000", "heartbeat.interval.ms=300");
     }
 
+    /** It has its own cluster, because any write without a source fails if it takes longer than the retry horizon. */
     @Test
     void trainsEachRecordOnceThroughRebalancesKillsAndPauses() throws Exception {
+        try (TestCluster shortHorizonCluster = startCluster(directory, RETRY_HORIZON)) {
+            selectCluster(shortHorizonCluster);
+            assertEachRecordIsTrainedOnceUnderFaults();
+        }
+    }
+
+    private void assertEachRecordIsTrainedOnceUnderFaults() throws Exception {
         String name = "faults";
         broker.createTopic(name, PARTITION_COUNT);
         var isProducing = new AtomicBoolean(true);
@@ -469,12 +491,12 @@ class ConsumeIT {
         return consumers.startConsumer(name, name, options);
     }
 
-    private static String findSourceName(String group) throws IOException {
+    private String findSourceName(String group) throws IOException {
         return Iterables.getOnlyElement(findMatches(
                 "kafka/.+/" + group + "(?=\t)", cluster.runCommand("sources").output()));
     }
 
-    private static Source findSource(String group) throws IOException {
+    private Source findSource(String group) throws IOException {
         try (var client = cluster.connectClient()) {
             return client.listSources().join().getSourcesList().stream()
                     .filter(source -> source.getName().endsWith("/" + group))
@@ -571,7 +593,7 @@ class ConsumeIT {
         await().atMost(Duration.ofMinutes(2)).ignoreExceptions().until(condition);
     }
 
-    private static List<Long> readEventCounts(long firstUser, int userCount) throws IOException {
+    private List<Long> readEventCounts(long firstUser, int userCount) throws IOException {
         List<Long> users =
                 LongStream.range(firstUser, firstUser + userCount).boxed().toList();
         return cluster.readRows("trainer-0", "user", users).getEventCountsList();
