@@ -13,4 +13,6 @@ for a single holder took 3.03 s.
 
 **Open.** Holders that cannot reach two trainers move nothing. `shardMovesToTheOnlyTrainerThatItsHolderReaches` is expected to fail; no fix was tried.
 
+On real processes of an overloaded machine, reads were fresh again after 3.1 s with one holder, and after 4.7 s and 10.3 s with two. The simulation takes under 3 s; the cause of the difference is unknown.
+
 **Test.** In `PartialFailureTest`: `ownerThatTheHoldersOfItsShardCannotReachLosesIt`, `ownerThatHalfOfTheReplicasCannotReachLosesItsShards` and `onlyHolderThatReachesNoTrainerLeavesNoneSlow`.
