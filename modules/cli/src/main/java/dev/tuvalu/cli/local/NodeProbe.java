@@ -117,15 +117,20 @@ public final class NodeProbe {
                     return StatusResponse.getDefaultInstance();
                 })
                 .join();
+        checkShardsFit(node.name(), status);
+        return status.getReady();
+    }
+
+    /** Ignores a copy's other errors, which are disk reads and writes that the node retries. */
+    static void checkShardsFit(String nodeName, StatusResponse status) {
         for (ShardStatus shard : status.getShardsList()) {
             if (!status.getReady()
                     && CopyState.LOADING.matches(shard)
-                    && !shard.getError().isEmpty()) {
+                    && shard.getError().contains("does not fit")) {
                 throw new TuvaluException(
-                        ErrorCode.TOO_LARGE, "%s: %s The nodes keep running.".formatted(node.name(), shard.getError()));
+                        ErrorCode.TOO_LARGE, "%s: %s The nodes keep running.".formatted(nodeName, shard.getError()));
             }
         }
-        return status.getReady();
     }
 
     /** Calls the node once, on a new connection, which no earlier failure has put into reconnection backoff. */

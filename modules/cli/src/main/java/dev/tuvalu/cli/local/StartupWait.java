@@ -109,7 +109,11 @@ final class StartupWait {
                 .toList();
         if (!listeningNodes.isEmpty()) {
             ClusterHealth health = NodeProbe.fetchLocalHealth(listeningNodes, settings);
-            (pendingNames.isEmpty() ? health.getReasonsList() : listBlockingReasons(health))
+            List<ClusterHealth.Reason> blockingReasons = listBlockingReasons(health);
+            health.getReasonsList().stream()
+                    .filter(reason -> pendingNames.isEmpty()
+                            || blockingReasons.contains(reason)
+                            || HealthCause.TABLE_MEMORY_EXHAUSTED.matches(reason))
                     .forEach(reason -> text.add(reason.getMessage()));
         }
         return text.toString().replace('\n', ' ');
