@@ -69,7 +69,7 @@ public final class TrainerFixture {
                 cluster,
                 process.getStorage(),
                 TrainerSettings.fromConfig(config),
-                () -> ModelSettings.fromConfig(config),
+                node.liveConfig().followConfig(ModelSettings::fromConfig),
                 _ -> new FreshnessProof(0, node.getNanos(), node.getNanos()));
     }
 

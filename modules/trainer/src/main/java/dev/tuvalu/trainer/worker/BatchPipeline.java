@@ -11,6 +11,7 @@ import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.FreshnessStage;
 import dev.tuvalu.core.storage.EventEntryCodec;
+import dev.tuvalu.model.ModelSettings;
 import dev.tuvalu.model.learning.QualityMonitor;
 import dev.tuvalu.model.learning.TrainingBatch;
 import dev.tuvalu.shard.LogPosition;
@@ -45,7 +46,8 @@ final class BatchPipeline {
 
     /** The reusable buffers of one batch, and its result. */
     private final class Batch {
-        final TrainingBatch training = new TrainingBatch(context.getSchema(), context.modelSettings());
+        final ModelSettings modelSettings = context.modelSettings();
+        final TrainingBatch training = new TrainingBatch(context.getSchema(), modelSettings);
         final RowRead read = new RowRead(context.getSchema(), training.getKeys(), training.getRows());
 
         /** The buffers never shrink, so a batch is reused only under the same limit. */
@@ -169,6 +171,7 @@ final class BatchPipeline {
                 workerStage.record(startNanos - queued.arrivalNanos(), TimeUnit.NANOSECONDS);
             }
         }
+        idleBatches.removeIf(idle -> !idle.modelSettings.equals(context.modelSettings()));
         Batch batch = idleBatches.isEmpty() ? new Batch() : idleBatches.pop();
         batch.training.prepareEvents(events);
         batchesInFlight.add(batch);

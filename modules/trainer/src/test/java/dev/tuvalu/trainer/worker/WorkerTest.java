@@ -4,12 +4,19 @@ import static dev.tuvalu.shard.LogPosition.decodePosition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import com.typesafe.config.ConfigFactory;
 import dev.tuvalu.core.cluster.IngestMethods;
 import dev.tuvalu.core.proto.EventMessage;
 import dev.tuvalu.core.proto.EventRequest;
+import dev.tuvalu.core.proto.StoredBatch;
+import dev.tuvalu.core.runtime.LiveConfig;
 import dev.tuvalu.core.storage.EventEntryCodec;
+import dev.tuvalu.model.DenseNetwork;
+import dev.tuvalu.model.SkipRecords;
 import dev.tuvalu.model.learning.QualityMonitor;
 import dev.tuvalu.shard.LogPosition;
+import dev.tuvalu.shard.ShardMethods;
+import dev.tuvalu.shard.proto.ReadRowsResponse;
 import dev.tuvalu.trainer.TrainerContext;
 import dev.tuvalu.trainer.TrainerFixture;
 import dev.tuvalu.trainer.TrainerFixture.RecordedStream;
@@ -19,10 +26,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Tests a worker with its {@link BatchPipeline} and {@link GradientPusher}, on entries without events. */
+/** Tests a worker with its {@link BatchPipeline} and {@link GradientPusher}. Most entries have no events. */
 class WorkerTest {
     private static final ByteString ENTRY = EventEntryCodec.encodeEntry(List.of());
 
@@ -118,6 +126,50 @@ class WorkerTest {
         reportProgress(1, 2, 1);
 
         assertThat(leaders.getFirst().messages.getLast().getTrainedOffset()).isEqualTo(1);
+    }
+
+    @Test
+    void computesWithChangedModelSettings() {
+        serveAbsentRows();
+        startAtZero();
+        int initialBytes = trainEvent(1).size();
+
+        LiveConfig config = fixture.context.node().liveConfig();
+        config.updateConfig(ConfigFactory.parseString("features.category.responsive = false")
+                .withFallback(config.getConfig()));
+
+        assertThat(trainEvent(2).size()).isEqualTo(initialBytes - SkipRecords.RECORD_BYTES);
+    }
+
+    private void serveAbsentRows() {
+        ByteString network = DenseNetwork.createInitial(fixture.context.getSchema(), fixture.context.modelSettings())
+                .encode();
+        fixture.peer
+                .transport()
+                .register(
+                        ShardMethods.READ_ROWS,
+                        request -> CompletableFuture.completedFuture(ReadRowsResponse.newBuilder()
+                                .addAllVersions(Collections.nCopies(request.getShardsCount(), 100L))
+                                .setPresence(ByteString.copyFrom(
+                                        new byte[request.getFeatures().size()]))
+                                .setDenseNetwork(network)
+                                .build()));
+    }
+
+    /** Sends an entry with one event, and returns its gradients for the sparse shard. */
+    private ByteString trainEvent(long committedOffset) {
+        var batch = StoredBatch.newBuilder()
+                .setIds(ByteString.copyFrom(new byte[fixture.context.getSchema().getFeatureCount() * Long.BYTES]))
+                .setLabels(ByteString.copyFrom(new byte[1]))
+                .build();
+        leaders.getLast()
+                .stream
+                .send(EventMessage.newBuilder()
+                        .addEntries(EventEntryCodec.encodeEntry(List.of(batch)))
+                        .setCommittedOffset(committedOffset)
+                        .build());
+        fixture.runForMillis(50);
+        return owners.getFirst().messages.getLast().getGradients();
     }
 
     private void startAtZero() {
