@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.reflect.Reflection;
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.DigestResponse;
 import dev.tuvalu.api.v1.StatusResponse;
 import dev.tuvalu.loadgen.audit.DigestVerifier;
@@ -90,6 +92,21 @@ class DigestVerifierTest {
 
         assertThat(result.copyCount()).isEqualTo(6);
         assertThat(result.differences()).hasSize(2);
+    }
+
+    @Test
+    void comparesANodeWhoseOldConnectionIsReset() {
+        var isReset = new AtomicBoolean();
+        ClusterConnection connection = Reflection.newProxy(
+                ClusterConnection.class,
+                (_, method, arguments) -> method.getName().equals("getStatus") && isReset.compareAndSet(false, true)
+                        ? CompletableFuture.failedFuture(new TuvaluException(ErrorCode.UNAVAILABLE, "Connection reset"))
+                        : method.invoke(cluster, arguments));
+
+        DigestVerifier.Result result = new DigestVerifier(connection).verifyCopies();
+
+        assertThat(result.omissions()).isEmpty();
+        assertThat(result.copyCount()).isEqualTo(6);
     }
 
     @Test

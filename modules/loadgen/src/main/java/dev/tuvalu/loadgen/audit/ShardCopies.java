@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * The loaded copies of every shard, the dense one included, as their nodes report them.
@@ -31,6 +32,9 @@ public record ShardCopies(
     public static final ImmutableSet<String> ROLES_WITH_SHARDS = ImmutableSet.of("trainer", "replica");
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
+    /** A call that fails sooner has not timed out. It may have used a connection from before the node's restart. */
+    private static final Duration MAX_RETRIED_CALL_DURATION = Duration.ofSeconds(1);
+
     public record Copy(Topology.Node node, ShardStatus status) {}
 
     public static ShardCopies fetchCopies(ClusterConnection connection) {
@@ -45,7 +49,7 @@ public record ShardCopies(
         var omissions = ImmutableMap.<String, String>builder();
         var loadingNodes = ImmutableSet.<String>builder();
         var startedNodes = ImmutableSet.<String>builder();
-        Maps.toMap(nodes, connection::getStatus).forEach((node, call) -> {
+        Maps.toMap(nodes, node -> fetchStatus(connection, node)).forEach((node, call) -> {
             try {
                 List<ShardStatus> shards = listShards(Calls.waitForResult(call));
                 if (node.getReady() || !shards.isEmpty()) {
@@ -78,6 +82,15 @@ public record ShardCopies(
             }
             Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
         }
+    }
+
+    private static CompletableFuture<StatusResponse> fetchStatus(ClusterConnection connection, Topology.Node node) {
+        long startNanos = System.nanoTime();
+        return connection
+                .getStatus(node)
+                .exceptionallyCompose(error -> System.nanoTime() - startNanos < MAX_RETRIED_CALL_DURATION.toNanos()
+                        ? connection.getStatus(node)
+                        : CompletableFuture.failedFuture(error));
     }
 
     private static List<ShardStatus> listShards(StatusResponse status) {
