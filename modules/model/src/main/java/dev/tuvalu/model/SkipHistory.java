@@ -9,6 +9,8 @@ final class SkipHistory {
 
     static final int NO_RUN = 0;
 
+    private static final int NO_HASH = -1;
+
     private static final int POSITIVE_COUNT_UNIT = 2 * SkipRecords.HASH_COUNT;
 
     /**
@@ -16,6 +18,8 @@ final class SkipHistory {
      * for each later positive event of that category; 0 is no skip.
      */
     private final int[] skips = new int[MAX_SPAN - 1];
+
+    private int lastSkipHash = NO_HASH;
 
     /** The row's event count and optimizer state after the latest step, which tell whether the row has been replaced since. */
     long rowChecksum;
@@ -32,6 +36,11 @@ final class SkipHistory {
     /** The number of the user's events until the temporary change expires. */
     int remainingEventCount;
 
+    /** Returns whether the latest skip, in any session, is known and has another category. */
+    boolean followsOtherCategory(int categoryHash) {
+        return lastSkipHash != NO_HASH && lastSkipHash != categoryHash;
+    }
+
     /** Returns the span of the run that the skip completes, or {@code NO_RUN}. */
     int addSkip(int categoryHash) {
         int span = NO_RUN;
@@ -43,6 +52,7 @@ final class SkipHistory {
         }
         System.arraycopy(skips, 0, skips, 1, skips.length - 1);
         skips[0] = categoryHash + 1;
+        lastSkipHash = categoryHash;
         return span;
     }
 

@@ -183,6 +183,10 @@ public final class SkipRuns {
             record = nextRecords[record];
             int hash = records.getCategoryHash(record);
             if (records.isSkip(record)) {
+                if (history.followsOtherCategory(hash)) {
+                    // The counter's tag is shorter than the hash, so it may be equal.
+                    counter = 0;
+                }
                 int span = history.addSkip(hash);
                 if (SkipCounter.completesRun(counter, hash)) {
                     reaction.addRun(records, record, SkipReaction.SUCCESSIVE_SPAN);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Splitter;
 import com.typesafe.config.Config;
 import dev.tuvalu.core.data.EventBatch;
+import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowBatch;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.model.DenseNetwork;
@@ -45,6 +46,7 @@ class SkipRunsTest {
     @ValueSource(
             strings = {
                 "B aa",
+                "B aaAAAAa",
                 "B AAA",
                 "B a b c",
                 "B AAAa",
@@ -123,6 +125,21 @@ class SkipRunsTest {
         assertThat(new TrainedUser("", 0).trainSteps("B a b a a")).isFalse();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"B a x a", "B x x a", "B x .x .a"})
+    void distinguishesCategoriesWithEqualTagsInTheStoredCounter(String sequence) {
+        int hash = computeCategoryHash('a');
+        // These ideographs are letters without case, and so stand for skips.
+        int collidingLetter = IntStream.range(0x4E00, 0x9F00)
+                .filter(letter ->
+                        computeCategoryHash(letter) != hash && (computeCategoryHash(letter) - hash) % 511 == 0)
+                .findFirst()
+                .orElseThrow();
+
+        assertThat(hasRunInLastStep("", sequence.replace('x', (char) collidingLetter)))
+                .isFalse();
+    }
+
     @Test
     void detectsARunInASmallOrLaterStep() {
         assertThat(hasRunInLastStep("", "B ,BBBBBBaaa")).isTrue();
@@ -155,6 +172,10 @@ class SkipRunsTest {
     @ValueSource(ints = {5, 40})
     void worksAtOtherDimensions(int dimension) {
         assertThat(hasRunInLastStep("model.dimension = " + dimension, "B aaa")).isTrue();
+    }
+
+    private static int computeCategoryHash(int letter) {
+        return (int) KeyBatch.hashKey(3, letter) & ((1 << 14) - 1);
     }
 
     private static boolean hasRunInLastStep(String overrides, String sequence) {
