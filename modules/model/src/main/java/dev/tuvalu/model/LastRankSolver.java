@@ -40,7 +40,7 @@ final class LastRankSolver {
     }
 
     /**
-     * Changes {@code embedding} in place, or returns false if the update of one step cannot take {@code skipped} at least
+     * Changes {@code embedding} in place, or returns false if a change within the range of a weight cannot take {@code skipped} at least
      * half of the way to the last rank.
      *
      * @param margin the logit by which {@code skipped} is to lie below the others
@@ -72,12 +72,12 @@ final class LastRankSolver {
                 }
             }
         }
-        float magnitude = LearningRate.MAX_UPDATE;
+        float magnitude = SkipReaction.MAX_WEIGHT;
         for (float value : change) {
             magnitude = Math.max(magnitude, Math.abs(value));
         }
         VectorMath.scaleAndClip(
-                LearningRate.MAX_UPDATE / magnitude, LearningRate.MAX_UPDATE, change, 0, change, 0, JACOBIAN_LENGTH);
+                SkipReaction.MAX_WEIGHT / magnitude, SkipReaction.MAX_WEIGHT, change, 0, change, 0, JACOBIAN_LENGTH);
         int lowerCount = 0;
         int remainingCount = 0;
         for (int other = 0; other < count; other++) {

@@ -27,7 +27,7 @@ final class SkipReaction {
     /** Smaller, because runs among other skips are about ten times as frequent and the distortion grows with the margin. */
     private static final float INTERLEAVED_MARGIN = 0.3f;
 
-    private static final float MAX_WEIGHT = Short.MAX_VALUE * RowBatch.WEIGHT_UNIT;
+    static final float MAX_WEIGHT = Short.MAX_VALUE * RowBatch.WEIGHT_UNIT;
 
     /** Bounds the work for one user in one step. */
     private static final int MAX_RUNS_PER_STEP = 4;
@@ -97,9 +97,10 @@ final class SkipReaction {
             history.remainingEventCount = Math.max(history.remainingEventCount, duration);
         }
         history.hasTemporaryChange = history.remainingEventCount > 0;
+        // LearningRate.MAX_UPDATE does not apply, because clipping would change the direction and with it the ranks.
         for (int column = 0; column < changedLength; column++) {
-            float change = embedding[column] - weights[offset + column] * RowBatch.WEIGHT_UNIT;
-            update[column] = VectorMath.clipValue(change, LearningRate.MAX_UPDATE);
+            update[column] = VectorMath.clipValue(embedding[column], MAX_WEIGHT)
+                    - weights[offset + column] * RowBatch.WEIGHT_UNIT;
         }
         return needsExactUpdate;
     }

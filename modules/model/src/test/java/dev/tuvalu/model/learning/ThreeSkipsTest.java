@@ -26,7 +26,6 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The scored clips and authors are absent, so only the category's interaction with the user can change a rank. */
 class ThreeSkipsTest {
@@ -129,7 +128,6 @@ class ThreeSkipsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A run leaves its category above some others", withExceptions = AssertionError.class)
     void threeSkipsLowerTheRankAmongAnySixCategoriesWithSeveralObjectives() {
         int requestCount = 0;
         int failureCount = 0;
