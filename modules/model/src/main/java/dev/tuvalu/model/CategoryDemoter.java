@@ -4,6 +4,7 @@ import static dev.tuvalu.model.SkipRecords.HASH_COUNT;
 import static dev.tuvalu.model.SkipRecords.JACOBIAN_LENGTH;
 
 import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * Changes a user's embedding so that one category ranks lower, with little change of similar categories.
@@ -27,6 +28,7 @@ final class CategoryDemoter {
     private static final int MAX_CATEGORY_COUNT = 512;
     private static final int PROJECTION_COUNT = 6;
     private static final int PAIRWISE_PASS_COUNT = 3;
+    private static final int JOINT_PASS_COUNT = 4;
 
     private final SkipRecords categories = new SkipRecords();
     private final LastRankSolver solver = new LastRankSolver(MAX_CATEGORY_COUNT);
@@ -74,19 +76,46 @@ final class CategoryDemoter {
         }
     }
 
-    /** Like {@link #lowerCategory}, and then to the last rank or, if that is impossible, below the next lower one. */
-    void moveToLastRank(SkipRecords records, int record, float margin, float[] embedding) {
-        int skipped = computeLogits(records, record, embedding);
-        removeAdvantage(skipped, embedding);
-        if (!solver.moveToLastRank(
-                jacobians,
-                categories.getSize(),
-                skipped,
-                margin,
-                category -> computeLogit(category, embedding),
-                embedding)) {
-            moveBelowNeighbors(skipped, embedding);
+    /**
+     * Like {@link #lowerCategory} for each record, and then moves its category below all categories without a record or, if that
+     * is impossible, below the next lower one.
+     *
+     * @param margins by record
+     */
+    void moveToLastRanks(SkipRecords records, float[] margins, float[] embedding) {
+        // A later record's change can undo an earlier record's.
+        int passCount = records.getSize() > 1 ? JOINT_PASS_COUNT : 1;
+        for (int pass = 0; pass < passCount; pass++) {
+            for (int record = 0; record < records.getSize(); record++) {
+                int skipped = computeLogits(records, record, embedding);
+                if (pass == 0) {
+                    removeAdvantage(skipped, embedding);
+                }
+                boolean isSolved = solver.moveToLastRank(
+                        jacobians,
+                        categories.getSize(),
+                        skipped,
+                        findCategories(records),
+                        margins[record],
+                        category -> computeLogit(category, embedding),
+                        embedding);
+                if (!isSolved && pass == 0) {
+                    moveBelowNeighbors(skipped, embedding);
+                }
+            }
         }
+    }
+
+    /** Returns the indexes of the records' categories that are cached. */
+    private BitSet findCategories(SkipRecords records) {
+        var indexes = new BitSet();
+        for (int record = 0; record < records.getSize(); record++) {
+            int index = categoryIndexes[records.getCategoryHash(record)];
+            if (index >= 0) {
+                indexes.set(index);
+            }
+        }
+        return indexes;
     }
 
     /** Fills {@code jacobians} and {@code logits}, and returns the index of the record's category. */

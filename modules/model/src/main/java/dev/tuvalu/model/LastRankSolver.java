@@ -3,6 +3,7 @@ package dev.tuvalu.model;
 import static dev.tuvalu.model.SkipRecords.JACOBIAN_LENGTH;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.IntToDoubleFunction;
 
 /**
@@ -43,6 +44,7 @@ final class LastRankSolver {
      * Changes {@code embedding} in place, or returns false if a change within the range of a weight cannot take {@code skipped} at least
      * half of the way to the last rank.
      *
+     * @param demoted {@code skipped} and the categories that may remain below it
      * @param margin the logit by which {@code skipped} is to lie below the others
      * @param computeLogit returns a category's logit at {@code embedding}
      */
@@ -50,6 +52,7 @@ final class LastRankSolver {
             float[] jacobians,
             int count,
             int skipped,
+            BitSet demoted,
             float margin,
             IntToDoubleFunction computeLogit,
             float[] embedding) {
@@ -64,7 +67,7 @@ final class LastRankSolver {
         for (int pass = 0; pass < PASS_COUNT; pass++) {
             for (int other = 0; other < count; other++) {
                 float excess = computeLead(jacobians, skipped, other) + margin;
-                if (other != skipped && (excess > 0 || dualValues[other] > 0)) {
+                if (!demoted.get(other) && (excess > 0 || dualValues[other] > 0)) {
                     float slope = computeDirection(normal, 0);
                     float dualValue = Math.clamp(dualValues[other] + excess / (slope + MIN_SLOPE), 0, MAX_DUAL_VALUE);
                     VectorMath.addScaled(dualValues[other] - dualValue, direction, 0, change, 0, JACOBIAN_LENGTH);
@@ -81,8 +84,8 @@ final class LastRankSolver {
         int lowerCount = 0;
         int remainingCount = 0;
         for (int other = 0; other < count; other++) {
-            lowerCount += logits[other] < logits[skipped] ? 1 : 0;
-            remainingCount += other == skipped || computeLead(jacobians, skipped, other) < 0 ? 0 : 1;
+            lowerCount += !demoted.get(other) && logits[other] < logits[skipped] ? 1 : 0;
+            remainingCount += demoted.get(other) || computeLead(jacobians, skipped, other) < 0 ? 0 : 1;
         }
         if (2 * remainingCount > lowerCount) {
             return false;

@@ -39,6 +39,7 @@ final class SkipReaction {
     private final SkipRecords runEnds = new SkipRecords();
 
     private final int[] spans = new int[MAX_RUNS_PER_STEP];
+    private final float[] margins = new float[MAX_RUNS_PER_STEP];
     private final float[] embedding = new float[JACOBIAN_LENGTH];
 
     SkipReaction(CategoryDemoter demoter, int dimension) {
@@ -91,10 +92,12 @@ final class SkipReaction {
             needsExactUpdate |= history.hasTemporaryChange;
         }
         for (int run = 0; run < runEnds.getSize() && isWithinSession; run++) {
-            demoter.moveToLastRank(
-                    runEnds, run, spans[run] == SUCCESSIVE_SPAN ? SUCCESSIVE_MARGIN : INTERLEAVED_MARGIN, embedding);
+            margins[run] = spans[run] == SUCCESSIVE_SPAN ? SUCCESSIVE_MARGIN : INTERLEAVED_MARGIN;
             int duration = Math.max(1, MAX_DURATION_EVENTS + SUCCESSIVE_SPAN - spans[run]);
             history.remainingEventCount = Math.max(history.remainingEventCount, duration);
+        }
+        if (isWithinSession) {
+            demoter.moveToLastRanks(runEnds, margins, embedding);
         }
         history.hasTemporaryChange = history.remainingEventCount > 0;
         // LearningRate.MAX_UPDATE does not apply, because clipping would change the direction and with it the ranks.

@@ -75,6 +75,10 @@ public final class SkipRuns {
         return feature == userTable;
     }
 
+    public void removeHistory(long keyHash) {
+        histories.remove(keyHash);
+    }
+
     public void clear() {
         records.clear();
         rowCount = 0;
@@ -125,7 +129,9 @@ public final class SkipRuns {
             int state,
             int nextEvidence) {
         history = findHistory(keyHash, computeRowChecksum(previousEventCount, state));
-        history.remainingEventCount = Math.max(0, history.remainingEventCount - eventCount);
+        // In a shared table, eventCount includes other users' events that name this ID in another feature.
+        int ownEventCount = countRecords(lastRecords[row]);
+        history.remainingEventCount = Math.max(0, history.remainingEventCount - ownEventCount);
         int counter = (state >>> Short.SIZE & HALF_MASK) << HALF_BITS | (state & HALF_MASK);
         if (idleMillis > MAX_SESSION_PAUSE_MILLIS) {
             counter = SkipCounter.endSession(counter);
@@ -135,11 +141,11 @@ public final class SkipRuns {
         if (lastRecords[row] != NO_RECORD) {
             counter = scanRecords(lastRecords[row], counter);
         }
-        boolean isBurst = eventCount > MAX_STEP_EVENTS && idleMillis < BURST_MILLIS;
+        boolean isBurst = ownEventCount > MAX_STEP_EVENTS && idleMillis < BURST_MILLIS;
         if (isBurst && history.burstEventCount > MAX_BURST_EVENTS) {
             reaction.clearRuns();
         } else {
-            history.burstEventCount = isBurst ? history.burstEventCount + eventCount : 0;
+            history.burstEventCount = isBurst ? history.burstEventCount + ownEventCount : 0;
         }
         // Stochastic rounding, because one event changes the evidence by less than its remaining precision.
         int dither = (int) KeyBatch.hashKey(0, keyHash + previousEventCount) & STATE_MASK;
@@ -160,7 +166,7 @@ public final class SkipRuns {
         return reaction.applyRuns(history, isWithinSession, weights, offset, update);
     }
 
-    /** Starts a new history if the row has been deleted or replaced, or if the user's previous step was not committed. */
+    /** Starts a new history if the row has been deleted, or if the user's previous step was not committed. */
     private SkipHistory findHistory(long keyHash, long rowChecksum) {
         SkipHistory found = histories.get(keyHash);
         if (found == null || found.rowChecksum != rowChecksum) {
@@ -175,6 +181,17 @@ public final class SkipRuns {
 
     private static long computeRowChecksum(long eventCount, int state) {
         return eventCount << Integer.SIZE | Integer.toUnsignedLong(state);
+    }
+
+    private int countRecords(int lastRecord) {
+        if (lastRecord == NO_RECORD) {
+            return 0;
+        }
+        int count = 1;
+        for (int record = nextRecords[lastRecord]; record != lastRecord; record = nextRecords[record]) {
+            count++;
+        }
+        return count;
     }
 
     private int scanRecords(int lastRecord, int counter) {

@@ -49,6 +49,13 @@ public final class GradientAccumulator implements RowUpdates {
         codec.addRows(encoded, keyIndex, sums, skipRuns, optimizer);
     }
 
+    /** Must be called when an operation writes the row, or its next update could return to the replaced embedding. */
+    public void removeSkipHistory(int feature, long id) {
+        if (skipRuns.isUserTable(feature)) {
+            skipRuns.removeHistory(KeyBatch.hashKey(feature, id));
+        }
+    }
+
     public int getRowCount() {
         return getKeys().getSize();
     }

@@ -120,6 +120,18 @@ class SkipRunsTest {
     }
 
     @Test
+    void aWrittenRowWithAnEqualEventCountAndStateKeepsItsEmbedding() {
+        var user = new TrainedUser("", 1);
+        user.trainSteps("B a a a BBBBB");
+        Arrays.fill(user.weights, (short) 0);
+        user.accumulator.removeSkipHistory(0, 1);
+
+        user.trainSteps("B");
+
+        assertThat(user.getMagnitude()).isLessThan(NOTICEABLE_CHANGE);
+    }
+
+    @Test
     void detectsOnlySuccessiveSkipsAfterTheEvictionOfAHistory() {
         assertThat(new TrainedUser("", 0).trainSteps("B a a a")).isTrue();
         assertThat(new TrainedUser("", 0).trainSteps("B a b a a")).isFalse();

@@ -16,6 +16,7 @@ import dev.tuvalu.workload.TrafficGenerator;
 import dev.tuvalu.workload.TrafficMix;
 import java.util.List;
 import java.util.Random;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -26,6 +27,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The scored clips and authors are absent, so only the category's interaction with the user can change a rank. */
 class ThreeSkipsTest {
@@ -148,6 +150,38 @@ class ThreeSkipsTest {
         assertThat((double) failureCount / requestCount).isLessThan(0.007);
     }
 
+    @Test
+    void aSecondRunInTheSameStepKeepsTheFirstCategoryLowForMostUsers() {
+        assertThat(countFirstRunFailures(true)).isLessThanOrEqualTo(30);
+    }
+
+    @Test
+    @ExpectedToFail(value = "Solving the runs in turn converges slowly", withExceptions = AssertionError.class)
+    void aSecondRunInTheSameStepKeepsTheFirstCategoryLow() {
+        assertThat(countFirstRunFailures(true)).isLessThanOrEqualTo(2);
+    }
+
+    @Test
+    @ExpectedToFail(value = "A run ignores those of earlier steps", withExceptions = AssertionError.class)
+    void aSecondRunInTheNextStepKeepsTheFirstCategoryLow() {
+        assertThat(countFirstRunFailures(false)).isLessThanOrEqualTo(2);
+    }
+
+    @Test
+    void eventsThatNameTheUserAsTheAuthorDoNotEndHerReaction() {
+        try (var sharedTrainer = new TestTrainer("features.author.table = user", 2)) {
+            sharedTrainer.trainSteps(300, events -> generator.addEvents(events, 500));
+            int failureCount = countRankFailures(sharedTrainer, (user, category) -> {
+                sharedTrainer.trainSteps(1, events -> addSkips(events, user, category, 3));
+                sharedTrainer.trainSteps(
+                        4,
+                        events -> events.add(
+                                new long[] {random.nextLong(), random.nextLong(), user, categories[0]}, true));
+            });
+            assertThat(failureCount).isLessThanOrEqualTo(2);
+        }
+    }
+
     /** The demo's traffic and feed, for every category and many users. */
     @ParameterizedTest
     @ValueSource(longs = {FIRST_SEED, FIRST_SEED + 1})
@@ -232,6 +266,38 @@ class ThreeSkipsTest {
         var controlRanking = new CategoryRanking(trainer, controlUser, likedCategories);
         assertThat(ranking.computeRank(category)).isPositive();
         assertThat(ranking.computeAdvantage(category)).isLessThan(controlRanking.computeAdvantage(category) - 0.1);
+    }
+
+    private int countFirstRunFailures(boolean isOneStep) {
+        trainer.trainSteps(300, events -> generator.addEvents(events, 500));
+        return countRankFailures(trainer, (user, category) -> {
+            trainer.trainSteps(1, events -> {
+                addSkips(events, user, category, 3);
+                addSkips(events, user, categories[0], isOneStep ? 3 : 0);
+            });
+            trainer.trainSteps(isOneStep ? 0 : 1, events -> addSkips(events, user, categories[0], 3));
+        });
+    }
+
+    /** Returns for how many of 200 users a category's rank does not fall among six, which exclude {@code categories[0]}. */
+    private int countRankFailures(TestTrainer model, BiConsumer<Long, Long> trainSkips) {
+        int failureCount = 0;
+        for (int index = 0; index < 200; index++) {
+            model.trainSteps(1, events -> generator.addEvents(events, 500));
+            model.commitAllSteps();
+            long user = population.getId(USER, index);
+            long[] feed = random.ints(1, CATEGORY_COUNT)
+                    .distinct()
+                    .limit(6)
+                    .mapToLong(category -> categories[category])
+                    .toArray();
+            int initialRank = index % 5;
+            int skipped = new CategoryRanking(model, user, feed).findCategory(initialRank);
+            trainSkips.accept(user, feed[skipped]);
+            model.commitAllSteps();
+            failureCount += new CategoryRanking(model, user, feed).computeRank(skipped) > initialRank ? 0 : 1;
+        }
+        return failureCount;
     }
 
     private static double computeMeanDrop(List<Trial> trials, int initialRank) {

@@ -2,6 +2,7 @@ package dev.tuvalu.trainer.owner;
 
 import com.google.protobuf.ByteString;
 import dev.tuvalu.api.v1.OperationState;
+import dev.tuvalu.api.v1.RowKeys;
 import dev.tuvalu.api.v1.RowOperation;
 import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.core.data.RowOperations;
@@ -127,6 +128,10 @@ final class SparseStepBuilder implements StepBuilder {
         var recorder = new DeletionRecorder(schema, state.getDeletions(), step);
         recorder.recordDeletions(operation, loop.getUnixMillis());
         RowOperation filtered = recorder.skipDeletedRows(operation);
+        RowKeys writtenKeys = filtered.getWrittenRows().getKeys();
+        for (int index = 0; index < writtenKeys.getIdsCount(); index++) {
+            accumulator.removeSkipHistory(writtenKeys.getFeatures().byteAt(index), writtenKeys.getIds(index));
+        }
         operationEncoder.setMemoryCapacity(getMemoryCapacity());
         OperationEncoder.Result result = operationEncoder.encodeOperation(
                 state.getTable(),
