@@ -9,4 +9,6 @@
 **Cost and limits.** Up to 64 MiB of heap per ingest node for 30 s, and a deletion sends its IDs to every partition, at most 8 MiB in all. Both limits are divided by the partitions, so with over 20 of them the largest calls
 are still general fences, and a stream of those can still stall a consumer. So can a flood that outruns the retained IDs. That remainder would need an incremental read of the record.
 
+**Rerun.** On real processes, 3.5M unrelated IDs in calls of 5,000 stalled a consumer for at most 1.2 s. When each of 300 back-to-back calls also named users of the newest records, it stalled for 20 s, and calls of 50,000 then ended it.
+
 **Tests.** `SourceFencesTest` and `DeletionFenceTest.bulkDeletionFencesOnlyItsIds`. `bulkDeletionFencesOnlyItsIdsWith32Partitions` is expected to fail.

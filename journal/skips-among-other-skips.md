@@ -33,8 +33,6 @@ that omitted it would only hide its cost.
 More steps carry a user's whole row: about a tenth of the synthetic events start or end a change, against 0.7%. Throughput was not measured.
 
 **Open.** On real processes, with six candidates and other skips in between, 35 of 2,000 users kept the rank, and 15 of the last 400. The rate rose during the run, whatever the
-order of the cases, probably because the dense network learns terms that the owner lacks. A larger margin or a further skip in the window costs AUC that the bound does not leave, and the history does not survive a change of owner. With three objectives and lists, 5 to 25% of the requests with
-six candidates keep the rank; before this fix it was 31% for mature users. The owner's logits lack the terms of the user's history and context, and the first objective uses few dimensions; which of those
-matters was not found out.
+order of the cases, probably because the dense network learns terms that the owner lacks. A larger margin or a further skip in the window costs AUC that the bound does not leave, and the history does not survive a change of owner. Several objectives needed [a further fix](skips-with-several-objectives.md).
 
 **Tests.** `SkipRunsTest.detectsARunAmongSkipsOfOtherCategories` and `undoesTheChangeForARunAmongOtherSkipsAfterLaterEvents`; `ThreeSkipsTest.threeSkipsLowerRankForNearlyAllUsers`.
