@@ -118,6 +118,24 @@ class RecoveryIT extends RecoveryFixture {
         assertThat(cluster.runCommand("sources").output()).containsPattern("bulk\\W+" + MAX_ROWS);
     }
 
+    @Test
+    @Order(5)
+    void runningIngestNodesKeepFingerprintsAndOffsetsWhenEveryStorageDiskIsLost() throws IOException {
+        replaceDisks("storage-0", "storage-1", "storage-2", "storage-3");
+
+        assertThat(recoverCluster())
+                .contains(
+                        "in the memory of trainer-",
+                        "but every shard has trained them",
+                        "has the fingerprints of the batches");
+
+        sendBatch(createBatch(USER_IDS)
+                .setBatchId("batch-" + (expectedEventCount - 1))
+                .build());
+        assertThat(readEventCounts()).containsOnly(expectedEventCount);
+        assertThat(cluster.runCommand("sources").output()).containsPattern("bulk\\W+" + MAX_ROWS);
+    }
+
     private long findBulkUser() throws IOException {
         return BULK_USER_IDS.get(cluster.readRows("trainer-0", "user", BULK_USER_IDS)
                 .getPresentList()
