@@ -6,7 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
-import java.util.function.Function;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Headers;
 
@@ -58,14 +58,12 @@ final class BatchExecutor {
             SourceRange range, List<ConsumerRecord<byte[], byte[]>> records, CompletableFuture<Boolean> predecessor) {
         int sizeBytes = Math.clamp(estimateBytes(records), MIN_BATCH_BYTES, MAX_PENDING_BYTES);
         freeBytes.acquireUninterruptibly(sizeBytes);
-        Function<String, DecodedRecords> decodeAgain = fencedToken -> {
-            onFenced.accept(fencedToken);
-            return decoder.decodeRecords(range, records);
-        };
-        return CompletableFuture.supplyAsync(() -> decoder.decodeRecords(range, records), executor)
+        Supplier<DecodedRecords> decodeRecords = () -> decoder.decodeRecords(range, records);
+        return CompletableFuture.supplyAsync(decodeRecords, executor)
                 .thenCombineAsync(
                         predecessor,
-                        (decoded, isPredecessorSaved) -> isPredecessorSaved && sink.saveRecords(decoded, decodeAgain),
+                        (decoded, isPredecessorSaved) ->
+                                isPredecessorSaved && sink.saveRecords(decoded, decodeRecords, onFenced),
                         executor)
                 .whenComplete((_, _) -> freeBytes.release(sizeBytes));
     }

@@ -1,6 +1,7 @@
 package dev.tuvalu.kafka;
 
 import com.google.common.util.concurrent.RateLimiter;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.EventOutcomes;
 import dev.tuvalu.api.TuvaluException;
@@ -8,10 +9,12 @@ import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.SourceRange;
 import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.kafka.DeadLetterWriter.InvalidRecord;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.kafka.common.KafkaException;
@@ -26,6 +29,10 @@ final class RecordSink {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(RecordSink.class);
     private static final double WARNINGS_PER_SECOND = 0.1;
+
+    // Together, several refreshes of the client's topology.
+    private static final int MAX_DECODE_ATTEMPTS = 20;
+    private static final Duration DECODE_INTERVAL = Duration.ofMillis(250);
 
     private final Function<SendEventsRequest, CompletableFuture<TokenResponse>> sendEvents;
     private final Supplier<ClusterOffsets> fetchOffsets;
@@ -51,9 +58,10 @@ final class RecordSink {
     /**
      * Returns whether the source's offset is now the end of the range. If not, it has moved by another cause.
      *
-     * @param decodeAgain gets the observed token of a fenced batch, and filters the records by a later record of deletions
+     * @param decodeAgain decodes the same records with the latest actions and record of deletions
+     * @param onFenced gets the observed token of a fenced batch, and returns once {@code decodeAgain} uses a later one
      */
-    boolean saveRecords(DecodedRecords records, Function<String, DecodedRecords> decodeAgain) {
+    boolean saveRecords(DecodedRecords records, Supplier<DecodedRecords> decodeAgain, Consumer<String> onFenced) {
         var writtenOffsets = new HashSet<Long>();
         while (true) {
             int eventCount = EventOutcomes.countEvents(records.request());
@@ -66,7 +74,13 @@ final class RecordSink {
             deadLetters.writeRecords(invalidRecords);
             metrics.invalidRecords.increment(invalidRecords.size());
             SourceRange range = records.request().getSource();
-            TokenResponse response = sendBatch(records.request());
+            TokenResponse response;
+            try {
+                response = sendBatch(records.request());
+            } catch (TuvaluException error) {
+                records = awaitRemovedAction(records, decodeAgain, error);
+                continue;
+            }
             if (response == null || !response.getFenced()) {
                 boolean isSaved = response != null && response.getSourceOffset() == range.getEndOffset();
                 if (isSaved) {
@@ -75,8 +89,24 @@ final class RecordSink {
                 }
                 return isSaved;
             }
-            records = decodeAgain.apply(range.getObservedToken());
+            onFenced.accept(range.getObservedToken());
+            records = decodeAgain.get();
         }
+    }
+
+    /** An ingest node refuses a removed action before the client knows of it. Throws {@code error} if no further record becomes invalid. */
+    private static DecodedRecords awaitRemovedAction(
+            DecodedRecords refused, Supplier<DecodedRecords> decodeAgain, TuvaluException error) {
+        for (int attempt = 0;
+                error.getCode() == ErrorCode.INVALID_ARGUMENT && attempt < MAX_DECODE_ATTEMPTS;
+                attempt++) {
+            Uninterruptibles.sleepUninterruptibly(DECODE_INTERVAL);
+            DecodedRecords decoded = decodeAgain.get();
+            if (decoded.invalidRecords().size() > refused.invalidRecords().size()) {
+                return decoded;
+            }
+        }
+        throw error;
     }
 
     private void checkInvalidRecords(List<InvalidRecord> records, int eventCount) {

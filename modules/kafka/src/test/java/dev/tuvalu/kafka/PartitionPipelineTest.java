@@ -59,6 +59,7 @@ class PartitionPipelineTest {
     private final List<String> sentBatches = new ArrayList<>();
     private final ConsumerMetrics metrics = new ConsumerMetrics();
     private PartitionPipeline pipeline = createPipeline(Long.MAX_VALUE, false, Runnable::run);
+    private final Queue<Topology> topologies = new ArrayDeque<>();
     private long clusterOffset;
     private int expiredWriteCount;
     private DeletionSet deletions = DeletionSet.EMPTY;
@@ -116,6 +117,23 @@ class PartitionPipelineTest {
         assertThat(sentBatches).containsExactly("0-2 [1]", "0-2 []", "2-3 [2]");
         assertThat(producer.history()).hasSize(1);
         assertThat(metrics.getCounts()).isEqualTo(new RecordCounts(1, 1, 1));
+    }
+
+    @Test
+    void recordWhoseActionIsRemovedDuringItsCallBecomesADeadLetter() {
+        Topology withoutLike = Schema.fromConfig(ConfigFactory.load().withoutPath("actions.like"))
+                .buildTopology()
+                .build();
+        // The client learns of the removal only some time after the refusal.
+        topologies.addAll(List.of(TOPOLOGY, TOPOLOGY, withoutLike));
+        addFailure(ErrorCode.INVALID_ARGUMENT);
+        String skip = new String(createRecord(1).value(), UTF_8).replace("like", "skip");
+
+        submitRecords(2, createRecord(0), createRecord(1, skip));
+
+        assertThat(sentBatches).containsExactly("0-2 [0, 1]", "0-2 [1]");
+        assertThat(producer.history()).hasSize(1);
+        assertThat(metrics.getCounts()).isEqualTo(new RecordCounts(1, 1, 0));
     }
 
     @Test
@@ -232,7 +250,12 @@ class PartitionPipelineTest {
                 new OffsetAndMetadata(0),
                 stopOffset,
                 new BatchExecutor(
-                        (range, records) -> DecodedRecords.decodeRecords(TOPOLOGY, deletions, settings, range, records),
+                        (range, records) -> DecodedRecords.decodeRecords(
+                                topologies.isEmpty() ? TOPOLOGY : topologies.remove(),
+                                deletions,
+                                settings,
+                                range,
+                                records),
                         _ -> deletions = clusterDeletions,
                         sink,
                         executor));
