@@ -20,11 +20,13 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FileReplayerTest {
     /** Every full batch of this file has the same events. */
@@ -209,6 +211,50 @@ class FileReplayerTest {
         assertThat(savedDeadlines).containsExactly(0L, 0L, RETRY_HORIZON.toMillis(), 0L, 0L);
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "One known batch counts as proof that none has expired",
+            withExceptions = AssertionError.class)
+    void skipsTheExpiredBatchesOfALegacyReplay() throws IOException {
+        String text = saveLegacyReplay(100, index -> index < 90, 10);
+        resumesLegacyReplay = true;
+
+        replayText(text, "");
+
+        assertThat(savedEventCount).isEqualTo(50_000);
+    }
+
+    @Test
+    @ExpectedToFail(value = "A copy has the cluster ID of its original", withExceptions = AssertionError.class)
+    void refusesTheProgressOfTheOriginalInACopiedCluster() throws IOException {
+        replayText(REPEATED_EVENTS, "");
+        passRetryHorizon();
+        savedEventCount = 0;
+
+        assertThatIOException()
+                .isThrownBy(() -> replayText(REPEATED_EVENTS, ""))
+                .withMessageContaining("--replay-id");
+    }
+
+    /** Returns an input of {@code batchCount} batches. The fingerprints of the first {@code expiredCount} have expired. */
+    private String saveLegacyReplay(int batchCount, IntPredicate isSaved, int expiredCount) throws IOException {
+        String text =
+                formatTimedEvents(LongStream.range(0, batchCount * 500L).boxed().toList());
+        // The hash of an input without timestamps is the legacy hash.
+        try (SortedEvents events = loadText(text.replaceAll("(?m)^[^,]*,", ""))) {
+            List<SendEventsRequest> batches = ReplayedBatches.listBatches(events, directory);
+            for (int index = 0; index < batchCount; index++) {
+                if (isSaved.test(index)) {
+                    saveBatch(batches.get(index)).join();
+                }
+                if (index < expiredCount) {
+                    savedBatches.clear();
+                }
+            }
+        }
+        return text;
+    }
+
     private void saveLegacyBatch(int index, long firstUser, long endUser) {
         var batch = SendEventsRequest.newBuilder()
                 .setBatchId("replay-fe4c1e5b06ec76f96a89c5c604617dd3-" + index)
@@ -229,10 +275,14 @@ class FileReplayerTest {
                 .collect(Collectors.joining("", "timestamp_ms,user,action\n", ""));
     }
 
-    private long replayText(String text, String replayId) throws IOException {
+    private SortedEvents loadText(String text) throws IOException {
         Path path = Files.writeString(directory.resolve("events.csv"), text);
         var schema = TestSchemas.createSchema(List.of("user"), ImmutableSortedMap.of("skip", false));
-        try (SortedEvents history = SortedEvents.loadFiles(List.of(path), schema, InputOptions.DEFAULTS)) {
+        return SortedEvents.loadFiles(List.of(path), schema, InputOptions.DEFAULTS);
+    }
+
+    private long replayText(String text, String replayId) throws IOException {
+        try (SortedEvents history = loadText(text)) {
             result = new FileReplayer(history, this::saveBatch)
                     .replayEvents(
                             replayId,
