@@ -22,6 +22,15 @@ final class LiveNode {
         CUT_OFF
     }
 
+    /** The states of a node's copy of a shard, from worst to best. */
+    enum CopyState {
+        /** It is not loaded, is blocked by the disk, or is a replica's copy whose lag exceeds {@code serving.max_lag}. */
+        UNUSABLE,
+        /** Writes to its disk fail, so it takes steps only until the backlog reaches its limit. */
+        DISK_FAILING,
+        USABLE
+    }
+
     private final Member member;
     private final NodeReport report;
     private final Duration uptime;
@@ -109,6 +118,23 @@ final class LiveNode {
 
     boolean hasCurrentCopy(int shard) {
         return hasLoaded(shard) && !report.getLaggingShardsList().contains(shard);
+    }
+
+    /** A trainer's lagging copy is usable, because a takeover replays the missing steps from the log. */
+    CopyState getCopyState(int shard) {
+        boolean isUsable = getRole() == Role.REPLICA
+                ? hasCurrentCopy(shard)
+                : hasLoaded(shard) && !report.getDiskBlockedShardsList().contains(shard);
+        if (!isUsable) {
+            return CopyState.UNUSABLE;
+        }
+        return report.getDiskFailing() ? CopyState.DISK_FAILING : CopyState.USABLE;
+    }
+
+    /** Returns whether this node's copy of {@code shard} is in a better state than that of each of {@code others}. */
+    boolean hasBetterCopy(int shard, List<LiveNode> others) {
+        CopyState state = getCopyState(shard);
+        return others.stream().allMatch(other -> state.compareTo(other.getCopyState(shard)) > 0);
     }
 
     boolean hasRecentHeartbeat() {

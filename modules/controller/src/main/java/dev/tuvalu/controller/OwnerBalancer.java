@@ -59,6 +59,7 @@ final class OwnerBalancer {
                 if (!holders.isSettled()
                         || !stableNames.contains(standby)
                         || !holders.trainers.getLast().isCurrent()
+                        || holders.trainers.getLast().getReport().getDiskFailing()
                         || standby.equals(source)
                         || reachedBy.putIfAbsent(standby, holders) != null) {
                     continue;

@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -25,7 +24,7 @@ import java.util.stream.Stream;
  *
  * <p>A replica that loses a shard from its assignment keeps its loaded copy until every assignment's replica has loaded that
  * shard. A draining replica keeps the shards that every replica holds, so that it can serve its last requests, but is
- * no longer offered to its peers.
+ * no longer offered to its peers. In both cases, a copy in a better state than all of its successors stays and is offered.
  *
  * <p>Those retained copies take memory too, so a replica starts loading a shard of its assignment only when it fits beside
  * them. Meanwhile it gives up each retained copy that some assignment's replica has loaded, so that two full replicas do not
@@ -124,10 +123,14 @@ final class ReplicaPlanner {
                             || memory.shardDiskBytes() == 0
                             || replica.getReport().getMaxDiskBytes() > 0)
                     .toList();
-            Predicate<LiveNode> isStaying = replica -> !replica.getMember().getDraining();
-            boolean isReplaced = holders.stream().anyMatch(isStaying.and(replica -> replica.hasLoaded(shard)));
-            return new ShardReplicas(
-                    holders, isReplaced ? holders.stream().filter(isStaying).toList() : holders);
+            List<LiveNode> staying = holders.stream()
+                    .filter(replica -> !replica.getMember().getDraining())
+                    .toList();
+            boolean isReplaced = staying.stream().anyMatch(replica -> replica.hasLoaded(shard))
+                    && holders.stream()
+                            .filter(replica -> replica.getMember().getDraining())
+                            .noneMatch(replica -> replica.hasBetterCopy(shard, staying));
+            return new ShardReplicas(holders, isReplaced ? staying : holders);
         }
         List<String> names = assignmentHolders.get(shard);
         List<LiveNode> holders = new ArrayList<>(names.stream()
@@ -137,14 +140,16 @@ final class ReplicaPlanner {
                 .toList());
         long loadedCount =
                 holders.stream().filter(replica -> replica.hasLoaded(shard)).count();
-        if (loadedCount < Math.max(1, names.size())) {
-            previous.getReplicasList().stream()
-                    .filter(name -> !names.contains(name))
-                    .filter(name -> loadedCount == 0 || !deferredShards.containsKey(name))
-                    .map(pool::findUsable)
-                    .filter(replica -> replica != null && replica.hasLoaded(shard))
-                    .forEach(holders::add);
-        }
+        List<LiveNode> retained = previous.getReplicasList().stream()
+                .filter(name -> !names.contains(name))
+                .map(pool::findUsable)
+                .filter(Objects::nonNull)
+                .filter(replica -> replica.hasLoaded(shard))
+                .filter(replica -> loadedCount == 0
+                        || (loadedCount < names.size() && !deferredShards.containsKey(replica.getName()))
+                        || replica.hasBetterCopy(shard, holders))
+                .toList();
+        holders.addAll(retained);
         holders.sort(Comparator.comparing(LiveNode::getName));
         return new ShardReplicas(holders, holders);
     }

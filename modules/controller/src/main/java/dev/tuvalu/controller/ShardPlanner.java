@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -15,7 +16,8 @@ import java.util.stream.Stream;
  * Gives each shard an owner and one standby on another machine, and evens out the copies per trainer.
  *
  * <p>A move needs no state of its own. It starts by appending a second standby; while a shard has three trainers, one
- * of the first two is leaving, and it is removed once the other two have loaded the shard.
+ * of the first two is leaving, and it is removed once the other two have loaded the shard, unless its copy is in a better
+ * state than both of theirs.
  *
  * <p>A trainer that is slow, stopping or briefly absent stays the standby of its shards, so no copy is rebuilt.
  *
@@ -170,8 +172,17 @@ final class ShardPlanner {
                     .filter(trainer ->
                             pool.stable().contains(trainer) || (isBlocked && trainer.getHealth() == Health.SLOW))
                     .findFirst()
+                    .or(() -> findRequiredLeaving(holders)
+                            .filter(trainer -> !trainer.isSlow() && trainer.hasCurrentCopy(holders.shard)))
                     .ifPresent(standby -> promoteStandby(holders, standby));
         }
+    }
+
+    /** Finds a leaving trainer whose copy is in a better state than that of every staying trainer. */
+    private static Optional<LiveNode> findRequiredLeaving(ShardHolders holders) {
+        return holders.leaving.stream()
+                .filter(trainer -> trainer.hasBetterCopy(holders.shard, holders.listStaying()))
+                .findFirst();
     }
 
     private void continueMove(ShardHolders holders) {
@@ -220,8 +231,13 @@ final class ShardPlanner {
         if (staying.isEmpty() || awaitsStandby || !holders.isLoadedBy(staying)) {
             return;
         }
+        if (findRequiredLeaving(holders).isPresent()) {
+            return;
+        }
         if (holders.leaving.contains(holders.getOwner())) {
-            promoteStandby(holders, Collections.min(staying, compareByOwned()));
+            Comparator<LiveNode> byCopyState = Comparator.comparing(trainer -> trainer.getCopyState(holders.shard));
+            promoteStandby(
+                    holders, Collections.min(staying, byCopyState.reversed().thenComparing(compareByOwned())));
         }
         holders.trainers.removeAll(holders.leaving);
         holders.leaving.clear();

@@ -32,6 +32,7 @@ final class PlannerFixture {
         List<Integer> laggingShards = List.of();
         long maxTableBytes;
         long maxDiskBytes;
+        boolean isDiskFailing;
         List<String> removedMembers = List.of();
 
         Node(String name) {
@@ -103,6 +104,7 @@ final class PlannerFixture {
                                         .addAllLoadedShards(node.loadedShards)
                                         .setMaxTableBytes(node.maxTableBytes)
                                         .setMaxDiskBytes(node.maxDiskBytes)
+                                        .setDiskFailing(node.isDiskFailing)
                                         .addAllRemovedMembers(node.removedMembers)
                                         .setReplicaShardBytes(shardBytes)
                                         .setTrainerRowBytes(shardBytes)

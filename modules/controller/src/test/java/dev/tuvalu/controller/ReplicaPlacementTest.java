@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class ReplicaPlacementTest {
     private static final int SHARD_COUNT = 24;
@@ -67,6 +69,23 @@ final class ReplicaPlacementTest {
         fixture.converge();
         assertThat(fixture.getPlacement().getShards(0).getLoadedList()).containsExactly("replica-1");
         assertThat(fixture.getPlacement().getShards(0).getReplicasList()).contains("replica-0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void drainingReplicaKeepsOnlyTheLastCurrentCopy(int servingCopies) {
+        PlannerFixture fixture = createCluster(servingCopies, 2);
+        fixture.addNode("replica-0").laggingShards = List.of(1);
+        fixture.addNode("replica-1").laggingShards = List.of(0, 1);
+        fixture.addNode("replica-0").member.setDraining(true);
+        fixture.converge();
+
+        assertThat(fixture.getPlacement().getShards(0).getLoadedList()).contains("replica-0");
+        assertThat(fixture.getPlacement().getShardsList().subList(1, SHARD_COUNT + 1))
+                .noneMatch(shard -> shard.getLoadedList().contains("replica-0"));
+
+        fixture.addNode("replica-1").laggingShards = List.of();
+        assertThat(new ClusterView(fixture.planOnce()).hasWork("replica-0")).isFalse();
     }
 
     @Test

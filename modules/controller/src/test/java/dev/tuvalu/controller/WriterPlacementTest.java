@@ -243,6 +243,28 @@ final class WriterPlacementTest {
     }
 
     @Test
+    void drainPromotesTheStandbyWhoseDiskWorks() {
+        createCluster(3);
+        int ownedCount = Collections.frequency(listOwners(fixture.getPlacement()), "trainer-1");
+        fixture.addNode("trainer-1").isDiskFailing = true;
+        fixture.addNode("trainer-0").member.setDraining(true);
+        fixture.converge();
+
+        assertThat(listAssignedShards(fixture.getPlacement(), "trainer-0")).isEmpty();
+        assertThat(listOwners(fixture.getPlacement()))
+                .filteredOn("trainer-1"::equals)
+                .hasSize(ownedCount);
+    }
+
+    @Test
+    void drainFinishesAlthoughTheStandbysLag() {
+        fixture.addNode("trainer-1").laggingShards = listAssignedShards(createCluster(2), "trainer-1");
+        fixture.addNode("trainer-0").member.setDraining(true);
+
+        assertThat(listAssignedShards(fixture.planOnce(), "trainer-0")).isEmpty();
+    }
+
+    @Test
     void keepsTheWorkOfTheLastTrainerWhenItDrains() {
         createCluster(2);
         fixture.addNode("trainer-0").member.setDraining(true);

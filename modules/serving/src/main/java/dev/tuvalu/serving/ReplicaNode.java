@@ -6,6 +6,7 @@ import dev.tuvalu.core.cluster.ClusterView;
 import dev.tuvalu.core.proto.NodeReport;
 import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.core.service.RowService;
+import dev.tuvalu.shard.DiskFailureMonitor;
 import dev.tuvalu.shard.ShardCopy;
 import dev.tuvalu.shard.ShardDiskSizes;
 import dev.tuvalu.shard.ShardSnapshot;
@@ -42,6 +43,8 @@ public final class ReplicaNode {
     private final Cluster cluster;
     private final Supplier<ServingSettings> settings;
     private final ScorerSettings scorerSettings;
+    private final TableMemory memory;
+    private final DiskFailureMonitor diskFailures;
     private final ShardStore store;
     private final ShardReader reader;
     private final ReplicaService service;
@@ -58,6 +61,8 @@ public final class ReplicaNode {
 
         this.peersByShard = Collections.nCopies(shardCount, List.of());
         this.scorerSettings = ScorerSettings.fromContext(context);
+        this.memory = memory;
+        this.diskFailures = new DiskFailureMonitor(context.getNanos());
         this.store = new ShardStore(context, memory, false, scorerSettings.activeRowLimit());
         this.reader = new ShardReader(context, cluster, store, shard -> peersByShard.get(shard), this::expectVersion);
         this.service = new ReplicaService(context, reader);
@@ -90,11 +95,16 @@ public final class ReplicaNode {
     }
 
     public NodeReport createReport() {
+        memory.getDisk().ifPresent(disk -> diskFailures.recordSample(disk, context.getNanos()));
+        List<Integer> loadedShards = store.listCompleteShards().stream()
+                .filter(reader::hasProvedCopy)
+                .toList();
         return ShardDiskSizes.addSizes(NodeReport.newBuilder(), store)
                 .setReady(isReady())
-                .addAllLoadedShards(store.listCompleteShards().stream()
-                        .filter(reader::hasProvedCopy)
-                        .toList())
+                .addAllLoadedShards(loadedShards)
+                .addAllLaggingShards(
+                        loadedShards.stream().filter(reader::hasLaggingCopy).toList())
+                .setDiskFailing(diskFailures.isFailing())
                 .build();
     }
 

@@ -10,6 +10,8 @@ import dev.tuvalu.core.proto.ShardAssignment;
 import dev.tuvalu.simulation.SimulatedDisk.Damage;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The placement of copies on nodes whose disks are absent, full or small. */
@@ -87,6 +89,40 @@ class DiskPlacementTest {
 
         trainIds(scenario, 0, BATCH_SIZE);
         assertThat(listSparseOwners(scenario)).containsOnly("trainer-1");
+    }
+
+    /** With an {@code endId} of 1300, the backlog of the full disk is still below its limit when the drain starts. */
+    @ParameterizedTest
+    @CsvSource({
+        "trainer,0,1300",
+        "trainer,0,3000",
+        "replica,0,1300",
+        "replica,0,3000",
+        "replica,2,1300",
+        "replica,2,3000"
+    })
+    void drainWaitsWhileTheDiskOfTheOnlySuccessorIsFull(String role, int servingCopies, int endId) {
+        var scenario =
+                Scenario.startIdle(TWO_TRAINERS.withReplicas(2).withOverrides("serving.copies=" + servingCopies));
+        trainIds(scenario, 0, 1200);
+        SimulatedDisk disk = scenario.cluster.getNode(role + "-1").getDisk();
+        disk.getFiles().setFull(true);
+        trainIds(scenario, 1200, endId);
+        scenario.simulator.runFor(ofSeconds(40));
+        SimulatedNode draining = scenario.cluster.getNode(role + "-0");
+
+        var _ = draining.getAdmin().drainNode();
+        scenario.simulator.runFor(ofSeconds(60));
+
+        assertThat(draining.getAdmin().drainNode().getDrained()).isFalse();
+        trainIds(scenario, endId, 3500);
+        scenario.simulator.runFor(ofSeconds(40));
+        assertThatNoException().isThrownBy(() -> scenario.readEveryShard(scenario.cluster.getNode("replica-1"), false));
+
+        disk.getFiles().setFull(false);
+        scenario.cluster.runUntil(
+                "the drain finishes", () -> draining.getAdmin().drainNode().getDrained(), Scenario.TIMEOUT);
+        trainIds(scenario, 3500, 3600);
     }
 
     @Test

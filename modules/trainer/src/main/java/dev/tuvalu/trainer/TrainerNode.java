@@ -16,6 +16,7 @@ import dev.tuvalu.core.storage.Storage;
 import dev.tuvalu.model.ModelSettings;
 import dev.tuvalu.model.learning.Quality;
 import dev.tuvalu.model.learning.QualityMonitor;
+import dev.tuvalu.shard.DiskFailureMonitor;
 import dev.tuvalu.shard.ShardCopy;
 import dev.tuvalu.shard.ShardDiskSizes;
 import dev.tuvalu.shard.ShardStore;
@@ -128,6 +129,7 @@ public final class TrainerNode {
                         .map(Ownership::describeWriter)
                         .toList())
                 .addAllLoadedShards(store.listCompleteShards())
+                .setDiskFailing(diskFailures.isFailing())
                 .addAllDiskBlockedShards(blockedShards)
                 .addAllLaggingShards(shards.keySet().stream()
                         .filter(shard -> lagMonitor.isLagging(shard) || blockedShards.contains(shard))

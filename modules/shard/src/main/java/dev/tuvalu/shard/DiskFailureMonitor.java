@@ -1,4 +1,4 @@
-package dev.tuvalu.trainer;
+package dev.tuvalu.shard;
 
 import dev.tuvalu.table.dormant.DormantDisk;
 import java.time.Duration;
@@ -7,7 +7,7 @@ import java.time.Duration;
  * Detects a disk that stores no dormant rows: a write has failed recently, or a backlog has seen no write complete. Not
  * thread-safe.
  */
-final class DiskFailureMonitor {
+public final class DiskFailureMonitor {
     /** Exceeds the intervals at which a failed write, restore or catch-up is repeated. */
     private static final Duration FAILURE_RETENTION = Duration.ofSeconds(10);
 
@@ -20,12 +20,12 @@ final class DiskFailureMonitor {
     private long progressNanos;
     private boolean isFailing;
 
-    DiskFailureMonitor(long nowNanos) {
+    public DiskFailureMonitor(long nowNanos) {
         failureEndNanos = nowNanos;
         progressNanos = nowNanos;
     }
 
-    void recordSample(DormantDisk disk, long nowNanos) {
+    public void recordSample(DormantDisk disk, long nowNanos) {
         long latestFailedCount = disk.getFailedWriteCount();
         long latestWrittenBytes = disk.getWrittenBytes();
         if (latestFailedCount > failedWriteCount) {
@@ -39,7 +39,7 @@ final class DiskFailureMonitor {
         isFailing = failureEndNanos - nowNanos > 0 || nowNanos - progressNanos > WRITE_TIMEOUT.toNanos();
     }
 
-    boolean isFailing() {
+    public boolean isFailing() {
         return isFailing;
     }
 }
