@@ -11,10 +11,13 @@ import static dev.tuvalu.storage.TestLedgers.createLedger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tuvalu.core.storage.LedgerStore;
 import dev.tuvalu.core.storage.LedgerStore.LedgerWriter;
 import dev.tuvalu.core.storage.MetadataStore;
 import dev.tuvalu.storage.common.StorageSettings;
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -27,6 +30,8 @@ import org.apache.bookkeeper.auth.AuthCallbacks.GenericCallback;
 import org.apache.bookkeeper.auth.AuthProviderFactoryFactory;
 import org.apache.bookkeeper.auth.AuthToken;
 import org.apache.bookkeeper.auth.BookieAuthProvider;
+import org.apache.bookkeeper.bookie.BookieException;
+import org.apache.bookkeeper.bookie.SortedLedgerStorage;
 import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.BookKeeperAdmin;
 import org.apache.bookkeeper.conf.ServerConfiguration;
@@ -47,6 +52,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Stock bookies, and a stock ZooKeeper server, in the test's process. Neither authenticates its clients. */
 class ExternalServicesIT {
     private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+    private Class<?> storageClass = SortedLedgerStorage.class;
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;
@@ -86,6 +92,21 @@ class ExternalServicesIT {
         LedgerWriter writer = createLedger(ledgers, 10);
 
         assertThat(ledgers.read(writer.getLedgerId(), 0, 10, 1 << 20).join()).hasSize(10);
+    }
+
+    @Test
+    void readFromSlowExternalBookiesReturnsItsFirstEntries() throws Exception {
+        String zooKeeper = startZooKeeper();
+        TestCluster cluster = createCluster("storage.zookeeper_servers = [\"" + zooKeeper + "\"]");
+        storageClass = SlowLedgerStorage.class;
+        startBookies(cluster, zooKeeper);
+        LedgerStore ledgers = cluster.connect().ledgers();
+        LedgerWriter writer = createLedger(ledgers, 0);
+        for (int entry = 0; entry < 1000; entry += 100) {
+            appendEntries(writer, entry, entry + 100);
+        }
+
+        assertThat(ledgers.read(writer.getLedgerId(), 0, 1000, 1 << 20).join()).startsWith(createEntry(0));
     }
 
     @Test
@@ -154,6 +175,7 @@ class ExternalServicesIT {
                     .setListeningInterface("default")
                     .setAllowLoopback(true)
                     .setMaxBatchReadSize(1)
+                    .setLedgerStorageClass(storageClass.getName())
                     .setJournalDirsName(directories)
                     .setLedgerDirNames(directories)
                     .setDiskUsageThreshold(0.9999f)
@@ -168,6 +190,15 @@ class ExternalServicesIT {
                     .getLifecycleComponentStack();
             resources.push(components);
             components.start();
+        }
+    }
+
+    /** Three such bookies take longer than the operation timeout for 1,000 entries. BookKeeper instantiates it by reflection. */
+    public static final class SlowLedgerStorage extends SortedLedgerStorage {
+        @Override
+        public ByteBuf getEntry(long ledgerId, long entryId) throws IOException, BookieException {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(35));
+            return super.getEntry(ledgerId, entryId);
         }
     }
 

@@ -4,6 +4,7 @@ import static dev.tuvalu.storage.common.BlockingCalls.await;
 
 import com.google.protobuf.ByteString;
 import dev.tuvalu.core.storage.LedgerStore;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.bookkeeper.client.LedgerHandle;
@@ -14,6 +15,9 @@ import org.apache.bookkeeper.client.api.LedgerEntry;
 final class LedgerReader {
     private static final int MAX_BATCH_ENTRIES = 1024;
     private static final int MAX_CONCURRENT_REQUESTS = 32;
+
+    /** No later round starts after this time, because the operation's timeout would discard all received entries. */
+    private static final Duration MAX_ROUNDS_DURATION = Duration.ofSeconds(1);
 
     private final LedgerHandle handle;
     private final long firstEntry;
@@ -37,7 +41,10 @@ final class LedgerReader {
 
     /** Reads with one request per entry, in rounds whose size follows from the mean size of the entries so far. */
     List<ByteString> readSingly() throws Exception {
-        while (result.size() < maxCount && receivedBytes < maxBytes) {
+        long endNanos = System.nanoTime() + MAX_ROUNDS_DURATION.toNanos();
+        while (result.size() < maxCount
+                && receivedBytes < maxBytes
+                && (result.isEmpty() || System.nanoTime() - endNanos < 0)) {
             long fittingCount = (maxBytes - receivedBytes) * result.size() / (receivedBytes + 1);
             int count = Math.clamp(fittingCount, 1, Math.min(MAX_CONCURRENT_REQUESTS, maxCount - result.size()));
             long nextEntry = firstEntry + result.size();
