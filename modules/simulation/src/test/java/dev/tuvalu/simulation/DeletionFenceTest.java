@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -151,6 +152,36 @@ class DeletionFenceTest {
         assertThat(isFenced(sendEvent(2, token))).isFalse();
     }
 
+    /** Follows {@code consume}, which reads the record after each fence and exits once it no longer covers the batch's time. */
+    @Test
+    @ExpectedToFail(
+            value =
+                    "Each deletion that names an ID of a batch fences it again, until the record of deletions is truncated",
+            withExceptions = AssertionError.class)
+    void batchIsSavedBeforeAStreamOfDeletionsTruncatesTheRecord() {
+        int callIdCount = 20_000;
+        long[] batchIds = LongStream.range(0, 6).map(call -> call * callIdCount).toArray();
+        long batchUnixMillis = scenario.cluster
+                .getNode("ingest-0")
+                .getProcess()
+                .getContext()
+                .controlLoop()
+                .getUnixMillis();
+
+        for (long firstId = 0; ; firstId += callIdCount) {
+            String token = model.createBarrier();
+            var recorded = DeletionSet.fromRecord(model.readLifecycle(0, token).getDeletions());
+            assertThat(recorded.getTruncatedTimestamp()).isLessThan(batchUnixMillis);
+            long[] retainedIds = LongStream.of(batchIds)
+                    .filter(id -> recorded.findTimestamp("user", id) == 0)
+                    .toArray();
+            fixture.deleteUsers(firstId, firstId + callIdCount);
+            if (retainedIds.length == 0 || !isFenced(sendEvents(token, retainedIds))) {
+                return;
+            }
+        }
+    }
+
     @Test
     void fenceHoldsAfterATakeover() {
         fixture.deleteUsers(1, 2);
@@ -195,7 +226,11 @@ class DeletionFenceTest {
     }
 
     private CompletableFuture<TokenResponse> sendEvent(long id, String observedToken) {
-        var request = scenario.requests.createBatch(id).clearBatchId();
+        return sendEvents(observedToken, id);
+    }
+
+    private CompletableFuture<TokenResponse> sendEvents(String observedToken, long... ids) {
+        var request = scenario.requests.createBatch(ids).clearBatchId();
         request.getSourceBuilder()
                 .setName("source-" + sourceCount++)
                 .setEndOffset(1)

@@ -30,16 +30,24 @@ class SkipRunsTest {
 
     private static final float NOTICEABLE_CHANGE = 0.01f;
 
+    /** The noticeable effect of one step on the user's embedding. */
+    private enum Effect {
+        NONE,
+        /** The logit of one of the step's categories fell. */
+        LOWERED_CATEGORY,
+        OTHER_CHANGE
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"B aaa", "B a a a", "B a+a+a", "B a a+aB", "BaaaA", "B AAaaa", "b b a aa"})
     void detectsARunInAnyBatchesAndSteps(String sequence) {
-        assertThat(hasRunInLastStep("", sequence)).isTrue();
+        assertThat(computeLastEffect("", sequence)).isEqualTo(Effect.LOWERED_CATEGORY);
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"B A a A a A a", "B a B a B a", "B aa+B+a", "B a AAA a a", "B aAA A a A a A a", "B BaBaBa"})
     void detectsARunAmongPositiveEventsInAnyOrder(String sequence) {
-        assertThat(hasRunInLastStep("", sequence)).isTrue();
+        assertThat(computeLastEffect("", sequence)).isEqualTo(Effect.LOWERED_CATEGORY);
     }
 
     @ParameterizedTest
@@ -57,7 +65,7 @@ class SkipRunsTest {
                 "B a b a c .a"
             })
     void ignoresFewerSkipsSkipsAmongManyPositiveEventsAndTheOnlyCategory(String sequence) {
-        assertThat(hasRunInLastStep("", sequence)).isFalse();
+        assertThat(computeLastEffect("", sequence)).isEqualTo(Effect.NONE);
     }
 
     @ParameterizedTest
@@ -71,26 +79,26 @@ class SkipRunsTest {
                 "B a b a b a"
             })
     void detectsARunAmongSkipsOfOtherCategories(String sequence) {
-        assertThat(hasRunInLastStep("", sequence)).isTrue();
+        assertThat(computeLastEffect("", sequence)).isEqualTo(Effect.LOWERED_CATEGORY);
     }
 
     @Test
     @ExpectedToFail(value = "A run lies within seven skips", withExceptions = AssertionError.class)
     void detectsARunAmongManySkipsOfOtherCategories() {
-        assertThat(hasRunInLastStep("", "B a b c d a e f a")).isTrue();
+        assertThat(computeLastEffect("", "B a b c d a e f a")).isEqualTo(Effect.LOWERED_CATEGORY);
     }
 
     @Test
     void detectsARunInALargeStepThatCloselyFollowsAnother() {
-        assertThat(hasRunInLastStep("", "B ,BBBBBBBBBaaa")).isTrue();
+        assertThat(computeLastEffect("", "B ,BBBBBBBBBaaa")).isEqualTo(Effect.LOWERED_CATEGORY);
     }
 
     @Test
     void ignoresRunsInALongBurstUntilItEnds() {
         String burst = "B" + (" ," + "B".repeat(20)).repeat(20);
-        assertThat(hasRunInLastStep("", burst + " ,BBBBBBBBBaaa")).isFalse();
-        assertThat(hasRunInLastStep("", burst + " BBBBBBBBBaaa")).isTrue();
-        assertThat(hasRunInLastStep("", burst + " ,aaa")).isTrue();
+        assertThat(computeLastEffect("", burst + " ,BBBBBBBBBaaa")).isEqualTo(Effect.NONE);
+        assertThat(computeLastEffect("", burst + " BBBBBBBBBaaa")).isEqualTo(Effect.LOWERED_CATEGORY);
+        assertThat(computeLastEffect("", burst + " ,aaa")).isEqualTo(Effect.LOWERED_CATEGORY);
     }
 
     @ParameterizedTest
@@ -115,8 +123,8 @@ class SkipRunsTest {
         var user = new TrainedUser("", 1);
         user.trainSteps("B a a a b");
         user.deleteRow();
-        assertThat(user.trainSteps("a")).isFalse();
-        assertThat(user.trainSteps("BBBBB")).isFalse();
+        assertThat(user.trainSteps("a")).isEqualTo(Effect.NONE);
+        assertThat(user.trainSteps("BBBBB")).isEqualTo(Effect.NONE);
     }
 
     @Test
@@ -133,8 +141,8 @@ class SkipRunsTest {
 
     @Test
     void detectsOnlySuccessiveSkipsAfterTheEvictionOfAHistory() {
-        assertThat(new TrainedUser("", 0).trainSteps("B a a a")).isTrue();
-        assertThat(new TrainedUser("", 0).trainSteps("B a b a a")).isFalse();
+        assertThat(new TrainedUser("", 0).trainSteps("B a a a")).isEqualTo(Effect.LOWERED_CATEGORY);
+        assertThat(new TrainedUser("", 0).trainSteps("B a b a a")).isEqualTo(Effect.NONE);
     }
 
     @ParameterizedTest
@@ -148,25 +156,25 @@ class SkipRunsTest {
                 .findFirst()
                 .orElseThrow();
 
-        assertThat(hasRunInLastStep("", sequence.replace('x', (char) collidingLetter)))
-                .isFalse();
+        assertThat(computeLastEffect("", sequence.replace('x', (char) collidingLetter)))
+                .isEqualTo(Effect.NONE);
     }
 
     @Test
     void detectsARunInASmallOrLaterStep() {
-        assertThat(hasRunInLastStep("", "B ,BBBBBBaaa")).isTrue();
-        assertThat(hasRunInLastStep("", "B BBBBBBBBBaaa")).isTrue();
+        assertThat(computeLastEffect("", "B ,BBBBBBaaa")).isEqualTo(Effect.LOWERED_CATEGORY);
+        assertThat(computeLastEffect("", "B BBBBBBBBBaaa")).isEqualTo(Effect.LOWERED_CATEGORY);
     }
 
     @Test
     void detectsARunAfterAnyNumberOfEarlierOnes() {
-        assertThat(hasRunInLastStep("", "aaabbb ".repeat(10) + "ccc")).isTrue();
+        assertThat(computeLastEffect("", "aaabbb ".repeat(10) + "ccc")).isEqualTo(Effect.LOWERED_CATEGORY);
     }
 
     @Test
     void countsOnlyUninterruptedSkipsAcrossSessions() {
-        assertThat(hasRunInLastStep("", "B a .a .a")).isTrue();
-        assertThat(hasRunInLastStep("", "B a A a .a")).isFalse();
+        assertThat(computeLastEffect("", "B a .a .a")).isEqualTo(Effect.LOWERED_CATEGORY);
+        assertThat(computeLastEffect("", "B a A a .a")).isEqualTo(Effect.NONE);
     }
 
     @ParameterizedTest
@@ -177,20 +185,20 @@ class SkipRunsTest {
                 "features.user.embedding_variance = 0"
             })
     void needsAResponsivePairWhoseUserEmbeddingLearns(String overrides) {
-        assertThat(hasRunInLastStep(overrides, "B aaa")).isFalse();
+        assertThat(computeLastEffect(overrides, "B aaa")).isEqualTo(Effect.NONE);
     }
 
     @ParameterizedTest
     @ValueSource(ints = {5, 40})
     void worksAtOtherDimensions(int dimension) {
-        assertThat(hasRunInLastStep("model.dimension = " + dimension, "B aaa")).isTrue();
+        assertThat(computeLastEffect("model.dimension = " + dimension, "B aaa")).isEqualTo(Effect.LOWERED_CATEGORY);
     }
 
     private static int computeCategoryHash(int letter) {
         return (int) KeyBatch.hashKey(3, letter) & ((1 << 14) - 1);
     }
 
-    private static boolean hasRunInLastStep(String overrides, String sequence) {
+    private static Effect computeLastEffect(String overrides, String sequence) {
         return new TrainedUser(overrides, 1).trainSteps(sequence);
     }
 
@@ -211,18 +219,15 @@ class SkipRunsTest {
             weights = new short[schema.dimension() + 1];
         }
 
-        /** Returns whether the last step noticeably lowers one of its categories. */
-        boolean trainSteps(String sequence) {
-            boolean hasRun = false;
+        /** Returns the effect of the last step. */
+        Effect trainSteps(String sequence) {
+            Effect effect = Effect.NONE;
             for (String step : Splitter.on(' ').split(sequence)) {
                 short[] previous = weights.clone();
                 trainStep(step);
-                hasRun = step.chars()
-                        .filter(Character::isLetter)
-                        .anyMatch(letter ->
-                                computeLogit(weights, letter) < computeLogit(previous, letter) - NOTICEABLE_CHANGE);
+                effect = classifyChange(step, previous);
             }
-            return hasRun;
+            return effect;
         }
 
         float getMagnitude() {
@@ -236,6 +241,19 @@ class SkipRunsTest {
             Arrays.fill(weights, (short) 0);
             state = 0;
             eventCount = 0;
+        }
+
+        private Effect classifyChange(String step, short[] previous) {
+            if (step.chars()
+                    .filter(Character::isLetter)
+                    .anyMatch(letter ->
+                            computeLogit(weights, letter) < computeLogit(previous, letter) - NOTICEABLE_CHANGE)) {
+                return Effect.LOWERED_CATEGORY;
+            }
+            boolean hasChanged = IntStream.range(0, schema.dimension())
+                    .anyMatch(column ->
+                            Math.abs(weights[column] - previous[column]) * RowBatch.WEIGHT_UNIT > NOTICEABLE_CHANGE);
+            return hasChanged ? Effect.OTHER_CHANGE : Effect.NONE;
         }
 
         private double computeLogit(short[] userRow, int letter) {
