@@ -4,4 +4,5 @@
 - **Symptom:** An invalid record without a key ended `consume`, because its dead letter was refused.
 - **Cause:** The topic was created with the brokers' default policy.
 - **Fix:** It is created with `cleanup.policy=delete`. An existing topic is not changed.
+- **Cost:** Dead letters expire after the brokers' default retention.
 - **Test:** `TopicAdminTest.createsTheDeadLetterTopicWithoutCompaction`.

@@ -6,6 +6,8 @@
 
 **Fix.** The controller starts after the node's own ZooKeeper server has joined a quorum. Until then the handler responds that it waits for one.
 
+**Cost.** A coordinator becomes ready only after its election.
+
 **Not covered.** A coordinator that leaves the quorum later, and still reaches the others' client ports, stays ready.
 
 **Test.** `FixedSettingsGuardTest`.

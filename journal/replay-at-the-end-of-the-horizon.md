@@ -6,6 +6,8 @@
 
 **Fix.** A batch that an earlier run sent has that run's horizon as its `deadline_unix_ms`, so no margin is needed.
 
+**Cost.** That deadline depends on the clocks of the replaying machine and the ingest nodes.
+
 **Test.** `FileReplayerTest.resumesJustBeforeTheRetryHorizonWithThatDeadline`.
 
 **Two limits that are no bugs.** FIL7 covers the same input within the horizon, and the manual states both.

@@ -10,4 +10,6 @@ categories, and for 60 of 150 with 40. With six views it fell for all.
 **Fix.** A replay sends many such steps in a row, and a phone a few. The owner's [history of the user](skips-among-other-skips.md) counts the events of successive
 such steps, and runs are ignored only after 200 of them.
 
+**Cost.** The first 200 events of a user in a replay can cause reactions.
+
 **Tests.** `SkipRunsTest.detectsARunInALargeStepThatCloselyFollowsAnother` and `ignoresRunsInALongBurstUntilItEnds`.

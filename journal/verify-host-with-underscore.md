@@ -6,6 +6,8 @@
 
 **Fix.** `UnderscoreResolver` resolves those names, again after each lost connection. Over TLS the node counts as unreachable, with the reason, because Java verifies no such name.
 
+**Cost.** None for other host names.
+
 **Not covered.** `bench` reads a node's metrics with the JDK's HTTP client, which refuses the name too.
 
 **Test.** `TuvaluClientTest.reachesAHostNameWithAnUnderscoreExceptOverTls`. `ignoresANodeWhoseUrlIsUnusable` has a space in its host name instead.
