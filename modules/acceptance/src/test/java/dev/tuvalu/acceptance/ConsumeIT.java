@@ -65,7 +65,7 @@ class ConsumeIT {
     @BeforeAll
     static void startServers(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws IOException {
         broker = new KafkaBroker(directory.resolve("kafka"));
-        sharedCluster = startCluster(directory, Duration.ofHours(1));
+        sharedCluster = startCluster(directory, RETRY_HORIZON);
     }
 
     private static TestCluster startCluster(Path directory, Duration retryHorizon) throws IOException {
@@ -90,16 +90,8 @@ class ConsumeIT {
         consumers.addKafkaProperties("session.timeout.ms=3000", "heartbeat.interval.ms=300");
     }
 
-    /** It has its own cluster, because any write without a source fails if it takes longer than the retry horizon. */
     @Test
     void trainsEachRecordOnceThroughRebalancesKillsAndPauses() throws Exception {
-        try (TestCluster shortHorizonCluster = startCluster(directory, RETRY_HORIZON)) {
-            selectCluster(shortHorizonCluster);
-            assertEachRecordIsTrainedOnceUnderFaults();
-        }
-    }
-
-    private void assertEachRecordIsTrainedOnceUnderFaults() throws Exception {
         String name = "faults";
         broker.createTopic(name, PARTITION_COUNT);
         var isProducing = new AtomicBoolean(true);
@@ -416,8 +408,16 @@ class ConsumeIT {
         assertThat(readEventCounts(3500, 3)).containsOnly(1L);
     }
 
+    /** It has its own cluster, because a write without a source must fail if it outlasts a short retry horizon. */
     @Test
     void runningConsumerDropsOlderRecordImmediatelyAfterDeletion() throws Exception {
+        try (TestCluster defaultHorizonCluster = startCluster(directory, Duration.ofHours(1))) {
+            selectCluster(defaultHorizonCluster);
+            assertOlderRecordIsDroppedAfterDeletion();
+        }
+    }
+
+    private void assertOlderRecordIsDroppedAfterDeletion() throws Exception {
         String name = "deletion";
         broker.createTopic(name, 1);
         produceEvents(name, "none", 3700);
