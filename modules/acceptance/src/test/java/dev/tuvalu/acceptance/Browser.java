@@ -59,8 +59,11 @@ final class Browser implements AutoCloseable {
         driver.get(url);
     }
 
+    /** Waits for the page's viewport, which Chromium resizes after the window. */
     void resizeWindow(int widthPixels) {
         driver.manage().window().setSize(new Dimension(widthPixels, 1400));
+        await().atMost(TIMEOUT)
+                .untilAsserted(() -> assertThat(evaluateAsJson("innerWidth")).isEqualTo(Integer.toString(widthPixels)));
     }
 
     void submitText(String selector, String text) {

@@ -1,7 +1,6 @@
 package dev.tuvalu.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.Resources;
 import com.sun.net.httpserver.HttpExchange;
@@ -13,7 +12,6 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URLConnection;
 import java.nio.charset.StandardCharsets;
-import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -146,18 +144,23 @@ class StatusPageIT {
     @Test
     void spikeStopsScalingItsChartAndNoValueMovesThePanels() throws IOException {
         String template = formatOverview("replica-0", 1, List.of(formatReplica("replica-0", "serving", 1)));
+        String getPositions = "[...document.querySelectorAll('#panels svg')].map(plot => plot.getBoundingClientRect())";
         browser.resizeWindow(1280);
         overview = template.replace("\"backlog_bytes\": 0", "\"backlog_bytes\": 100");
         browser.awaitTexts("#backlog text", texts -> texts.contains("100 B"));
-        String positions = readPlotPositions();
+        String positions = browser.evaluateAsJson(getPositions);
 
         overview = template.replace("\"backlog_bytes\": 0", "\"backlog_bytes\": 8000000000")
                 .replace(
                         "\"memory_bytes\": {}",
                         "\"memory_bytes\": {\"replica_tables\": 123e6, \"trainer_tables\": 123e6, \"resident\": 123e6, \"table_limit\": 123e6}");
         browser.awaitTexts("#backlog text", texts -> texts.contains("8 GB"));
-        assertThat(readPlotPositions()).isEqualTo(positions);
+        assertThat(browser.evaluateAsJson(getPositions)).isEqualTo(positions);
         browser.saveScreenshot("status-page-1280");
+
+        overview = "";
+        browser.awaitTexts(".outdated #verdict", ListAssert::isNotEmpty);
+        assertThat(browser.evaluateAsJson(getPositions)).isEqualTo(positions);
 
         overview = template.replace("\"backlog_bytes\": 0", "\"backlog_bytes\": 100");
         browser.awaitTexts("#backlog text", texts -> texts.contains("100 B"));
@@ -194,14 +197,6 @@ class StatusPageIT {
         overview = "";
 
         browser.awaitTexts(".outdated #memory path[d^=M]", texts -> texts.hasSize(1));
-    }
-
-    /** An overdue response replaces the verdict above the panels until it arrives. */
-    private String readPlotPositions() {
-        return await().atMost(Duration.ofMinutes(1))
-                .until(() -> browser.evaluateAsJson("""
-            [...document.querySelectorAll('body:not(.outdated) #panels svg')]
-                .map(plot => plot.getBoundingClientRect())"""), positions -> !positions.equals("[]"));
     }
 
     private void handleRequest(HttpExchange exchange) throws IOException {
