@@ -5,4 +5,11 @@ If the first 64 fingerprints had all expired, it advised omitting the option, wh
 
 **Cause.** `FileReplayer.checkLegacyReplay` checked only the first 64 batches, and took one known batch as proof that none had expired.
 
-**Open.** `FileReplayerTest.skipsTheExpiredBatchesOfALegacyReplay` is expected to fail.
+**Fix.** `--resume-legacy` checks every batch. At most 64 were in flight, so a known batch proves that those 64 or more before it were saved, and they are skipped. If an absent batch can be either expired or unsaved, the
+command sends nothing and fails. Without the option it checks the first 64 batches and every 64th, also for an input without timestamps.
+
+**Cost.** One more pass over the events. A replay that saved a later batch but not its first cannot be continued, because the cluster's responses equal those after that batch's expiry.
+A replay of which fewer than 64 batches are still known can go unnoticed without the option, like any repetition after the horizon without a progress file.
+
+**Tests.** `FileReplayerTest.skipsTheExpiredBatchesOfALegacyReplay`, `findsALegacyReplayWhoseFirstWindowHasExpired` and `findsTheExpiredBatchesOfALegacyReplayWithoutTimestamps`.
+`keepsBatchIdsOfFirstRelease` began with only the second batch saved, and now begins with the first. `refusesALegacyReplayOfWhichOnlyTheSecondBatchIsKnown` has its former state.

@@ -49,6 +49,11 @@ final class ReplayCommand extends Subcommand {
             description = "Continues a replay of this input that release 0.2.0 or earlier began.")
     private boolean resumesLegacyReplay;
 
+    @Option(
+            names = "--trust-progress",
+            description = "Skips the events that were acknowledged before a restart or a repair of the cluster.")
+    private boolean trustsProgress;
+
     @Override
     public Integer call() throws IOException {
         checkArgument(eventRate > 0, "--event-rate is %s; expected a positive number", eventRate);
@@ -104,6 +109,8 @@ final class ReplayCommand extends Subcommand {
         return new ReplayProgress.Settings(
                 stateDirectory.resolve(
                         "tuvalu", "replays", URLEncoder.encode("cluster-" + topology.getClusterId(), UTF_8)),
+                topology.getIncarnation(),
+                trustsProgress,
                 Duration.ofMillis(topology.getRetryHorizonMs()),
                 InstantSource.system(),
                 note -> getErrorOutput().println("note: " + note));

@@ -77,6 +77,9 @@ public final class Controller {
     /** Null until the store has responded, because the startup grace must not elapse while the store starts. */
     private @Nullable LivenessTracker tracker;
 
+    /** The stored version that this process read first. Its writer may have belonged to the original of a copied cluster. */
+    private long initialVersion;
+
     private long highestReportedVersion;
     private boolean storeBusy;
     private boolean hasNewSuspicion;
@@ -203,6 +206,7 @@ public final class Controller {
         }
         storeBusy = false;
         if (tracker == null) {
+            initialVersion = membership.getPlan().getVersion();
             tracker = new LivenessTracker(settings, controllerCount, loop.getNanos());
             plannedAtNanos = loop.getNanos();
             writtenAtNanos = loop.getNanos();
@@ -269,6 +273,10 @@ public final class Controller {
         next = capacityPlanner.addRowCapacity(plan, next, nodes, nowNanos);
         next = recorder.addRecord(plan.placement(), next, nodes, nowNanos);
         next = ChangeHistory.addChanges(plan.placement(), next, nodes, loop.getUnixMillis());
+        next = next.withStartTime(
+                plan.getVersion() == initialVersion
+                        ? loop.getUnixMillis()
+                        : plan.placement().getStartUnixMillis());
         long intervalNanos = Math.max(MIN_WRITE_INTERVAL.toNanos(), WRITE_INTERVAL_PER_MEMBER.toNanos() * nodes.size());
         if (!next.equals(plan)
                 && (nowNanos - writtenAtNanos >= intervalNanos || isFailover(plan.placement(), next.placement()))) {

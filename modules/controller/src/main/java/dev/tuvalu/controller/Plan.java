@@ -38,6 +38,10 @@ record Plan(Placement placement, List<StoredAssignment> assignments, List<NodeMe
         return new Plan(next.build(), assignments, nodeMemories);
     }
 
+    Plan withStartTime(long unixMillis) {
+        return new Plan(placement.toBuilder().setStartUnixMillis(unixMillis).build(), assignments, nodeMemories);
+    }
+
     Plan withVersion(long version) {
         return new Plan(placement.toBuilder().setVersion(version).build(), assignments, nodeMemories);
     }

@@ -42,6 +42,19 @@ final class ControllerTest {
                 .containsExactly(initial.getController());
     }
 
+    @Test
+    void startTimeSurvivesATakeoverAndChangesWithARestartOfAllCoordinators() {
+        acting.crash();
+        fixture.runUntil(() -> !fixture.getPlacement().getController().equals(initial.getController()));
+        assertThat(fixture.getPlacement().getStartUnixMillis()).isEqualTo(initial.getStartUnixMillis());
+
+        ControllerFixture.COORDINATORS.forEach(name -> fixture.getProcess(name).crash());
+        ControllerFixture.COORDINATORS.forEach(name -> fixture.getProcess(name).restart());
+        simulator.runFor(Duration.ofSeconds(10));
+
+        assertThat(fixture.getPlacement().getStartUnixMillis()).isNotEqualTo(initial.getStartUnixMillis());
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void tellsEveryNodeAboutFailoverWithinTheDetectionLimit(boolean controllerFailsToo) {

@@ -1,6 +1,5 @@
 package dev.tuvalu.dataset;
 
-import com.google.common.collect.Lists;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.common.util.concurrent.RateLimiter;
@@ -10,13 +9,14 @@ import dev.tuvalu.api.v1.SendEventsRequest;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
-import java.util.stream.IntStream;
+import java.util.function.LongPredicate;
 
 /**
  * Sends events in time order so that each is trained once, however often the replay is interrupted and restarted.
@@ -74,43 +74,72 @@ public final class FileReplayer {
         HashedInput input = hashEvents(replayId);
         String hash = resumesLegacyReplay ? input.legacyHash() : input.hash();
         try (var progress = ReplayProgress.openFile(progressSettings, hash)) {
+            LongPredicate wasSavedByLegacyReplay = _ -> false;
             // A cluster that publishes no horizon would save the batches of the check.
-            if (!input.hash().equals(input.legacyHash())
-                    && !progress.wasSentEarlier(0)
-                    && !progressSettings.retryHorizon().isZero()) {
-                checkLegacyReplay(input, resumesLegacyReplay);
+            boolean supportsChecks = !progressSettings.retryHorizon().isZero();
+            if (supportsChecks && resumesLegacyReplay) {
+                wasSavedByLegacyReplay = findSavedLegacyBatches(input.legacyHash());
+            } else if (supportsChecks && !progress.wasSentEarlier(0)) {
+                checkNoLegacyReplay(input);
             }
-            var batcher = new Batcher(hash, RateLimiter.create(eventsPerSecond), progress);
+            var batcher = new Batcher(hash, RateLimiter.create(eventsPerSecond), progress, wasSavedByLegacyReplay);
             history.forEachEvent("Sending", batcher::addEvent);
             return batcher.finishBatches();
         }
     }
 
-    private void checkLegacyReplay(HashedInput input, boolean isExpected) throws IOException {
-        List<List<Event>> batches = Lists.partition(input.firstEvents(), getBatchSize());
-        List<CompletableFuture<Delivery>> checks = IntStream.range(0, batches.size())
-                .mapToObj(index -> sender.apply(encodeBatch(input.legacyHash(), index, batches.get(index))
-                        .setCheckOnly(true)
-                        .build()))
-                .toList();
-        boolean isKnown = checks.stream().anyMatch(check -> check.join() != Delivery.ABSENT);
-        if (isKnown && !isExpected) {
+    /** Checks the first window of batches, and one batch of each later window in case the first has expired. */
+    private void checkNoLegacyReplay(HashedInput input) throws IOException {
+        LongPredicate isChecked = index -> index < MAX_PENDING_BATCHES || index % MAX_PENDING_BATCHES == 0;
+        BitSet known = new BatchChecker(input.legacyHash(), isChecked).findKnownBatches();
+        if (known.isEmpty()) {
+            return;
+        }
+        if (!input.hash().equals(input.legacyHash())) {
             throw new IOException(
                     "Nothing was sent, because the same events were replayed within ingest.retry_horizon without regard to timestamps,"
                             + " as release 0.2.0 does. If that replay was of this input, pass --resume-legacy to train each event once."
                             + " If its timestamps were others, pass a new --replay-id");
         }
-        if (!isKnown && isExpected) {
+        if (!known.get(0)) {
             throw new IOException(
-                    "Nothing was sent, because --resume-legacy finds no such replay that began within ingest.retry_horizon."
+                    "Nothing was sent, because this input was replayed without a record of the progress, as by release 0.2.0, and its first"
+                            + " batches may have left ingest.retry_horizon. Pass --resume-legacy to train each event once");
+        }
+    }
+
+    /**
+     * An absent batch was never saved, or its fingerprint has expired. Batch {@code i} was sent only after all batches up to
+     * {@code i - MAX_PENDING_BATCHES} were acknowledged. So those were saved if it is known, and it has not expired if the last of them is known.
+     */
+    private LongPredicate findSavedLegacyBatches(String legacyHash) throws IOException {
+        BitSet known = new BatchChecker(legacyHash, _ -> true).findKnownBatches();
+        if (known.isEmpty()) {
+            throw new IOException(
+                    "Nothing was sent, because --resume-legacy finds no such replay that saved a batch within ingest.retry_horizon."
                             + " Omit the option to train all events, or replay a file with the remaining ones");
         }
+        int acknowledgedCount = Math.max(0, known.length() - MAX_PENDING_BATCHES);
+        for (int index = acknowledgedCount; index < known.length(); index++) {
+            if (!known.get(index) && !known.get(Math.max(0, index - MAX_PENDING_BATCHES))) {
+                throw new IOException(
+                        ("Nothing was sent. The earlier replay sent at least its first %d events in time order, and --resume-legacy cannot"
+                                        + " tell whether some after the first %d were never saved, or were saved over ingest.retry_horizon ago."
+                                        + " Replay a file with the remaining events, or replace the option by a new --replay-id to train all events again")
+                                .formatted(
+                                        Math.min(
+                                                (long) known.length() * getBatchSize(),
+                                                history.getSummary().eventCount()),
+                                        (long) index * getBatchSize()));
+            }
+        }
+        known.set(0, acknowledgedCount);
+        return index -> known.get(Math.toIntExact(index));
     }
 
     private HashedInput hashEvents(String replayId) throws IOException {
         Hasher hasher = createHasher(replayId);
         Hasher legacyHasher = createHasher(replayId);
-        var firstEvents = new ArrayList<Event>();
         List<String> actionNames = schema.getActionNames();
         TimestampUnit unit = history.getSummary().timestampUnit();
         history.forEachEvent("Hashing", event -> {
@@ -119,11 +148,8 @@ public final class FileReplayer {
             }
             hashEvent(hasher, event, actionNames);
             hashEvent(legacyHasher, event, actionNames);
-            if (firstEvents.size() < MAX_PENDING_BATCHES * getBatchSize()) {
-                firstEvents.add(event);
-            }
         });
-        return new HashedInput(hasher.hash().toString(), legacyHasher.hash().toString(), firstEvents);
+        return new HashedInput(hasher.hash().toString(), legacyHasher.hash().toString());
     }
 
     private static Hasher createHasher(String replayId) {
@@ -190,8 +216,60 @@ public final class FileReplayer {
         outcomes.finishEvent(outcomes.addActionName(action), outcome.weight());
     }
 
-    /** A replay that has saved any batch has saved one of those of {@code firstEvents}. */
-    private record HashedInput(String hash, String legacyHash, List<Event> firstEvents) {}
+    private record HashedInput(String hash, String legacyHash) {}
+
+    private record PendingCheck(long index, CompletableFuture<Delivery> delivery) {}
+
+    /** Sends the selected batches with {@code check_only}, in one pass over the events. */
+    private final class BatchChecker {
+        private final String hash;
+        private final LongPredicate isChecked;
+        private final List<Event> events = new ArrayList<>();
+        private final Queue<PendingCheck> pendingChecks = new ArrayDeque<>();
+        private final BitSet knownIndexes = new BitSet();
+        private long batchCount;
+
+        BatchChecker(String hash, LongPredicate isChecked) {
+            this.hash = hash;
+            this.isChecked = isChecked;
+        }
+
+        BitSet findKnownBatches() throws IOException {
+            history.forEachEvent("Checking", event -> {
+                events.add(event);
+                if (events.size() == getBatchSize()) {
+                    checkBatch();
+                }
+            });
+            if (!events.isEmpty()) {
+                checkBatch();
+            }
+            waitForChecks(0);
+            return knownIndexes;
+        }
+
+        private void checkBatch() {
+            if (isChecked.test(batchCount)) {
+                waitForChecks(MAX_PENDING_BATCHES - 1);
+                pendingChecks.add(new PendingCheck(
+                        batchCount,
+                        sender.apply(encodeBatch(hash, batchCount, events)
+                                .setCheckOnly(true)
+                                .build())));
+            }
+            batchCount++;
+            events.clear();
+        }
+
+        private void waitForChecks(int maxPendingCount) {
+            while (pendingChecks.size() > maxPendingCount) {
+                PendingCheck check = pendingChecks.remove();
+                if (check.delivery().join() != Delivery.ABSENT) {
+                    knownIndexes.set(Math.toIntExact(check.index()));
+                }
+            }
+        }
+    }
 
     private record PendingBatch(
             long index, int eventCount, long firstSendMillis, CompletableFuture<Delivery> delivery) {}
@@ -200,16 +278,18 @@ public final class FileReplayer {
         private final String hash;
         private final RateLimiter rateLimiter;
         private final ReplayProgress progress;
+        private final LongPredicate wasSavedByLegacyReplay;
         private final List<Event> events = new ArrayList<>();
         private final Queue<PendingBatch> pendingBatches = new ArrayDeque<>();
         private long batchCount;
         private long duplicateCount;
         private long resentCount;
 
-        Batcher(String hash, RateLimiter rateLimiter, ReplayProgress progress) {
+        Batcher(String hash, RateLimiter rateLimiter, ReplayProgress progress, LongPredicate wasSavedByLegacyReplay) {
             this.hash = hash;
             this.rateLimiter = rateLimiter;
             this.progress = progress;
+            this.wasSavedByLegacyReplay = wasSavedByLegacyReplay;
         }
 
         void addEvent(Event event) throws IOException {
@@ -230,11 +310,14 @@ public final class FileReplayer {
         private void sendBatch() throws IOException {
             waitForBatches(MAX_PENDING_BATCHES - 1);
             long index = batchCount;
-            if (progress.isSafeToSend(index)) {
+            boolean isSaved = wasSavedByLegacyReplay.test(index);
+            if (!isSaved && progress.isSafeToSend(index)) {
                 rateLimiter.acquire(events.size());
             }
             // The wait for the rate limit can be long.
-            if (progress.isSafeToSend(index)) {
+            if (isSaved) {
+                duplicateCount += events.size();
+            } else if (progress.isSafeToSend(index)) {
                 long firstSendMillis = progress.getFirstSendMillis(index);
                 PendingBatch oldest = pendingBatches.peek();
                 progress.recordProgress(
@@ -248,8 +331,14 @@ public final class FileReplayer {
                         sender.apply(encodeBatch(hash, index, events)
                                 .setDeadlineUnixMs(progress.getDeadlineMillis(index))
                                 .build())));
-            } else if (progress.wasAcknowledgedEarlier(index)) {
+            } else if (progress.wasSavedEarlier(index)) {
                 duplicateCount += events.size();
+            } else if (progress.wasAcknowledgedEarlier(index)) {
+                waitForBatches(0);
+                throw new IOException(
+                        "An earlier replay of this input was acknowledged before a restart or a repair of this cluster, or by a copy with its ID."
+                                + " It is too late to detect a repetition within ingest.retry_horizon. Pass --trust-progress if this cluster"
+                                + " has the acknowledged events, or a new --replay-id to train all events");
             } else {
                 waitForBatches(0);
                 throw new IOException(
@@ -267,7 +356,7 @@ public final class FileReplayer {
             try {
                 return batch.delivery().join();
             } catch (CompletionException error) {
-                if (progress.wasAcknowledgedEarlier(batch.index()) && !progress.isSafeToSend(batch.index())) {
+                if (progress.wasSavedEarlier(batch.index()) && !progress.isSafeToSend(batch.index())) {
                     return Delivery.DUPLICATE;
                 }
                 throw error;
@@ -282,7 +371,7 @@ public final class FileReplayer {
                 PendingBatch batch = pendingBatches.remove();
                 Delivery delivery = waitForDelivery(batch);
                 if (delivery == Delivery.DUPLICATE
-                        || (delivery == Delivery.RESENT && progress.wasAcknowledgedEarlier(batch.index()))) {
+                        || (delivery == Delivery.RESENT && progress.wasSavedEarlier(batch.index()))) {
                     duplicateCount += batch.eventCount();
                 } else if (delivery == Delivery.RESENT) {
                     resentCount += batch.eventCount();

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.hash.Hashing;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -21,8 +22,9 @@ import org.jspecify.annotations.Nullable;
  * horizon. The file holds a format version and the fields of {@link State}, as big-endian int64 values. Not thread-safe.
  */
 public final class ReplayProgress implements Closeable {
-    private static final long FORMAT_VERSION = 1;
-    private static final int FILE_BYTES = 6 * Long.BYTES;
+    private static final long FORMAT_VERSION = 2;
+    private static final int FILE_BYTES = 7 * Long.BYTES;
+    private static final int VERSION_1_FILE_BYTES = 6 * Long.BYTES;
 
     /** An acknowledged batch is skipped in the last tenth of the horizon, in which its repetition could miss the deadline. */
     private static final double USABLE_HORIZON_FRACTION = 0.9;
@@ -31,20 +33,36 @@ public final class ReplayProgress implements Closeable {
      * Where the progress is stored, and for how long the cluster recognizes a retry.
      *
      * @param directory holds the files of one cluster
+     * @param incarnation that of the cluster's topology. Another incarnation may lack the batches that one has acknowledged.
+     * @param trustsOtherIncarnations whether the user states that the cluster has those batches
      * @param retryHorizon zero if it is unknown
-     * @param printNote receives the reason for which no file can be kept
+     * @param printNote receives the reason for a wait, or for which no file can be kept
      */
-    public record Settings(Path directory, Duration retryHorizon, InstantSource clock, Consumer<String> printNote) {}
+    public record Settings(
+            Path directory,
+            String incarnation,
+            boolean trustsOtherIncarnations,
+            Duration retryHorizon,
+            InstantSource clock,
+            Consumer<String> printNote) {}
 
     /**
      * No batch was sent before {@code startMillis}, and none from {@code acknowledgedCount} on before {@code pendingSinceMillis}.
-     * {@code horizonMillis} is the shortest horizon of any run, because a longer one brings no fingerprint back. */
+     * {@code horizonMillis} is the shortest horizon of any run, because a longer one brings no fingerprint back.
+     * {@code incarnationHash} identifies the incarnation that has the first {@code acknowledgedCount} batches; version 1 lacks it.
+     */
     private record State(
-            long startMillis, long acknowledgedCount, long sentCount, long pendingSinceMillis, long horizonMillis) {}
+            long startMillis,
+            long acknowledgedCount,
+            long sentCount,
+            long pendingSinceMillis,
+            long horizonMillis,
+            long incarnationHash) {}
 
     private final Settings settings;
     private final @Nullable FileChannel file;
     private final State earlier;
+    private final long incarnationHash;
 
     /** Zero if it is unknown. */
     private final long horizonMillis;
@@ -53,11 +71,20 @@ public final class ReplayProgress implements Closeable {
         this.settings = settings;
         this.file = file;
         var bytes = ByteBuffer.allocate(FILE_BYTES);
-        earlier = file != null
-                        && file.read(bytes, 0) == FILE_BYTES
-                        && bytes.flip().getLong() == FORMAT_VERSION
-                ? new State(bytes.getLong(), bytes.getLong(), bytes.getLong(), bytes.getLong(), bytes.getLong())
-                : new State(settings.clock().millis(), 0, 0, 0, 0);
+        int byteCount = file == null ? 0 : file.read(bytes, 0);
+        long version = bytes.rewind().getLong();
+        earlier = (version == FORMAT_VERSION && byteCount == FILE_BYTES)
+                        || (version == 1 && byteCount == VERSION_1_FILE_BYTES)
+                ? new State(
+                        bytes.getLong(),
+                        bytes.getLong(),
+                        bytes.getLong(),
+                        bytes.getLong(),
+                        bytes.getLong(),
+                        bytes.getLong())
+                : new State(settings.clock().millis(), 0, 0, 0, 0, 0);
+        incarnationHash =
+                Hashing.murmur3_128().hashUnencodedChars(settings.incarnation()).asLong();
         horizonMillis = LongStream.of(
                         earlier.horizonMillis(), settings.retryHorizon().toMillis())
                 .filter(millis -> millis > 0)
@@ -65,15 +92,20 @@ public final class ReplayProgress implements Closeable {
                 .orElse(0);
     }
 
+    /** Waits for any other process that has the file open, because each would overwrite the other's progress. */
     static ReplayProgress openFile(Settings settings, String replayHash) throws IOException {
         FileChannel file = null;
         try {
             file = FileChannel.open(
                     Files.createDirectories(settings.directory()).resolve(replayHash), CREATE, READ, WRITE);
+            if (file.tryLock() == null) {
+                settings.printNote().accept("Waiting for the end of another replay of this input");
+                file.lock();
+            }
         } catch (IOException error) {
             settings.printNote()
                     .accept(
-                            "The progress cannot be recorded in %s, so repeating this command after ingest.retry_horizon would train its events twice: %s"
+                            "The progress cannot be recorded in %s, so repeating this command after ingest.retry_horizon could train its events twice: %s"
                                     .formatted(settings.directory(), error));
         }
         return new ReplayProgress(settings, file);
@@ -87,9 +119,15 @@ public final class ReplayProgress implements Closeable {
         return batchIndex < earlier.acknowledgedCount();
     }
 
+    /** Returns whether this cluster has the batch, as opposed to an original of which it may be a copy, or a state before a loss. */
+    boolean wasSavedEarlier(long batchIndex) {
+        return wasAcknowledgedEarlier(batchIndex)
+                && (earlier.incarnationHash() == incarnationHash || settings.trustsOtherIncarnations());
+    }
+
     /** Returns whether the cluster would detect it if an earlier run has saved the batch. */
     boolean isSafeToSend(long batchIndex) {
-        double fraction = wasAcknowledgedEarlier(batchIndex) ? USABLE_HORIZON_FRACTION : 1;
+        double fraction = wasSavedEarlier(batchIndex) ? USABLE_HORIZON_FRACTION : 1;
         return horizonMillis == 0
                 || settings.clock().millis() - getFirstSendMillis(batchIndex) <= horizonMillis * fraction;
     }
@@ -121,7 +159,11 @@ public final class ReplayProgress implements Closeable {
                             acknowledgedCount < earlier.sentCount() && earlier.acknowledgedCount() < earlier.sentCount()
                                     ? earlier.pendingSinceMillis()
                                     : pendingSinceMillis)
-                    .putLong(horizonMillis);
+                    .putLong(horizonMillis)
+                    .putLong(
+                            wasAcknowledgedEarlier(acknowledgedCount) && !settings.trustsOtherIncarnations()
+                                    ? earlier.incarnationHash()
+                                    : incarnationHash);
             file.write(bytes.flip(), 0);
         }
     }

@@ -10,6 +10,7 @@ import dev.tuvalu.api.Fingerprint;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.dataset.FileReplayer.Delivery;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -26,7 +27,6 @@ import java.util.stream.LongStream;
 import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FileReplayerTest {
     /** Every full batch of this file has the same events. */
@@ -37,6 +37,8 @@ class FileReplayerTest {
     private Instant now = Instant.EPOCH;
     private Duration retryHorizon = RETRY_HORIZON;
     private Runnable beforeBatch = () -> {};
+    private String incarnation = "original";
+    private boolean trustsProgress;
     private boolean losesResponses;
     private boolean resumesLegacyReplay;
     private final List<Long> savedDeadlines = new ArrayList<>();
@@ -172,17 +174,17 @@ class FileReplayerTest {
     @Test
     void keepsBatchIdsOfFirstRelease() throws IOException {
         String text = formatTimedEvents(LongStream.range(0, 501).boxed().toList());
-        saveLegacyBatch(1, 500, 501);
+        saveLegacyBatch(0, 0, 500);
 
         assertThatIOException().isThrownBy(() -> replayText(text, "april")).withMessageContaining("--resume-legacy");
-        assertThat(savedEventCount).isEqualTo(1);
+        assertThat(savedEventCount).isEqualTo(500);
         resumesLegacyReplay = true;
         replayText(text, "april");
 
         assertThat(savedEventCount).isEqualTo(501);
         assertThat(savedBatchIds)
                 .containsExactly(
-                        "replay-fe4c1e5b06ec76f96a89c5c604617dd3-1", "replay-fe4c1e5b06ec76f96a89c5c604617dd3-0");
+                        "replay-fe4c1e5b06ec76f96a89c5c604617dd3-0", "replay-fe4c1e5b06ec76f96a89c5c604617dd3-1");
     }
 
     @Test
@@ -212,9 +214,6 @@ class FileReplayerTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "One known batch counts as proof that none has expired",
-            withExceptions = AssertionError.class)
     void skipsTheExpiredBatchesOfALegacyReplay() throws IOException {
         String text = saveLegacyReplay(100, index -> index < 90, 10);
         resumesLegacyReplay = true;
@@ -225,15 +224,147 @@ class FileReplayerTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A copy has the cluster ID of its original", withExceptions = AssertionError.class)
     void refusesTheProgressOfTheOriginalInACopiedCluster() throws IOException {
         replayText(REPEATED_EVENTS, "");
         passRetryHorizon();
-        savedEventCount = 0;
+        incarnation = "copy";
 
         assertThatIOException()
                 .isThrownBy(() -> replayText(REPEATED_EVENTS, ""))
                 .withMessageContaining("--replay-id");
+    }
+
+    @Test
+    void sendsTheUnsavedBatchesBetweenThoseOfALegacyReplay() throws IOException {
+        String text = saveLegacyReplay(100, index -> index < 90 && index != 80, 10);
+        resumesLegacyReplay = true;
+
+        replayText(text, "");
+        assertThat(result).isEqualTo(new FileReplayer.Result(44_500, 0));
+        replayText(text, "");
+
+        assertThat(savedEventCount).isEqualTo(50_000);
+    }
+
+    @Test
+    void findsALegacyReplayWhoseFirstWindowHasExpired() throws IOException {
+        String text = saveLegacyReplay(150, index -> index < 140, 70);
+
+        assertThatIOException().isThrownBy(() -> replayText(text, "")).withMessageContaining("pass --resume-legacy");
+        resumesLegacyReplay = true;
+        replayText(text, "");
+
+        assertThat(savedEventCount).isEqualTo(75_000);
+    }
+
+    @Test
+    void refusesALegacyBatchThatIsEitherExpiredOrUnsaved() throws IOException {
+        String text = saveLegacyReplay(6, index -> index < 4, 2);
+        resumesLegacyReplay = true;
+
+        assertThatIOException().isThrownBy(() -> replayText(text, "")).withMessageContaining("first 2000 events");
+        assertThat(savedEventCount).isEqualTo(2_000);
+    }
+
+    @Test
+    void doesNotAttributeTheProgressOfACopyToTheOriginal() throws IOException {
+        batchLimit = 2;
+        assertThatThrownBy(() -> replayText(REPEATED_EVENTS, "")).isInstanceOf(CompletionException.class);
+        batchLimit = Integer.MAX_VALUE;
+        incarnation = "copy";
+        replayText(REPEATED_EVENTS, "");
+        assertThat(savedEventCount).isEqualTo(2_200);
+        passRetryHorizon();
+        incarnation = "original";
+
+        assertThatIOException()
+                .isThrownBy(() -> replayText(REPEATED_EVENTS, ""))
+                .withMessageContaining("--trust-progress");
+    }
+
+    @Test
+    void doesNotAttributeTheProgressOfTheOriginalToAnInterruptedReplayIntoACopy() throws IOException {
+        replayText(REPEATED_EVENTS, "");
+        incarnation = "copy";
+        savedBatches.clear();
+        batchLimit = 2;
+        assertThatThrownBy(() -> replayText(REPEATED_EVENTS, "")).isInstanceOf(CompletionException.class);
+        passRetryHorizon();
+
+        assertThatIOException()
+                .isThrownBy(() -> replayText(REPEATED_EVENTS, ""))
+                .withMessageContaining("--trust-progress");
+    }
+
+    @Test
+    void trainsACopyUntilTheEndOfTheRetryHorizon() throws IOException {
+        replayText(REPEATED_EVENTS, "");
+        incarnation = "copy";
+        savedBatches.clear();
+        now = now.plus(RETRY_HORIZON).minusSeconds(1);
+
+        replayText(REPEATED_EVENTS, "");
+        passRetryHorizon();
+        replayText(REPEATED_EVENTS, "");
+
+        assertThat(savedEventCount).isEqualTo(4_400);
+    }
+
+    @Test
+    void skipsTheBatchesOfAnotherIncarnationIfTheProgressIsTrusted() throws IOException {
+        replayText(REPEATED_EVENTS, "");
+        passRetryHorizon();
+        incarnation = "restarted";
+        trustsProgress = true;
+
+        replayText(REPEATED_EVENTS, "");
+
+        assertThat(savedEventCount).isEqualTo(2_200);
+        assertThat(result).isEqualTo(new FileReplayer.Result(2_200, 0));
+    }
+
+    @Test
+    void refusesALegacyReplayOfWhichOnlyTheSecondBatchIsKnown() {
+        String text = formatTimedEvents(LongStream.range(0, 501).boxed().toList());
+        saveLegacyBatch(1, 500, 501);
+
+        assertThatIOException()
+                .isThrownBy(() -> replayText(text, "april"))
+                .withMessageContaining("pass --resume-legacy");
+        resumesLegacyReplay = true;
+        assertThatIOException().isThrownBy(() -> replayText(text, "april")).withMessageContaining("or were saved over");
+        assertThat(savedEventCount).isEqualTo(1);
+    }
+
+    @Test
+    void findsTheExpiredBatchesOfALegacyReplayWithoutTimestamps() throws IOException {
+        String text = removeTimestamps(saveLegacyReplay(100, index -> index < 90, 10));
+
+        assertThatIOException().isThrownBy(() -> replayText(text, "")).withMessageContaining("--resume-legacy");
+        resumesLegacyReplay = true;
+        replayText(text, "");
+
+        assertThat(savedEventCount).isEqualTo(50_000);
+    }
+
+    @Test
+    void readsAProgressFileOfVersion1() throws IOException {
+        replayText(REPEATED_EVENTS, "");
+        try (var files = Files.list(directory.resolve("progress"))) {
+            Path file = files.findFirst().orElseThrow();
+            Files.write(
+                    file,
+                    ByteBuffer.allocate(48)
+                            .putLong(1)
+                            .put(Files.readAllBytes(file), 8, 40)
+                            .array());
+        }
+        trustsProgress = true;
+        passRetryHorizon();
+
+        replayText(REPEATED_EVENTS, "");
+
+        assertThat(savedEventCount).isEqualTo(2_200);
     }
 
     /** Returns an input of {@code batchCount} batches. The fingerprints of the first {@code expiredCount} have expired. */
@@ -241,7 +372,7 @@ class FileReplayerTest {
         String text =
                 formatTimedEvents(LongStream.range(0, batchCount * 500L).boxed().toList());
         // The hash of an input without timestamps is the legacy hash.
-        try (SortedEvents events = loadText(text.replaceAll("(?m)^[^,]*,", ""))) {
+        try (SortedEvents events = loadText(removeTimestamps(text))) {
             List<SendEventsRequest> batches = ReplayedBatches.listBatches(events, directory);
             for (int index = 0; index < batchCount; index++) {
                 if (isSaved.test(index)) {
@@ -253,6 +384,10 @@ class FileReplayerTest {
             }
         }
         return text;
+    }
+
+    private static String removeTimestamps(String text) {
+        return text.replaceAll("(?m)^[^,]*,", "");
     }
 
     private void saveLegacyBatch(int index, long firstUser, long endUser) {
@@ -289,7 +424,12 @@ class FileReplayerTest {
                             resumesLegacyReplay,
                             Double.POSITIVE_INFINITY,
                             new ReplayProgress.Settings(
-                                    directory.resolve("progress"), retryHorizon, () -> now, Assertions::fail));
+                                    directory.resolve("progress"),
+                                    incarnation,
+                                    trustsProgress,
+                                    retryHorizon,
+                                    () -> now,
+                                    Assertions::fail));
             return history.getSummary().eventCount();
         }
     }

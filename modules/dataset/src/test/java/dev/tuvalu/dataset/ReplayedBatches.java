@@ -19,6 +19,8 @@ final class ReplayedBatches {
         var batches = new ArrayList<SendEventsRequest>();
         var settings = new ReplayProgress.Settings(
                 Files.createTempDirectory(temporaryDirectory, ".progress"),
+                "",
+                false,
                 Duration.ZERO,
                 InstantSource.system(),
                 Assertions::fail);

@@ -6,19 +6,22 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.RangeAssignor;
 import org.apache.kafka.common.Cluster;
 import org.apache.kafka.common.Configurable;
 
 /** Divides all partitions among the consumers of each Tuvalu cluster, so that clusters can share a group. Kafka instantiates it. */
 public final class ClusterAssignor extends RangeAssignor implements Configurable {
+    /** A string, or a {@link Supplier} of one that is called at each rebalance. */
     static final String CLUSTER_ID_CONFIG = "tuvalu.cluster.id";
 
-    private String clusterId = "";
+    private Supplier<?> getClusterId = () -> "";
 
     @Override
     public void configure(Map<String, ?> config) {
-        clusterId = String.valueOf(config.get(CLUSTER_ID_CONFIG));
+        Object value = config.get(CLUSTER_ID_CONFIG);
+        getClusterId = value instanceof Supplier<?> supplier ? supplier : () -> String.valueOf(value);
     }
 
     @Override
@@ -28,7 +31,7 @@ public final class ClusterAssignor extends RangeAssignor implements Configurable
 
     @Override
     public ByteBuffer subscriptionUserData(Set<String> topics) {
-        return UTF_8.encode(clusterId);
+        return UTF_8.encode(String.valueOf(getClusterId.get()));
     }
 
     @Override

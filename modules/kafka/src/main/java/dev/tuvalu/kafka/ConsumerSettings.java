@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.collect.ImmutableMap;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.producer.ProducerConfig;
@@ -77,10 +78,10 @@ public record ConsumerSettings(
         return config;
     }
 
-    Map<String, Object> createConsumerConfig(String clusterId) {
+    Map<String, Object> createConsumerConfig(Supplier<String> getClusterId) {
         Map<String, Object> config = createClientConfig();
         config.put(ConsumerConfig.GROUP_ID_CONFIG, group);
-        config.put(ClusterAssignor.CLUSTER_ID_CONFIG, clusterId);
+        config.put(ClusterAssignor.CLUSTER_ID_CONFIG, getClusterId);
         config.putIfAbsent(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
         config.putIfAbsent(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, "false");
         // These two bound the memory of the fetched records, before and after their decompression.

@@ -1,6 +1,7 @@
 package dev.tuvalu.kafka;
 
 import com.google.common.base.Throwables;
+import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.client.ClientSettings;
 import dev.tuvalu.client.TuvaluClient;
 import java.io.IOException;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
@@ -41,12 +43,13 @@ public final class TopicConsumer {
             // A misspelled topic must fail before it gets a dead-letter topic.
             Uuid topicId = admin.fetchTopicId(settings.topic());
             admin.createTopicIfAbsent(settings.deadLetterTopic(), settings.topic());
+            var incarnation = new AtomicReference<>(formatIncarnation(client.getTopology()));
             var budget = new PollBudget();
             try (var deletions = new DeletionTracker(client, trainerSettings);
                     var producer = new KafkaProducer<>(
                             settings.createProducerConfig(), new ByteArraySerializer(), new ByteArraySerializer());
-                    var consumer = new KafkaConsumer<>(
-                            settings.createConsumerConfig(client.getTopology().getClusterId()), budget, budget)) {
+                    var consumer =
+                            new KafkaConsumer<>(settings.createConsumerConfig(incarnation::get), budget, budget)) {
                 var topic = new ConsumedTopic(
                         settings, topicId, client.getTopology().getClusterId(), consumer, admin);
                 var sink = new RecordSink(
@@ -80,6 +83,10 @@ public final class TopicConsumer {
                 while (!loop.isFinished() && !isStopRequested.getAsBoolean()) {
                     loop.pollRecords();
                     cluster.checkId();
+                    String latest = formatIncarnation(client.getTopology());
+                    if (!latest.equals(incarnation.getAndSet(latest))) {
+                        consumer.enforceRebalance("The cluster has a new incarnation");
+                    }
                     onProgress.run();
                 }
                 loop.awaitBatches();
@@ -89,6 +96,11 @@ public final class TopicConsumer {
         } catch (KafkaException | CompletionException error) {
             throw new IOException(describeCauses(error), error);
         }
+    }
+
+    /** A copy of a cluster has the original's ID, and its consumers must not share the partitions with the original's. */
+    private static String formatIncarnation(Topology topology) {
+        return topology.getClusterId() + "/" + topology.getIncarnation();
     }
 
     /** Kafka's outermost message, such as "Failed to construct kafka consumer", rarely names the cause. */

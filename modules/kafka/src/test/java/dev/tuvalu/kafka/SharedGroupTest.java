@@ -68,7 +68,7 @@ class SharedGroupTest {
         var settings =
                 new ConsumerSettings("", "events", "feed", "invalid", ImmutableMap.of(), null, null, false, false);
 
-        assertThat(settings.createConsumerConfig("a")).containsEntry("max.poll.interval.ms", "15000");
+        assertThat(settings.createConsumerConfig(() -> "a")).containsEntry("max.poll.interval.ms", "15000");
     }
 
     private void commitOffset(String marker, long offset) {

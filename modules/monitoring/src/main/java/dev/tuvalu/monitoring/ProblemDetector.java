@@ -94,6 +94,7 @@ public final class ProblemDetector {
         if (node.getRole().equals(EnumNames.formatName(Role.COORDINATOR))) {
             for (StorageStatus.Node storageNode : node.getStorage().getNodesList()) {
                 report.getStorageBuilder()
+                        .setRepairEpoch(node.getStorage().getRepairEpoch())
                         .addNodesBuilder()
                         .setName(storageNode.getName())
                         .setState(storageNode.getState());

@@ -72,6 +72,8 @@ record NodeAdmin(
         Schema schema = context.schema();
         Topology.Builder topology = schema.buildTopology()
                 .setClusterId(membership.getClusterId())
+                .setIncarnation(view.getPlacement().getStartUnixMillis() + "-"
+                        + view.getPlacement().getRecord().getStorage().getRepairEpoch())
                 .setUnixMs(context.controlLoop().getUnixMillis())
                 .setRetryHorizonMs(
                         context.config().getDuration("ingest.retry_horizon").toMillis());

@@ -19,6 +19,7 @@ import dev.tuvalu.storage.bookkeeper.StorageMembership;
 import dev.tuvalu.storage.bookkeeper.StorageMonitor;
 import dev.tuvalu.storage.common.BlockingCalls;
 import dev.tuvalu.storage.common.StorageSettings;
+import dev.tuvalu.storage.disk.MetadataRollbacks;
 import dev.tuvalu.storage.zookeeper.FailoverZooKeeper;
 import dev.tuvalu.storage.zookeeper.ZooKeeperMetadataStore;
 import dev.tuvalu.storage.zookeeper.ZooKeeperSecurity;
@@ -57,7 +58,7 @@ public final class StorageClient implements AutoCloseable {
         this.configuration = configuration;
         metadata = new ZooKeeperMetadataStore(zooKeeper, settings.metadataRoot());
         var membership = new StorageMembership(metadata);
-        monitor = new StorageMonitor(connection, zooKeeper, settings, membership);
+        monitor = new StorageMonitor(connection, zooKeeper, settings, membership, new MetadataRollbacks(metadata));
         storage = new Storage(
                 metadata,
                 new BookKeeperLedgerStore(

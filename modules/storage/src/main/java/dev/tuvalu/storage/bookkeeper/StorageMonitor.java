@@ -5,6 +5,7 @@ import com.google.common.collect.Sets;
 import dev.tuvalu.api.v1.StorageStatus;
 import dev.tuvalu.storage.common.PeriodicTask;
 import dev.tuvalu.storage.common.StorageSettings;
+import dev.tuvalu.storage.disk.MetadataRollbacks;
 import dev.tuvalu.storage.proto.StorageMember;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -50,12 +51,18 @@ public final class StorageMonitor implements AutoCloseable {
     private static final int MAX_OPENED_MARK_DIRECTORIES = 16;
 
     /** {@code registered} was taken before {@code members} were read, so no audit in them is that of an earlier process. */
-    private record Metadata(Set<BookieId> registered, List<StorageMember> members, long markCount, long readAtNanos) {}
+    private record Metadata(
+            Set<BookieId> registered,
+            List<StorageMember> members,
+            long markCount,
+            long repairEpoch,
+            long readAtNanos) {}
 
     private final CompletableFuture<BookKeeperConnection> connection;
     private final ZooKeeper zooKeeper;
     private final String markRoot;
     private final StorageMembership membership;
+    private final MetadataRollbacks rollbacks;
     private final boolean usesBundledBookies;
     private final Map<BookieId, BookieInfo> disks = new ConcurrentHashMap<>();
     private final Set<BookieId> pendingDiskRequests = ConcurrentHashMap.newKeySet();
@@ -69,12 +76,14 @@ public final class StorageMonitor implements AutoCloseable {
             CompletableFuture<BookKeeperConnection> connection,
             ZooKeeper zooKeeper,
             StorageSettings settings,
-            StorageMembership membership) {
+            StorageMembership membership,
+            MetadataRollbacks rollbacks) {
         this.connection = connection;
         this.zooKeeper = zooKeeper;
         this.markRoot = ZkLedgerUnderreplicationManager.getBasePath(settings.ledgerRoot())
                 + BookKeeperConstants.DEFAULT_ZK_LEDGERS_ROOT_PATH;
         this.membership = membership;
+        this.rollbacks = rollbacks;
         this.usesBundledBookies = settings.usesBundledZooKeeper();
         // Open ledgers keep filling the disks while ZooKeeper is down, so the two polls are independent.
         this.tasks = List.of(
@@ -130,7 +139,11 @@ public final class StorageMonitor implements AutoCloseable {
         Set<BookieId> registered = connection.get().placement().getRegisteredBookies();
         long readAtNanos = System.nanoTime();
         metadata = new Metadata(
-                registered, membership.listMembers(), countMarks(markRoot, MARK_DIRECTORY_DEPTH), readAtNanos);
+                registered,
+                membership.listMembers(),
+                countMarks(markRoot, MARK_DIRECTORY_DEPTH),
+                rollbacks.readRepairEpoch(),
+                readAtNanos);
     }
 
     private void updateNodes() {
@@ -142,8 +155,10 @@ public final class StorageMonitor implements AutoCloseable {
         BookKeeperConnection bookKeeper = connection.resultNow();
         Set<BookieId> registered = bookKeeper.placement().getRegisteredBookies();
         List<StorageStatus.Node> latestNodes = describeNodes(bookKeeper, registered, latest.members());
-        status =
-                describeReplication(latest, registered).addAllNodes(latestNodes).build();
+        status = describeReplication(latest, registered)
+                .addAllNodes(latestNodes)
+                .setRepairEpoch(latest.repairEpoch())
+                .build();
         if (freeSpaceGauges != null) {
             freeSpaceGauges.register(
                     latestNodes.stream()

@@ -68,6 +68,11 @@ public final class MetadataRollbacks {
         return readEpoch(ACCEPTED_EPOCH_PATH) > readEpoch(REPAIRED_EPOCH_PATH);
     }
 
+    /** Returns 0 before the first repair. */
+    public long readRepairEpoch() throws Exception {
+        return parseEpoch(await(metadata.read(REPAIRED_EPOCH_PATH)));
+    }
+
     /** Covers the recorded losses, and those up to {@code epoch} that a coordinator records later. */
     public void recordRepair(long epoch) throws Exception {
         raiseEpoch(REPAIRED_EPOCH_PATH, Math.max(epoch, readEpoch(ACCEPTED_EPOCH_PATH)));
