@@ -12,6 +12,7 @@ import dev.tuvalu.kafka.DeadLetterWriter.InvalidRecord;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -58,17 +59,19 @@ final class RecordSink {
     /**
      * Returns whether the source's offset is now the end of the range. If not, it has moved by another cause.
      *
-     * @param decodeAgain decodes the same records with the latest actions and record of deletions
-     * @param onFenced gets the observed token of a fenced batch, and returns once {@code decodeAgain} uses a later one
+     * @param decodeWithout decodes the same records, except those at the given offsets, with the latest actions and record of deletions
+     * @param onFenced gets the observed token of a fenced batch, and returns once {@code decodeWithout} uses a later one
      */
-    boolean saveRecords(DecodedRecords records, Supplier<DecodedRecords> decodeAgain, Consumer<String> onFenced) {
+    boolean saveRecords(
+            DecodedRecords records, Function<Set<Long>, DecodedRecords> decodeWithout, Consumer<String> onFenced) {
         var writtenOffsets = new HashSet<Long>();
+        // A change of the actions must not train a record that is already a dead letter.
+        Supplier<DecodedRecords> decodeAgain = () -> decodeWithout.apply(writtenOffsets);
         while (true) {
             int eventCount = EventOutcomes.countEvents(records.request());
-            // A change of the actions can invalidate further records between two attempts.
-            List<InvalidRecord> invalidRecords = records.invalidRecords().stream()
-                    .filter(invalid -> writtenOffsets.add(invalid.original().offset()))
-                    .toList();
+            List<InvalidRecord> invalidRecords = records.invalidRecords();
+            invalidRecords.forEach(
+                    invalid -> writtenOffsets.add(invalid.original().offset()));
             checkInvalidRecords(invalidRecords, eventCount);
             // This comes first, because no consumer reads a record again once the source's offset has passed it.
             deadLetters.writeRecords(invalidRecords);
@@ -78,7 +81,7 @@ final class RecordSink {
             try {
                 response = sendBatch(records.request());
             } catch (TuvaluException error) {
-                records = awaitRemovedAction(records, decodeAgain, error);
+                records = awaitRemovedAction(decodeAgain, error);
                 continue;
             }
             if (response == null || !response.getFenced()) {
@@ -95,14 +98,13 @@ final class RecordSink {
     }
 
     /** An ingest node refuses a removed action before the client knows of it. Throws {@code error} if no further record becomes invalid. */
-    private static DecodedRecords awaitRemovedAction(
-            DecodedRecords refused, Supplier<DecodedRecords> decodeAgain, TuvaluException error) {
+    private static DecodedRecords awaitRemovedAction(Supplier<DecodedRecords> decodeAgain, TuvaluException error) {
         for (int attempt = 0;
                 error.getCode() == ErrorCode.INVALID_ARGUMENT && attempt < MAX_DECODE_ATTEMPTS;
                 attempt++) {
             Uninterruptibles.sleepUninterruptibly(DECODE_INTERVAL);
             DecodedRecords decoded = decodeAgain.get();
-            if (decoded.invalidRecords().size() > refused.invalidRecords().size()) {
+            if (!decoded.invalidRecords().isEmpty()) {
                 return decoded;
             }
         }

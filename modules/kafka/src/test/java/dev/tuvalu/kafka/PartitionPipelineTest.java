@@ -137,6 +137,22 @@ class PartitionPipelineTest {
     }
 
     @Test
+    void deadLetterIsNotTrainedWhenItsActionReplacesARemovedOne() {
+        Topology replaced = TOPOLOGY.toBuilder()
+                .removeActionLabels("like")
+                .putActionLabels("buy", true)
+                .build();
+        topologies.addAll(List.of(TOPOLOGY, replaced));
+        addFailure(ErrorCode.INVALID_ARGUMENT);
+        String buy = new String(createRecord(1).value(), UTF_8).replace("like", "buy");
+
+        submitRecords(2, createRecord(0), createRecord(1, buy));
+
+        assertThat(sentBatches).containsExactly("0-2 [0]", "0-2 []");
+        assertThat(producer.history()).hasSize(2);
+    }
+
+    @Test
     void gapAfterRewindIsNoFailure() {
         submitRecords(1, createRecord(0));
         clusterOffset = 0;
