@@ -43,6 +43,7 @@ final class DelimitedRecordReader implements RecordReader {
     private final Notices notices;
     private final Iterator<CsvRecord> records;
     private final Set<ColumnValue> sampledValues = new HashSet<>();
+    private final BitSet quotedPositions = new BitSet();
     private int sampledValueCount;
     private List<String> columnNames;
     private int[] positions;
@@ -250,7 +251,8 @@ final class DelimitedRecordReader implements RecordReader {
             String value = position < 0 ? "" : getTextAt(position);
             if (header.quoting()
                     && !value.startsWith("\"")
-                    && value.stripLeading().startsWith("\"")) {
+                    && value.stripLeading().startsWith("\"")
+                    && !quotedPositions.get(position)) {
                 throw new InvalidRowException(
                         "%s, column %d has a space before its opening quote; remove the space, or use --no-quoting if the quotes belong to the value"
                                 .formatted(describeLine(), position + 1));
@@ -391,6 +393,7 @@ final class DelimitedRecordReader implements RecordReader {
     private final class LineBreakDetector implements FieldModifier {
         @Override
         public String modify(long startingLineNumber, int position, boolean quoted, String value) {
+            quotedPositions.set(position, quoted);
             hasLineBreak = (position > 0 && hasLineBreak)
                     || (quoted && (value.indexOf('\n') >= 0 || value.indexOf('\r') >= 0));
             return value;

@@ -195,6 +195,13 @@ class AmbiguousFilesTest {
     }
 
     @Test
+    void acceptsAQuotedValueThatBeginsWithASpaceAndAQuote() throws IOException {
+        assertThat(loadTexts(false, "action,user\nlike,\" \"\"ann\"\"\"\n").eventCount())
+                .isEqualTo(1);
+        assertRefusal("has a space before its opening quote", "action,user\n\"like\", \"ann\"\n");
+    }
+
+    @Test
     void acceptsAnAddedColumnBesideUnusedOnes() throws IOException {
         assertThat(loadTexts(
                                 "user,page,remark,action\nann,home,,like",
