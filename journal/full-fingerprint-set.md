@@ -6,7 +6,8 @@
 
 **Fix.** A leader reports `events_refused` for as long as it would refuse a small batch. Entries without events may exceed the whole quota by 1%.
 
-**Not changed.** Small batches are still refused until fingerprints expire. Dropping a fingerprint early would let a retry train twice.
+**Not changed.** Small batches are still refused until fingerprints expire. Dropping a fingerprint early would let a retry train twice, and a bounded memory cannot keep them all.
+`DeduplicationTest.acceptsASmallBatchSoonAfterAFloodOfSmallBatches` is expected to fail.
 
 **Cost.** Up to 1% more fingerprints, and a verdict that stays degraded until fingerprints expire.
 

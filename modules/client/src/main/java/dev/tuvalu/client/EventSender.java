@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.primitives.Ints;
+import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.EventOutcomes;
 import dev.tuvalu.api.IdColumns;
 import dev.tuvalu.api.Limits;
@@ -215,8 +216,7 @@ public final class EventSender implements AutoCloseable {
                 .values();
         CompletableFuture<?>[] reports = parts.stream()
                 .map(tokens -> sendRequest(
-                        parts.size() == 1 ? request : BatchFilter.selectEvents(request, tokens::containsKey),
-                        tokens.values()))
+                        parts.size() == 1 ? request : BatchFilter.selectEvents(request, tokens::containsKey), tokens))
                 .toArray(CompletableFuture[]::new);
         var unused = CompletableFuture.allOf(reports).whenComplete((ignored, error) -> {
             if (error == null) {
@@ -228,20 +228,47 @@ public final class EventSender implements AutoCloseable {
         });
     }
 
-    /** The result completes after {@code tokens}, with their failure. */
-    private CompletableFuture<Token> sendRequest(
-            SendEventsRequest request, Collection<CompletableFuture<Token>> tokens) {
-        return client.sendEvents(request)
+    /**
+     * The result completes after the tokens, with their failure. The cluster knows of a removed action before the client does, so an
+     * invalid request is sent again as one request per action, unless an attempt may have been saved.
+     */
+    private CompletableFuture<Void> sendRequest(
+            SendEventsRequest request, Map<String, CompletableFuture<Token>> tokensByAction) {
+        var attempts = new AttemptListener();
+        return client.sendEvents(request, attempts)
                 .thenApply(response -> Token.parse(response.getToken(), "token"))
-                .handle((token, error) -> {
-                    if (error == null) {
-                        tokens.forEach(future -> future.complete(token));
-                        return token;
-                    }
+                .thenAccept(token -> tokensByAction.values().forEach(future -> future.complete(token)))
+                .exceptionallyCompose(error -> {
                     // thenApply wraps each error in a CompletionException.
                     var failure = new FailedBatchException(request, Objects.requireNonNull(error.getCause()));
-                    tokens.forEach(future -> future.completeExceptionally(failure));
+                    if (attempts.isInvalid && !attempts.mayBeSaved && tokensByAction.size() > 1) {
+                        return CompletableFuture.allOf(tokensByAction.entrySet().stream()
+                                .map(entry -> sendRequest(
+                                        BatchFilter.selectEvents(request, entry.getKey()::equals),
+                                        Map.ofEntries(entry)))
+                                .toArray(CompletableFuture[]::new));
+                    }
+                    tokensByAction.values().forEach(future -> future.completeExceptionally(failure));
                     throw failure;
                 });
+    }
+
+    private static final class AttemptListener implements CallListener {
+        private volatile boolean isInvalid;
+        private volatile boolean mayBeSaved;
+
+        @Override
+        public void recordHedge() {
+            mayBeSaved = true;
+        }
+
+        @Override
+        public void recordFailedAttempt(ErrorCode code) {
+            if (code == ErrorCode.INVALID_ARGUMENT) {
+                isInvalid = true;
+            } else if (code != ErrorCode.OVERLOADED) {
+                mayBeSaved = true;
+            }
+        }
     }
 }

@@ -39,6 +39,7 @@ final class RetryingCall<R> {
     private long waitStartNanos;
 
     private boolean outcomeUnknown;
+    private boolean hasPermanentError;
     private volatile boolean isChargedRetry;
 
     private RetryingCall(
@@ -86,7 +87,7 @@ final class RetryingCall<R> {
 
     /** Sets the next timer and returns the node to call now, if any. */
     private synchronized @Nullable Endpoint prepareAttempt() {
-        if (result.isDone()) {
+        if (result.isDone() || hasPermanentError) {
             return null;
         }
         long elapsedNanos = runtime.getNanos() - startNanos;
@@ -156,6 +157,10 @@ final class RetryingCall<R> {
             }
             scheduleRetry(endpoint, error);
         } catch (TuvaluException permanentError) {
+            // No attempt may start once the caller has seen the error, or its listener would miss that attempt.
+            synchronized (this) {
+                hasPermanentError = true;
+            }
             result.completeExceptionally(permanentError);
             cancelTimer();
         }

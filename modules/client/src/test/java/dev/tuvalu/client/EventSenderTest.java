@@ -17,7 +17,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class EventSenderTest {
     private static final Duration LONG_LINGER = Duration.ofHours(1);
@@ -140,17 +139,34 @@ class EventSenderTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A batch that was sent is not divided, because an attempt may have been saved",
-            withExceptions = AssertionError.class)
     void actionThatIsRemovedBeforeTheClientLearnsItFailsOnlyItsEvents() {
         changeActions("view", "share");
         cluster.removedActions = List.of("share");
         try (var sender = new EventSender(client, FEATURES, 2, LONG_LINGER)) {
             var valid = sender.sendEvent("view", 1, 10);
-            var _ = sender.sendEvent("share", 2, 20);
+            var invalid = sender.sendEvent("share", 2, 20);
 
             assertThat(valid).succeedsWithin(TIMEOUT);
+            assertThat(invalid).failsWithin(TIMEOUT);
+            assertThat(ingest.batches)
+                    .map(batch -> batch.getColumns(0).getIdsList())
+                    .containsExactly(List.of(1L));
+        }
+    }
+
+    @Test
+    void refusedBatchIsNotDividedIfAnEarlierAttemptMayHaveBeenSaved() {
+        changeActions("view", "share");
+        ingest.errorCode = ErrorCode.UNAVAILABLE;
+        try (var sender = new EventSender(client, FEATURES, 2, LONG_LINGER)) {
+            var valid = sender.sendEvent("view", 1, 10);
+            var _ = sender.sendEvent("share", 2, 20);
+            await().atMost(TIMEOUT).until(() -> ingest.batches.size() > 1);
+
+            cluster.removedActions = List.of("share");
+
+            assertThat(valid).failsWithin(TIMEOUT);
+            assertThat(ingest.batches).allMatch(batch -> batch.getActionNamesCount() == 2);
         }
     }
 

@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @ParameterizedClass
 @ValueSource(booleans = {false, true})
@@ -155,6 +156,21 @@ final class DeduplicationTest {
         cluster.sendBatch(first, createBatch(20, 100));
         assertThat(cluster.awaitFailure(first.ingest.sendEvents(createBatch(21, 100))))
                 .hasMessageContaining("ingest.max_fingerprints");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Every fingerprint stays in memory for the retry horizon",
+            withExceptions = AssertionError.class)
+    void acceptsASmallBatchSoonAfterAFloodOfSmallBatches() {
+        startCluster("ingest.max_fingerprints = 20");
+        IntStream.range(0, 18).forEach(number -> cluster.sendBatch(first, createBatch(number)));
+        cluster.runForMillis(30_000);
+
+        var response = first.ingest.sendEvents(createBatch(18));
+        cluster.runForMillis(1000);
+
+        assertThat(response).isCompleted();
     }
 
     @Test
