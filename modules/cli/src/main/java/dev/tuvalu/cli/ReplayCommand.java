@@ -8,6 +8,7 @@ import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.dataset.EventSchema;
 import dev.tuvalu.dataset.FileReplayer;
 import dev.tuvalu.dataset.InputFiles;
+import dev.tuvalu.dataset.ReplayActions;
 import dev.tuvalu.dataset.ReplayProgress;
 import dev.tuvalu.dataset.SortedEvents;
 import dev.tuvalu.loadgen.audit.Visibility;
@@ -66,7 +67,7 @@ final class ReplayCommand extends Subcommand {
                     file);
         }
         try (GrpcConnection connection = cluster.resolveEndpoint().openConnection();
-                SortedEvents history = input.loadEvents(files, EventSchema.fromTopology(connection.getTopology()))) {
+                SortedEvents history = loadEvents(files, connection.getTopology())) {
             checkArgument(
                     resumesLegacyReplay
                             || history.getSummary().timestampUnit() == null
@@ -100,6 +101,14 @@ final class ReplayCommand extends Subcommand {
             }
         }
         return ExitCode.OK;
+    }
+
+    private SortedEvents loadEvents(List<Path> files, Topology topology) throws IOException {
+        var actions = new ReplayActions(createProgressSettings(topology), replayId, files);
+        EventSchema schema = actions.selectSchema(EventSchema.fromTopology(topology));
+        SortedEvents history = input.loadEvents(files, schema);
+        actions.recordActions(schema);
+        return history;
     }
 
     private ReplayProgress.Settings createProgressSettings(Topology topology) {

@@ -1,0 +1,83 @@
+package dev.tuvalu.dataset;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
+import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Maps;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
+import dev.tuvalu.api.v1.Topology;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Records in a local file the actions with which a replay first read its input. They decide which rows are valid, and which action
+ * a binary label stands for. With other actions, a repetition would have other batch IDs and train the saved events again.
+ */
+public final class ReplayActions {
+    /** Contains the format version. The file is a serialized {@link Topology} with only {@code action_labels}. */
+    private static final String FILE_SUFFIX = ".v1.actions";
+
+    private final ReplayProgress.Settings settings;
+    private final Path file;
+
+    /** Reads all of {@code inputFiles}, whose contents identify the replay together with {@code replayId}. */
+    public ReplayActions(ReplayProgress.Settings settings, String replayId, List<Path> inputFiles) throws IOException {
+        this.settings = settings;
+        List<HashCode> hashes = new ArrayList<>();
+        for (Path inputFile : inputFiles) {
+            hashes.add(MoreFiles.asByteSource(inputFile).hash(Hashing.murmur3_128()));
+        }
+        String key = Hashing.combineUnordered(hashes) + replayId;
+        file = settings.directory().resolve(Hashing.murmur3_128().hashUnencodedChars(key) + FILE_SUFFIX);
+    }
+
+    /** Returns {@code current} with the recorded actions, if there are any. */
+    public EventSchema selectSchema(EventSchema current) throws IOException {
+        if (!Files.exists(file)) {
+            return current;
+        }
+        Map<String, Boolean> recorded =
+                Topology.parseFrom(Files.readAllBytes(file)).getActionLabelsMap();
+        Set<String> invertedNames = Maps.difference(recorded, current.actionLabels())
+                .entriesDiffering()
+                .keySet();
+        checkArgument(
+                invertedNames.isEmpty(),
+                "Nothing was sent, because the labels of the actions %s have changed since an earlier replay of this input."
+                        + " Replay a file with the remaining events, or pass a new --replay-id to train all events again",
+                invertedNames);
+        var schema = new EventSchema(
+                current.features(), ImmutableSortedMap.copyOf(recorded), current.objectives(), current.maxEvents());
+        if (!schema.equals(current)) {
+            settings.printNote()
+                    .accept(
+                            "The input is read with the actions of its earlier replay, %s. A new --replay-id uses the current ones, and trains all events again"
+                                    .formatted(schema.getActionNames()));
+        }
+        return schema;
+    }
+
+    /** Must precede the sending of the first batch. */
+    public void recordActions(EventSchema schema) {
+        try {
+            Path temporaryFile = Files.createTempFile(Files.createDirectories(settings.directory()), null, null);
+            Topology actions = Topology.newBuilder()
+                    .putAllActionLabels(schema.actionLabels())
+                    .build();
+            Files.move(Files.write(temporaryFile, actions.toByteArray()), file, ATOMIC_MOVE);
+        } catch (IOException error) {
+            settings.printNote()
+                    .accept(
+                            "The actions cannot be recorded in %s, so repeating this command after they have changed could train its events twice: %s"
+                                    .formatted(settings.directory(), error));
+        }
+    }
+}

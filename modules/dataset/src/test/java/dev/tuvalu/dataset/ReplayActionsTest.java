@@ -1,0 +1,99 @@
+package dev.tuvalu.dataset;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import com.google.common.collect.ImmutableSortedMap;
+import dev.tuvalu.api.Fingerprint;
+import dev.tuvalu.api.v1.SendEventsRequest;
+import dev.tuvalu.dataset.FileReplayer.Delivery;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ReplayActionsTest {
+    private static final ImmutableSortedMap<String, Boolean> FIRST_ACTIONS =
+            ImmutableSortedMap.of("like", true, "skip", false);
+    private static final ImmutableSortedMap<String, Boolean> LATER_ACTIONS =
+            ImmutableSortedMap.of("buy", true, "like", true, "skip", false);
+    private static final InputOptions SKIP_INVALID = new InputOptions(
+            Map.of(), List.of(), true, true, InputOptions.Values.DEFAULTS, InputOptions.Events.DEFAULTS);
+
+    private final Set<Fingerprint> savedBatches = new HashSet<>();
+    private final List<Long> savedUsers = new ArrayList<>();
+    private final List<String> notes = new ArrayList<>();
+
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest
+    @ValueSource(strings = {"1,1\n2,0\n", "1,like\n2,skip\n3,buy\n"})
+    void repetitionAfterAnAddedActionTrainsNothingAgain(String rows) throws IOException {
+        replayRows(rows, "", FIRST_ACTIONS);
+        assertThat(notes).isEmpty();
+
+        replayRows(rows, "", LATER_ACTIONS);
+
+        assertThat(savedUsers).containsExactly(1L, 2L);
+        assertThat(notes).singleElement().asString().contains("[like, skip]", "--replay-id");
+    }
+
+    @Test
+    void anotherReplayIdOrInputUsesTheCurrentActions() throws IOException {
+        replayRows("1,like\n2,buy\n", "", FIRST_ACTIONS);
+
+        replayRows("1,like\n2,buy\n", "second", LATER_ACTIONS);
+        replayRows("3,buy\n", "", LATER_ACTIONS);
+
+        assertThat(savedUsers).containsExactly(1L, 1L, 2L, 3L);
+    }
+
+    @Test
+    void refusesARepetitionAfterALabelWasInverted() throws IOException {
+        replayRows("1,1\n", "", LATER_ACTIONS);
+
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> replayRows("1,1\n", "", ImmutableSortedMap.of("buy", false, "like", true)))
+                .withMessageContaining("[buy]");
+        assertThat(savedUsers).containsExactly(1L);
+    }
+
+    private void replayRows(String rows, String replayId, ImmutableSortedMap<String, Boolean> actionLabels)
+            throws IOException {
+        List<Path> files = List.of(Files.writeString(directory.resolve("events.csv"), "user,action\n" + rows));
+        var settings = new ReplayProgress.Settings(
+                directory.resolve("progress"), "", false, Duration.ofHours(1), InstantSource.system(), notes::add);
+        var actions = new ReplayActions(settings, replayId, files);
+        EventSchema schema = actions.selectSchema(TestSchemas.createSchema(List.of("user"), actionLabels));
+        try (SortedEvents history = SortedEvents.loadFiles(files, schema, SKIP_INVALID)) {
+            actions.recordActions(schema);
+            new FileReplayer(history, this::saveBatch)
+                    .replayEvents(replayId, false, Double.POSITIVE_INFINITY, settings);
+        }
+    }
+
+    private CompletableFuture<Delivery> saveBatch(SendEventsRequest batch) {
+        Fingerprint fingerprint = Fingerprint.compute(batch);
+        if (savedBatches.contains(fingerprint)) {
+            return CompletableFuture.completedFuture(Delivery.DUPLICATE);
+        }
+        if (batch.getCheckOnly()) {
+            return CompletableFuture.completedFuture(Delivery.ABSENT);
+        }
+        savedBatches.add(fingerprint);
+        savedUsers.addAll(batch.getColumns(0).getIdsList());
+        return CompletableFuture.completedFuture(Delivery.SAVED);
+    }
+}
