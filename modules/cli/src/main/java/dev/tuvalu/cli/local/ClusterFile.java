@@ -45,10 +45,13 @@ record ClusterFile(int formatVersion, String directory, int basePort, String api
             // The parser's message could quote the API token.
             throw new IOException(file + " is corrupt: expected the JSON object that \"tuvalu up\" writes", e);
         }
-        // The processes listed in a copy of a directory belong to the original.
+        // The processes listed in a copy of a directory belong to the original. Those of a renamed one still run in it.
         String root = directory.root().toString();
         List<LocalNode> nodes = stored.nodes.stream()
-                .map(node -> root.equals(stored.directory) ? node : node.withoutProcess())
+                .map(node ->
+                        root.equals(stored.directory) || Processes.hasWorkingDirectory(node.pid(), directory.root())
+                                ? node
+                                : node.withoutProcess())
                 .toList();
         return new ClusterFile(FORMAT_VERSION, stored.directory, stored.basePort, stored.apiToken, nodes);
     }

@@ -21,12 +21,19 @@ final class DirectoryCopies {
         if (!Files.exists(directory.getClusterFile())) {
             return;
         }
-        var original =
-                new ClusterDirectory(Path.of(ClusterFile.readFile(directory).directory()));
+        ClusterFile file = ClusterFile.readFile(directory);
+        var original = new ClusterDirectory(Path.of(file.directory()));
+        if (original.equals(directory)) {
+            return;
+        }
+        checkArgument(
+                file.nodes().stream().noneMatch(LocalNode::isRunning),
+                "The running nodes of %s were started when its path was %s, which they still use; restore that path, or run \"tuvalu down\" first",
+                directory.root(),
+                original.root());
         Config config = StoredConfig.loadConfig(directory);
         // On external servers, a copy is the same cluster, whose metadata only the same secret opens.
-        if (original.equals(directory)
-                || !config.getStringList("storage.zookeeper_servers").isEmpty()) {
+        if (!config.getStringList("storage.zookeeper_servers").isEmpty()) {
             return;
         }
         var credentials = new CredentialFiles(directory.root());

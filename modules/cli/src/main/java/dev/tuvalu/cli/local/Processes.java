@@ -49,6 +49,15 @@ final class Processes {
                 .orElse(State.EXITED);
     }
 
+    /** Returns whether the process's working directory is {@code directory}, under whichever name it was entered. */
+    static boolean hasWorkingDirectory(long pid, Path directory) {
+        try {
+            return Files.isSameFile(Path.of("/proc", Long.toString(pid), "cwd"), directory);
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
     /** Sends SIGTERM, and SIGKILL to a process that is paused or does not exit in time. */
     static void stopNodes(List<LocalNode> nodes) throws IOException {
         nodes.forEach(node -> signalNode(node, node.isPaused()));

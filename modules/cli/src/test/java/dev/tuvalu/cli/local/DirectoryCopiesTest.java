@@ -68,6 +68,37 @@ class DirectoryCopiesTest {
         assertThat(readSecurity(copy).secretFile()).contains(secretFile);
     }
 
+    @Test
+    void renamedDirectoryKeepsItsSecretAndItsRunningNodes() throws IOException {
+        createAndCopyCluster();
+        String secret = readSecurity(original).readClusterSecret();
+        Process process = new ProcessBuilder("sleep", "600")
+                .directory(original.root().toFile())
+                .start();
+        try {
+            var node = new LocalNode(
+                    "replica-0",
+                    NodeRole.REPLICA,
+                    process.pid(),
+                    Processes.readProcessStart(process.pid()),
+                    7480,
+                    null,
+                    null);
+            ClusterFile.readFile(original).withNode(node).writeFile(original);
+            var renamed = new ClusterDirectory(Files.move(original.root(), root.resolve("renamed")));
+
+            assertThatThrownBy(() -> DirectoryCopies.isolateCopy(renamed))
+                    .hasMessageContainingAll("its path was " + original.root(), "tuvalu down");
+
+            assertThat(readSecurity(renamed).readClusterSecret()).isEqualTo(secret);
+            assertThat(LocalCluster.openCluster(renamed.root()).stopCluster()).isOne();
+            assertThat(node.isRunning()).isFalse();
+            DirectoryCopies.isolateCopy(renamed);
+        } finally {
+            process.destroyForcibly();
+        }
+    }
+
     private void createAndCopyCluster(String... overrides) throws IOException {
         StoredConfig.updateConfig(original, createOptions(overrides), false, false);
         new CredentialFiles(original.root()).createFiles();
