@@ -6,7 +6,10 @@ import static org.awaitility.Awaitility.await;
 import dev.tuvalu.api.v1.RowOperation;
 import dev.tuvalu.api.v1.SendOperationRequest;
 import dev.tuvalu.api.v1.SourceRange;
+import dev.tuvalu.cli.local.ClusterEndpoint;
+import dev.tuvalu.cli.local.NodeProbe;
 import dev.tuvalu.client.TuvaluClient;
+import dev.tuvalu.monitoring.HealthCause;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -23,7 +26,11 @@ class RecoveryIT extends RecoveryFixture {
             LongStream.range(10_000, 10_000 + MAX_ROWS).boxed().toList();
 
     RecoveryIT() {
-        super(/* checkpointInterval= */ "1s", "--replicas=1", "--set=table.max_rows=" + MAX_ROWS);
+        super(
+                /* checkpointInterval= */ "1s",
+                "--replicas=1",
+                "--set=table.max_rows=" + MAX_ROWS,
+                "--set=log.orphan_delay=1h");
     }
 
     @Override
@@ -134,6 +141,19 @@ class RecoveryIT extends RecoveryFixture {
                 .build());
         assertThat(readEventCounts()).containsOnly(expectedEventCount);
         assertThat(cluster.runCommand("sources").output()).containsPattern("bulk\\W+" + MAX_ROWS);
+    }
+
+    @Test
+    @Order(6)
+    void replacedLedgersDoNotDegradeTheVerdict() throws IOException {
+        ClusterEndpoint endpoint = cluster.getLocalCluster().getEndpoint();
+
+        await().atMost(TIMEOUT)
+                .ignoreExceptions()
+                .untilAsserted(
+                        () -> assertThat(NodeProbe.fetchHealth(endpoint.seedUrls(), endpoint.createCommandSettings())
+                                        .getReasonsList())
+                                .noneMatch(HealthCause.LEDGERS_UNDER_REPLICATED::matches));
     }
 
     private long findBulkUser() throws IOException {

@@ -66,6 +66,11 @@ record MetadataCell<M extends MessageLite>(
     }
 
     private Versioned<M> decodeValue(VersionedValue stored) {
+        return new Versioned<>(decodeMessage(path, parser, getFormatVersion, stored), stored.version());
+    }
+
+    static <M> M decodeMessage(
+            String path, Parser<M> parser, ToIntFunction<M> getFormatVersion, VersionedValue stored) {
         M value;
         try {
             value = parser.parseFrom(stored.value());
@@ -80,6 +85,6 @@ record MetadataCell<M extends MessageLite>(
                     "Unsupported metadata at %s: formatVersion=%d, expected %d"
                             .formatted(path, formatVersion, FORMAT_VERSION));
         }
-        return new Versioned<>(value, stored.version());
+        return value;
     }
 }

@@ -13,6 +13,7 @@ import dev.tuvalu.core.storage.Storage;
 import dev.tuvalu.frontend.FrontendSettings;
 import dev.tuvalu.frontend.NodeServices;
 import dev.tuvalu.frontend.PublicServer;
+import dev.tuvalu.log.Orphans;
 import dev.tuvalu.node.disk.LocalDisk;
 import dev.tuvalu.node.warmup.ThreadPriorities;
 import dev.tuvalu.node.warmup.WarmUp;
@@ -55,7 +56,7 @@ public final class Nodes implements AutoCloseable {
         var node = new Nodes(MemoryLimit.fitToHeap(
                 MemoryLimit.resolveMemoryLimit(config), Runtime.getRuntime().maxMemory()));
         if (node.settings.role() == Role.STORAGE) {
-            return StorageServer.start(config, config.getDuration("checkpoint.interval"));
+            return StorageServer.start(config, config.getDuration("checkpoint.interval"), Orphans::selectOrphans);
         }
         try {
             node.startRole().join();

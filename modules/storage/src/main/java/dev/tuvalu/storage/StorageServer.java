@@ -14,6 +14,7 @@ import dev.tuvalu.storage.bookkeeper.BookieRegistry;
 import dev.tuvalu.storage.bookkeeper.CurrentLedgerListing;
 import dev.tuvalu.storage.bookkeeper.DrainRequests;
 import dev.tuvalu.storage.bookkeeper.FileRollover;
+import dev.tuvalu.storage.bookkeeper.OrphanSelector;
 import dev.tuvalu.storage.bookkeeper.StorageMembership;
 import dev.tuvalu.storage.common.PeriodicTask;
 import dev.tuvalu.storage.common.ServerSettings;
@@ -92,7 +93,7 @@ public final class StorageServer implements AutoCloseable {
      *
      * @param rolloverInterval see {@link FileRollover}
      */
-    public static StorageServer start(Config config, Duration rolloverInterval) {
+    public static StorageServer start(Config config, Duration rolloverInterval, OrphanSelector orphanSelector) {
         StorageServer server;
         try {
             server = new StorageServer(config);
@@ -101,7 +102,7 @@ public final class StorageServer implements AutoCloseable {
         }
         Thread.ofPlatform().name("bookie-launcher").start(() -> {
             try {
-                server.launchBookie(rolloverInterval);
+                server.launchBookie(rolloverInterval, orphanSelector);
             } catch (Exception | Error e) {
                 server.handleFailure(e);
             }
@@ -133,7 +134,7 @@ public final class StorageServer implements AutoCloseable {
         }
     }
 
-    private void launchBookie(Duration rolloverInterval) throws Exception {
+    private void launchBookie(Duration rolloverInterval, OrphanSelector orphanSelector) throws Exception {
         loadRocksDbLibrary();
         // By this age, most entry logs have been deleted whole.
         configuration.setProperty(
@@ -196,7 +197,13 @@ public final class StorageServer implements AutoCloseable {
             }
         });
         var maintenance = new BookieMaintenance(
-                configuration, bookKeeper, registry.getZooKeeper(), bookie, membership, storageSettings.metadataRoot());
+                configuration,
+                bookKeeper,
+                registry.getZooKeeper(),
+                bookie,
+                membership,
+                storageSettings.metadataRoot(),
+                orphanSelector);
         registry.setRegistrationListener(() -> callWithRetries(() -> {
             maintenance.invalidateAudit();
             return true;

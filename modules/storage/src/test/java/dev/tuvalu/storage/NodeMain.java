@@ -2,6 +2,7 @@ package dev.tuvalu.storage;
 
 import com.typesafe.config.Config;
 import com.typesafe.config.ConfigFactory;
+import dev.tuvalu.log.Orphans;
 import java.io.File;
 import java.io.IOException;
 import java.time.Duration;
@@ -23,7 +24,9 @@ final class NodeMain {
             readiness = server.getReadiness();
         } else {
             StorageServer server = StorageServer.start(
-                    config, config.hasPath(ROLLOVER_KEY) ? config.getDuration(ROLLOVER_KEY) : Duration.ofMinutes(5));
+                    config,
+                    config.hasPath(ROLLOVER_KEY) ? config.getDuration(ROLLOVER_KEY) : Duration.ofMinutes(5),
+                    Orphans::selectOrphans);
             Runtime.getRuntime().addShutdownHook(new Thread(server::close));
             readiness = server.getReadiness();
         }

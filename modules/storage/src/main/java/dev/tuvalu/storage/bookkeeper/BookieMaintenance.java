@@ -38,7 +38,8 @@ public final class BookieMaintenance {
             ZooKeeper zooKeeper,
             Bookie bookie,
             StorageMembership membership,
-            String cluster) {
+            String cluster,
+            OrphanSelector orphanSelector) {
         this.configuration = configuration;
         this.bookie = bookie;
         this.placement = bookKeeper.placement();
@@ -57,7 +58,8 @@ public final class BookieMaintenance {
                 copies,
                 bookieId,
                 Duration.ofMillis(configuration.getOpenLedgerRereplicationGracePeriod()));
-        audit = new ReplicationAudit(bookKeeper, membership, copies, placementRepair, bookieId);
+        audit = new ReplicationAudit(
+                bookKeeper, membership, copies, placementRepair, bookieId, cluster, orphanSelector);
     }
 
     /** Must precede a registration, because the bookie may have been absent or read-only. Thread-safe. */

@@ -1,21 +1,27 @@
 package dev.tuvalu.storage.bookkeeper;
 
+import static dev.tuvalu.storage.common.BlockingCalls.await;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
+import dev.tuvalu.core.storage.LedgerStore.LabeledLedger;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.net.BookieId;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the ledgers that are misplaced or incomplete on this bookie, reports their number for the cluster's verdict, and
- * then repairs them. Only {@link #invalidateReport} may be called by a second thread.
+ * then repairs them. The number omits orphans, which include the ledgers that {@code tuvalu recover} has replaced and that
+ * nothing can repair. Only {@link #invalidateReport} may be called by a second thread.
  */
 final class ReplicationAudit {
     /** A writer closes its ledger after two acknowledgements, so the third copy of the last entries may be in flight. */
@@ -32,6 +38,8 @@ final class ReplicationAudit {
     private final CopyRepair copies;
     private final PlacementRepair placement;
     private final BookieId bookieId;
+    private final String cluster;
+    private final OrphanSelector orphanSelector;
 
     /** Closed, complete and well placed, so their metadata is not read again until the topology changes. */
     private final Set<Long> stableLedgerIds = new HashSet<>();
@@ -46,12 +54,16 @@ final class ReplicationAudit {
             StorageMembership membership,
             CopyRepair copies,
             PlacementRepair placement,
-            BookieId bookieId) {
+            BookieId bookieId,
+            String cluster,
+            OrphanSelector orphanSelector) {
         this.bookKeeper = bookKeeper;
         this.membership = membership;
         this.copies = copies;
         this.placement = placement;
         this.bookieId = bookieId;
+        this.cluster = cluster;
+        this.orphanSelector = orphanSelector;
     }
 
     /** Returns whether the latest report has no ledger. */
@@ -77,7 +89,7 @@ final class ReplicationAudit {
         if (!isWritable) {
             return;
         }
-        if (!isFullyReplicated) {
+        if (!findings.incomplete().isEmpty() || !findings.misplaced().isEmpty()) {
             for (LedgerMetadata metadata : findings.incomplete()) {
                 copies.fetchMissingEntries(metadata, findings.topology());
             }
@@ -128,12 +140,27 @@ final class ReplicationAudit {
         if (findings.generation() != generation.get()) {
             return;
         }
-        long ledgerCount = Stream.concat(findings.misplaced().stream(), findings.incomplete().stream())
-                .map(LedgerMetadata::getLedgerId)
-                .distinct()
-                .count();
+        long ledgerCount = countNeededLedgers(Iterables.concat(findings.misplaced(), findings.incomplete()));
         membership.reportUnderReplicatedLedgers(
                 bookieId.getId(), ledgerCount, Lists.transform(findings.incomplete(), LedgerMetadata::getLedgerId));
         isFullyReplicated = ledgerCount == 0;
+    }
+
+    /** Counts the distinct ledgers that are not orphans. */
+    private long countNeededLedgers(Iterable<LedgerMetadata> ledgers) throws Exception {
+        Set<Long> ledgerIds = new HashSet<>();
+        ListMultimap<String, LabeledLedger> ledgersByPath = ArrayListMultimap.create();
+        for (LedgerMetadata metadata : ledgers) {
+            ledgerIds.add(metadata.getLedgerId());
+            LedgerLabels.decodeLabel(cluster, metadata.getCustomMetadata())
+                    .ifPresent(
+                            label -> ledgersByPath.put(label.path(), new LabeledLedger(metadata.getLedgerId(), label)));
+        }
+        for (String path : ledgersByPath.keySet()) {
+            orphanSelector
+                    .selectOrphans(path, await(membership.metadata().read(path)), ledgersByPath.get(path))
+                    .forEach(ledgerIds::remove);
+        }
+        return ledgerIds.size();
     }
 }
