@@ -28,7 +28,7 @@ final class DirectoryCopies {
         }
         checkArgument(
                 file.nodes().stream().noneMatch(LocalNode::isRunning),
-                "The running nodes of %s were started when its path was %s, which they still use; restore that path, or run \"tuvalu down\" first",
+                "The running nodes of %s were started when its path was %s, which they still use; run \"tuvalu down\" first",
                 directory.root(),
                 original.root());
         Config config = StoredConfig.loadConfig(directory);
