@@ -96,7 +96,10 @@ class StorageDrainIT {
             List<NodeProcess> ensemble = cluster.readEnsemble(writer.getLedgerId());
             HostAndPort drained = getAddress(ensemble.getFirst());
             StorageClient client = cluster.connectClient();
-            ensemble.getLast().stop();
+            // Its registration outlives it.
+            ensemble.getLast().kill();
+            assertThatThrownBy(() -> client.drainStorageNode(drained, Duration.ofSeconds(3)))
+                    .hasMessageContaining("is not drained");
             waitUntil(() -> assertThat(client.countWritableStorageNodes().get()).isEqualTo(4));
             ThrowingRunnable assertDrainWaits =
                     () -> assertThatThrownBy(() -> client.drainStorageNode(drained, Duration.ofSeconds(3)))

@@ -16,6 +16,7 @@ import dev.tuvalu.core.storage.MetadataStore.VersionedValue;
 import dev.tuvalu.storage.proto.StorageMember;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -159,14 +160,17 @@ public final class StorageDrain {
     /** Another node may be missing or lack entries, and a concurrent repair may have chosen the same machine. */
     private String checkRemainingCopies(Set<BookieId> writable) throws Exception {
         StorageTopology topology = StorageTopology.readTopology(bookKeeper, membership);
+        Set<BookieId> responding = new HashSet<>();
         for (LedgerMetadata metadata : bookKeeper.readExistingMetadata(List.copyOf(movedFragments.keySet()))) {
             for (long firstEntryId : movedFragments.get(metadata.getLedgerId())) {
                 List<BookieId> ensemble = metadata.getEnsembleAt(firstEntryId);
                 if (topology.isMisplaced(ensemble)
-                        || !topology.machines().keySet().containsAll(ensemble)) {
+                        || !topology.machines().keySet().containsAll(ensemble)
+                        || !(responding.containsAll(ensemble) || probeEnsemble(metadata, firstEntryId, topology))) {
                     return "the nodes %s of ledger %d are not all running on different machines"
                             .formatted(ensemble, metadata.getLedgerId());
                 }
+                responding.addAll(ensemble);
             }
         }
         return membership.listMembers().stream()
@@ -176,6 +180,15 @@ public final class StorageDrain {
                 .map(member -> "%s has yet to check or repair its copies".formatted(member.getName()))
                 .findFirst()
                 .orElse("");
+    }
+
+    /** Returns whether every node of the fragment responds, because a registration outlives its node. */
+    private boolean probeEnsemble(LedgerMetadata metadata, long firstEntryId, StorageTopology topology)
+            throws Exception {
+        return new LedgerProbe(bookKeeper, metadata, topology.machines().keySet(), /* fences= */ false)
+                .readEntry(firstEntryId)
+                .listBookies(LedgerProbe.EntryState.UNREACHABLE)
+                .isEmpty();
     }
 
     private CompletableFuture<Integer> copyLedger(long ledgerId) {
