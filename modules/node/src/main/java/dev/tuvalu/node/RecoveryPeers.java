@@ -1,6 +1,7 @@
 package dev.tuvalu.node;
 
 import com.google.protobuf.BoolValue;
+import com.google.protobuf.Empty;
 import com.google.protobuf.Int64Value;
 import com.google.protobuf.StringValue;
 import com.typesafe.config.Config;
@@ -31,6 +32,9 @@ public final class RecoveryPeers implements AutoCloseable {
     private static final RpcMethod<Int64Value, Int64Value> RAISE_EPOCH = new RpcMethod<>(
             "RaiseCoordinatorEpoch", Int64Value.parser(), Int64Value.parser(), RpcMethod.TrafficClass.CONTROL);
 
+    private static final RpcMethod<StringValue, Empty> MARK_ABSENT = new RpcMethod<>(
+            "MarkCoordinatorAbsent", StringValue.parser(), Empty.parser(), RpcMethod.TrafficClass.CONTROL);
+
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(30);
 
@@ -53,6 +57,10 @@ public final class RecoveryPeers implements AutoCloseable {
                 INSPECT_DISK,
                 acceptsLoss ->
                         CompletableFuture.completedFuture(StringValue.of(server.inspectDisk(acceptsLoss.getValue()))));
+        transport.register(MARK_ABSENT, address -> {
+            server.markAbsent(address.getValue());
+            return CompletableFuture.completedFuture(Empty.getDefaultInstance());
+        });
         // Ending a leadership blocks.
         transport.register(
                 RAISE_EPOCH,
@@ -70,6 +78,19 @@ public final class RecoveryPeers implements AutoCloseable {
                         .exceptionally(_ -> 0L))
                 .toList();
         return epochs.stream().mapToLong(CompletableFuture::join).max().orElse(0);
+    }
+
+    /** Calls {@link CoordinatorServer#markAbsent} on every other coordinator that responds. */
+    public void markAbsent(String absentAddress) {
+        for (String address : coordinators) {
+            if (!address.equals(absentAddress)) {
+                var _ = unboundContext
+                        .transport()
+                        .call(address, MARK_ABSENT, StringValue.of(absentAddress), CALL_TIMEOUT)
+                        .exceptionally(_ -> Empty.getDefaultInstance())
+                        .join();
+            }
+        }
     }
 
     /** Returns {@link CoordinatorServer#inspectDisk} by address, or empty for a coordinator that does not respond. */

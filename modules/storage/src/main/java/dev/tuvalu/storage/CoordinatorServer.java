@@ -1,5 +1,6 @@
 package dev.tuvalu.storage;
 
+import com.google.common.net.HostAndPort;
 import com.typesafe.config.Config;
 import dev.tuvalu.storage.common.PeriodicTask;
 import dev.tuvalu.storage.common.ServerSettings;
@@ -61,6 +62,11 @@ public final class CoordinatorServer implements AutoCloseable {
             member.ifPresent(QuorumMember::acceptLoss);
         }
         return description;
+    }
+
+    /** Keeps the quorum of an accepted loss from waiting for the coordinator at {@code address}, which does not respond. */
+    public void markAbsent(String address) {
+        member.ifPresent(server -> server.markAbsent(HostAndPort.fromString(address)));
     }
 
     /**

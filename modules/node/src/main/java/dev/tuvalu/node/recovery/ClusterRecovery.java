@@ -1,6 +1,7 @@
 package dev.tuvalu.node.recovery;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Maps;
 import com.typesafe.config.Config;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
@@ -96,6 +97,7 @@ public final class ClusterRecovery {
         if (!acceptsLoss) {
             return false;
         }
+        Maps.filterValues(disks, Optional::isEmpty).keySet().forEach(peers::markAbsent);
         // The new quorum outranks the missing disks from its first write on.
         var _ = peers.raiseEpoch(computeClockEpoch());
         var _ = peers.inspectCoordinators(true);

@@ -1,6 +1,7 @@
 package dev.tuvalu.storage.zookeeper;
 
 import com.google.common.base.Ticker;
+import com.google.common.net.HostAndPort;
 import com.typesafe.config.ConfigException;
 import dev.tuvalu.storage.common.PeriodicTask;
 import dev.tuvalu.storage.common.ServerSettings;
@@ -122,6 +123,11 @@ public final class QuorumMember {
             acceptedLossEpoch = peer.getMinEpoch();
         }
         guard.acceptLoss();
+    }
+
+    /** See {@link VotingGuard#markAbsent}. */
+    public void markAbsent(HostAndPort address) {
+        guard.markAbsent(storage.coordinators().indexOf(address));
     }
 
     /** See {@link GuardedQuorumPeer#raiseEpoch}. */

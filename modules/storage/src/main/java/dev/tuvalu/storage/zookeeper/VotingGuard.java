@@ -7,9 +7,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -83,6 +85,7 @@ final class VotingGuard {
     private final boolean createCluster;
     private final long diskCounter;
     private final Map<Integer, Report> peerReports = new HashMap<>();
+    private final Set<Integer> absentPeerIds = new HashSet<>();
     private final Stopwatch sinceLossAccepted;
     private State state;
 
@@ -114,6 +117,7 @@ final class VotingGuard {
      */
     synchronized void recordReport(Report self, Report peer, long recordedCounter) {
         peerReports.put(peer.serverId(), peer);
+        absentPeerIds.remove(peer.serverId());
         if ((state == State.RESTARTED || state == State.CURRENT || state == State.UNPROVEN)
                 && !peer.isForeignTo(self)
                 && peer.epoch() >= self.epoch()
@@ -133,6 +137,11 @@ final class VotingGuard {
         if (!sinceLossAccepted.isRunning()) {
             sinceLossAccepted.start();
         }
+    }
+
+    /** Makes the peer's report count only until {@link #ELECTION_TIMEOUT} after an accepted loss, unless it reports again. */
+    synchronized void markAbsent(int serverId) {
+        absentPeerIds.add(serverId);
     }
 
     /** Returns the IDs of the other servers that have not reported, or whose disks belong to another cluster. */
@@ -159,6 +168,8 @@ final class VotingGuard {
             return false;
         }
         List<Report> reports = new ArrayList<>(peerReports.values());
+        boolean hasTimedOut = sinceLossAccepted.elapsed().compareTo(ELECTION_TIMEOUT) >= 0;
+        reports.removeIf(report -> hasTimedOut && absentPeerIds.contains(report.serverId()));
         reports.add(self);
         boolean hasAllReports = reports.size() == serverCount;
         if (reports.stream().allMatch(report -> report.epoch() == 0)) {
@@ -177,7 +188,7 @@ final class VotingGuard {
         if (!sinceLossAccepted.isRunning() && (!hasAllReports || serverCount - usableCount >= quorumSize)) {
             return false;
         }
-        if (state == State.RESTARTED && sinceLossAccepted.elapsed().compareTo(ELECTION_TIMEOUT) >= 0) {
+        if (state == State.RESTARTED && hasTimedOut) {
             return true;
         }
         long voterCount =

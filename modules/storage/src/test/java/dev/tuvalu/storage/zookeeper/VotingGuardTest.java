@@ -102,6 +102,26 @@ class VotingGuardTest {
     }
 
     @Test
+    void acceptedLossDoesNotWaitForAPeerThatHasReportedAndStopped() {
+        for (State state : List.of(State.EMPTY, State.UNPROVEN)) {
+            var self = createReport(1, state, state == State.EMPTY ? 0 : 1, 0);
+            var stoppedPeer = createReport(2, state, self.epoch(), 0);
+            VotingGuard guard = createGuard(state);
+            guard.recordReport(self, createReport(0, State.SYNCHRONIZED, 1, 5), COUNTER);
+            guard.recordReport(self, stoppedPeer, COUNTER);
+            guard.markAbsent(2);
+            guard.acceptLoss();
+            nowNanos += VotingGuard.ELECTION_TIMEOUT.toNanos() - 1;
+            assertThat(guard.isPromotable(self)).isFalse();
+            nowNanos++;
+            assertThat(guard.isPromotable(self)).isTrue();
+
+            guard.recordReport(self, stoppedPeer, COUNTER);
+            assertThat(guard.isPromotable(self)).isFalse();
+        }
+    }
+
+    @Test
     void counterFromBeforeARepairDoesNotOutdateARepairedDisk() {
         var self = createReport(0, State.RESTARTED, 1_000, 5);
         VotingGuard guard = createGuard(State.RESTARTED);
