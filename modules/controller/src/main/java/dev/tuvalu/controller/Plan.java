@@ -1,5 +1,7 @@
 package dev.tuvalu.controller;
 
+import static dev.tuvalu.core.cluster.ClusterView.VERSIONS_PER_GENERATION;
+
 import dev.tuvalu.controller.proto.NodeMemory;
 import dev.tuvalu.controller.proto.StoredAssignment;
 import dev.tuvalu.core.proto.Placement;
@@ -8,9 +10,6 @@ import java.util.List;
 /** A placement, and the state that only the planner needs. Members and the lists of replicas are ordered by name. */
 record Plan(Placement placement, List<StoredAssignment> assignments, List<NodeMemory> nodeMemories) {
     static final Plan EMPTY = new Plan(Placement.getDefaultInstance(), List.of());
-
-    /** A version's low bits count the writes of the stored value, and its high bits the rollbacks of the store. */
-    private static final long VERSIONS_PER_GENERATION = 1L << 32;
 
     Plan(Placement placement, List<StoredAssignment> assignments) {
         this(placement, assignments, List.of());

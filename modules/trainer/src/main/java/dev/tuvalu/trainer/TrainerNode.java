@@ -1,7 +1,5 @@
 package dev.tuvalu.trainer;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tuvalu.api.v1.PartitionStatus;
 import dev.tuvalu.api.v1.StatusResponse;
 import dev.tuvalu.core.cluster.Cluster;
@@ -58,6 +56,7 @@ public final class TrainerNode {
     private final QualityMonitor quality;
     private final Map<Integer, TrainerShard> shards = new ConcurrentSkipListMap<>();
     private final Map<Integer, Worker> workers = new ConcurrentSkipListMap<>();
+    private ClusterView appliedView = ClusterView.EMPTY;
 
     public TrainerNode(NodeContext node, Cluster cluster, Storage storage, TableMemory memory) {
         this.node = node;
@@ -109,6 +108,7 @@ public final class TrainerNode {
     }
 
     public NodeReport createReport() {
+        removeUnneededCopies();
         boolean isOwnerWaiting = shards.values().stream()
                 .map(TrainerShard::getOwnership)
                 .anyMatch(ownership -> ownership != null && ownership.isWaitingForDisk());
@@ -193,8 +193,18 @@ public final class TrainerNode {
 
     private void applyPlacement() {
         ClusterView view = context.cluster().getView();
+        boolean isRolledBack = view.getGeneration() != appliedView.getGeneration();
+        appliedView = view;
+        if (!isRolledBack) {
+            removeUnneededCopies();
+        }
         for (int shard = 0; shard <= node.schema().getDenseShard(); shard++) {
-            applyAssignment(shard, view.getShard(shard), view.findMember(node.name()) != null);
+            applyAssignment(shard, view.getShard(shard));
+        }
+        if (isRolledBack) {
+            // The old placement may omit every trainer that has a shard, whose copy "tuvalu recover" then needs.
+            // A copy advances or is discarded only once its owner has a newer one.
+            shards.values().forEach(TrainerShard::retainCopy);
         }
         for (int partition = 0; partition < node.schema().partitionCount(); partition++) {
             Worker worker = workers.get(partition);
@@ -208,18 +218,28 @@ public final class TrainerNode {
         }
     }
 
-    private void applyAssignment(int shard, ShardAssignment assignment, boolean isMember) {
-        boolean isAssigned = assignment.getOwner().equals(node.name())
-                || assignment.getStandbysList().contains(node.name());
-        // A trainer that was dropped for a pause keeps its copies, because it is likely to be assigned them again.
-        if (isAssigned || (!isMember && shards.containsKey(shard))) {
+    private void applyAssignment(int shard, ShardAssignment assignment) {
+        if (isAssigned(shard) || shards.containsKey(shard)) {
             TrainerShard held = shards.computeIfAbsent(shard, this::createShard);
             held.getCopy().getLoop().execute(() -> held.updateAssignment(assignment));
-        } else if (shards.containsKey(shard)) {
-            TrainerShard removed = requireNonNull(shards.remove(shard));
-            store.removeCopy(shard);
-            removed.getCopy().getLoop().execute(removed::stop);
         }
+    }
+
+    private boolean isAssigned(int shard) {
+        ShardAssignment assignment = appliedView.getShard(shard);
+        return assignment.getOwner().equals(node.name())
+                || assignment.getStandbysList().contains(node.name());
+    }
+
+    /** A trainer that was dropped for a pause keeps its copies, because it is likely to be assigned them again. */
+    private void removeUnneededCopies() {
+        shards.forEach((shard, held) -> {
+            if (!isAssigned(shard) && appliedView.findMember(node.name()) != null && !held.isRetained()) {
+                shards.remove(shard);
+                store.removeCopy(shard);
+                held.getCopy().getLoop().execute(held::stop);
+            }
+        });
     }
 
     private TrainerShard createShard(int shard) {

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterView {
     public static final ClusterView EMPTY = new ClusterView(Placement.getDefaultInstance());
 
+    /** A placement version's low bits count the writes of the stored value, and its high bits the rollbacks of the store. */
+    public static final long VERSIONS_PER_GENERATION = 1L << 32;
+
     private final Placement placement;
     private final ImmutableMap<String, Member> members;
     private final ImmutableListMultimap<Role, Member> membersByRole;
@@ -28,6 +31,11 @@ public final class ClusterView {
 
     public Placement getPlacement() {
         return placement;
+    }
+
+    /** Returns the number of rollbacks of the metadata store that precede this placement. */
+    public long getGeneration() {
+        return placement.getVersion() / VERSIONS_PER_GENERATION;
     }
 
     public @Nullable Member findMember(String name) {

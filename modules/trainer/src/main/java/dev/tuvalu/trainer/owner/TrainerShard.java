@@ -2,6 +2,7 @@ package dev.tuvalu.trainer.owner;
 
 import dev.tuvalu.core.proto.ShardAssignment;
 import dev.tuvalu.shard.ShardCopy;
+import dev.tuvalu.shard.ShardSnapshot;
 import dev.tuvalu.shard.replication.FollowRoute;
 import dev.tuvalu.shard.replication.ShardFollower;
 import dev.tuvalu.trainer.TrainerContext;
@@ -14,6 +15,7 @@ public final class TrainerShard {
     private final DeltaLogServer logServer;
     private @Nullable ShardFollower follower;
     private volatile @Nullable Ownership ownership;
+    private volatile long retainedVersion = -1;
 
     public TrainerShard(TrainerContext context, ShardCopy copy, DeltaLogServer logServer) {
         this.context = context;
@@ -29,6 +31,18 @@ public final class TrainerShard {
     @Nullable
     public Ownership getOwnership() {
         return ownership;
+    }
+
+    /** Makes {@link #isRetained} true until the copy changes after the tasks that are queued on its loop. Thread-safe. */
+    public void retainCopy() {
+        retainedVersion = Long.MAX_VALUE;
+        copy.getLoop().execute(() -> retainedVersion = copy.getVersion());
+    }
+
+    /** Thread-safe. */
+    public boolean isRetained() {
+        ShardSnapshot snapshot = copy.getSnapshot();
+        return snapshot != null && snapshot.version() <= retainedVersion;
     }
 
     public void updateAssignment(ShardAssignment assignment) {
