@@ -68,6 +68,7 @@ final class Partition {
     private final PartitionStandby standby;
     private final BacklogAge backlogAge = new BacklogAge();
     private long epoch;
+    private long repairTimestamp;
     /** The latest failure since the last commit, or the empty string. */
     private volatile String takeoverError = "";
 
@@ -148,7 +149,7 @@ final class Partition {
     }
 
     CompletableFuture<AppendBatchResponse> appendBatch(StoredBatch batch) {
-        return callLeader(currentLeader -> RepairGuard.appendBatch(currentLeader, batch));
+        return callLeader(currentLeader -> RepairGuard.appendBatch(currentLeader, repairTimestamp, batch));
     }
 
     CompletableFuture<Long> readHead(boolean isUrgent) {
@@ -230,6 +231,7 @@ final class Partition {
                 recovered.state().fingerprints().getSize());
         recovery = null;
         standby.discardState();
+        repairTimestamp = recovered.writer().getRepairTimestamp();
         leader = new PartitionLeader(
                 context, attempt, recovered, eventServer, () -> recordCommit(recovered.state()), this::scheduleRetry);
     }

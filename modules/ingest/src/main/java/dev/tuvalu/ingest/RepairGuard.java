@@ -19,17 +19,18 @@ final class RepairGuard {
 
     private RepairGuard() {}
 
-    static CompletableFuture<AppendBatchResponse> appendBatch(PartitionLeader leader, StoredBatch batch) {
+    static CompletableFuture<AppendBatchResponse> appendBatch(
+            PartitionLeader leader, long repairTimestamp, StoredBatch batch) {
+        if (isOrderingMarker(batch)) {
+            // A marker from before a repair is no duplicate: it may be lost, or cover the offset of a lost operation
+            // that its
+            // retry has logged again. A second marker changes no row.
+            return leader.appendBatch(batch.toBuilder()
+                    .setFingerprintLow(batch.getFingerprintLow() + repairTimestamp)
+                    .build());
+        }
         FingerprintIndex fingerprints = leader.getState().fingerprints();
         if (fingerprints.isUncertain(batch)) {
-            if (isOrderingMarker(batch)) {
-                // The marker may be lost, and a second one changes no row.
-                return appendBatch(
-                        leader,
-                        batch.toBuilder()
-                                .setFingerprintLow(batch.getFingerprintLow() + 1)
-                                .build());
-            }
             return refuseBatch(
                     ErrorCode.DATA_LOSS,
                     "batch_id: this batch was received before a loss of data that \"tuvalu recover\" has reported, and the"

@@ -151,8 +151,10 @@ final class FingerprintEditorTest {
         assertThat(isDuplicate(createBatch(1))).isFalse();
     }
 
-    @Test
-    void uncertainOrderingMarkerIsAppendedAgain() {
+    /** An intact marker can cover the offset of an operation that is lost in another partition. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void orderingMarkerIsAppendedAgainAfterARepair(boolean isUncertain) {
         StoredBatch marker = StoredBatch.newBuilder()
                 .setFingerprintHigh(1)
                 .setFingerprintLow(2)
@@ -160,7 +162,9 @@ final class FingerprintEditorTest {
                 .build();
         var _ = appendBatch(marker);
         FingerprintEditor editor = readCopyAfter();
-        editor.addUnknownEntry(/* followsHeader= */ false);
+        if (isUncertain) {
+            editor.addUnknownEntry(/* followsHeader= */ false);
+        }
         restartFromCheckpoint(editor);
 
         assertThat(appendBatch(marker).getDuplicate()).isFalse();

@@ -62,9 +62,18 @@ public final class LogEditor {
         return futures.mapValue(cell.readLinearizable(), Versioned::value);
     }
 
-    /** Locking keeps the current writer from changing the list, but does not fence its ledger. */
+    /**
+     * Locking keeps the current writer from changing the list, but does not fence its ledger. It also changes the next
+     * writers' {@link LogWriter#getRepairTimestamp}.
+     */
     public CompletableFuture<?> setLocked(boolean locked) {
-        return updateMetadata(metadata -> metadata.setLocked(locked));
+        return updateMetadata(metadata -> {
+            metadata.setLocked(locked);
+            if (locked) {
+                metadata.setRepairTimestamp(Math.max(
+                        metadata.getRepairTimestamp() + 1, futures.loop().getUnixMillis()));
+            }
+        });
     }
 
     /** Stores an entry in the list itself, until the next replacement is committed. */

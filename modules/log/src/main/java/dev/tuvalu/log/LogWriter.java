@@ -83,6 +83,11 @@ public final class LogWriter {
         return stored.value().getStartOffset();
     }
 
+    /** Returns a value that identifies the latest repair of the cluster's logs, or 0 before the first. */
+    public long getRepairTimestamp() {
+        return stored.value().getRepairTimestamp();
+    }
+
     /**
      * Returns the entry's offset once it is committed. Appends complete in order. A failed append may be committed, and
      * every later append fails.

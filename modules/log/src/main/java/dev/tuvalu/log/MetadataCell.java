@@ -16,7 +16,7 @@ import java.util.function.ToIntFunction;
 /** One metadata path with a typed value. An absent path reads as the empty message. */
 record MetadataCell<M extends MessageLite>(
         String path, Parser<M> parser, ToIntFunction<M> getFormatVersion, MetadataStore store, LoopFutures futures) {
-    static final int FORMAT_VERSION = 1;
+    static final int FORMAT_VERSION = 2;
 
     record Versioned<M>(M value, long version) {}
 
@@ -79,10 +79,10 @@ record MetadataCell<M extends MessageLite>(
                     ErrorCode.INTERNAL, "Corrupt metadata at %s: version=%d".formatted(path, stored.version()), error);
         }
         int formatVersion = getFormatVersion.applyAsInt(value);
-        if (stored.version() != MetadataStore.ABSENT_VERSION && formatVersion != FORMAT_VERSION) {
+        if (stored.version() != MetadataStore.ABSENT_VERSION && (formatVersion < 1 || formatVersion > FORMAT_VERSION)) {
             throw new TuvaluException(
                     ErrorCode.INTERNAL,
-                    "Unsupported metadata at %s: formatVersion=%d, expected %d"
+                    "Unsupported metadata at %s: formatVersion=%d, expected 1 to %d"
                             .formatted(path, formatVersion, FORMAT_VERSION));
         }
         return value;

@@ -182,14 +182,15 @@ final class LogTest {
 
     @Test
     void refusesNewerAndCorruptMetadata() {
-        ByteString newer = LogMetadata.newBuilder().setFormatVersion(2).build().toByteString();
+        ByteString newer = LogMetadata.newBuilder().setFormatVersion(3).build().toByteString();
         String path = Log.PATH_PREFIX + LogFixture.NAME;
         for (ByteString value : List.of(newer, ByteString.copyFrom(new byte[] {-1}))) {
             long version = fixture.simulator.getMetadataStore().getValue(path).version();
             fixture.awaitValue(second.storage().getStorage().metadata().compareAndSet(path, version, value));
 
             assertThat(fixture.awaitFailure(second.log().takeOver(6)))
-                    .hasMessageContaining(value.equals(newer) ? "formatVersion=2, expected 1" : "Corrupt metadata");
+                    .hasMessageContaining(
+                            value.equals(newer) ? "formatVersion=3, expected 1 to 2" : "Corrupt metadata");
         }
     }
 }

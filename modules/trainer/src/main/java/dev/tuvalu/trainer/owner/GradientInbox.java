@@ -31,6 +31,7 @@ final class GradientInbox {
 
     private final EventLoop loop;
     private final long maxUnreportedBytes;
+    private final long repairTimestamp;
     private final LogPosition[] acceptedPositions;
     private final PushQueue queue = new PushQueue();
     private final List<PushSession> sessions = new ArrayList<>();
@@ -42,13 +43,14 @@ final class GradientInbox {
     /** The push of a row operation that follows the drained pushes. No further push is drained before it. */
     private @Nullable QueuedPush dueOperation;
 
-    GradientInbox(EventLoop loop, List<LogPosition> watermarks, long version, long windowBytes) {
+    GradientInbox(EventLoop loop, List<LogPosition> watermarks, long version, long repairTimestamp, long windowBytes) {
         this.loop = loop;
         this.maxUnreportedBytes = windowBytes / REPORTS_PER_WINDOW;
         this.acceptedPositions = watermarks.toArray(LogPosition[]::new);
         this.committed = new Progress(acceptedPositions.clone(), new long[watermarks.size()]);
         this.added = committed.copyProgress();
         this.committedVersion = version;
+        this.repairTimestamp = repairTimestamp;
     }
 
     void addSession(PushSession session) {
@@ -160,6 +162,7 @@ final class GradientInbox {
                 .setAcceptedPosition(acceptedPositions[partition].encodePosition())
                 .setCommittedPosition(committed.watermarks()[partition].encodePosition())
                 .setVersion(committedVersion)
+                .setRepairTimestamp(repairTimestamp)
                 .setThrottled(throttled);
         session.reportProgress(progress.build(), committed.batchBytes()[partition], loop.getNanos());
     }

@@ -113,6 +113,7 @@ final class ShardOwner {
                 scope,
                 LogPosition.readWatermarks(lastStep, partitionCount),
                 copy.getVersion(),
+                writer.getRepairTimestamp(),
                 context.computeBudget().resendBufferBytes());
         this.takeoverWatermarks = inbox.getAddedOffsets();
         this.trigger = new StepTrigger(partitionCount, context.settings().stepInterval());

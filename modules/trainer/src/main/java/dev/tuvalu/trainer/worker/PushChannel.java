@@ -13,6 +13,7 @@ import dev.tuvalu.trainer.proto.PushProgress;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
 
 /**
@@ -20,7 +21,8 @@ import java.util.function.Supplier;
  *
  * <p>Acceptance is not commit, so a push is kept until the owner reports its commit. Each new stream starts at the
  * watermark that its owner reports. If no kept push starts there, another worker has cut the log differently, and this
- * worker must start again. Sizes are those of whole batches, so that they are equal for all shards. Confined to its loop.
+ * worker must start again. So must one that outlives a repair, which may have declared the events of its pushes lost and
+ * untrained, so that their retries are logged again. Sizes are those of whole batches, so that they are equal for all shards. Confined to its loop.
  */
 final class PushChannel {
 
@@ -48,6 +50,9 @@ final class PushChannel {
 
     /** The latest reported watermark, and the last time at which it rose or had reached the sent pushes. */
     private LogPosition acceptedPosition = LogPosition.fromOffset(0);
+
+    /** That of the first report. */
+    private OptionalLong repairTimestamp = OptionalLong.empty();
 
     private long acceptedNanos;
     private long sentBytes;
@@ -153,6 +158,12 @@ final class PushChannel {
     }
 
     private void handleProgress(PushProgress reported) {
+        if (repairTimestamp.isEmpty()) {
+            repairTimestamp = OptionalLong.of(reported.getRepairTimestamp());
+        } else if (repairTimestamp.getAsLong() != reported.getRepairTimestamp()) {
+            onMismatch.run();
+            return;
+        }
         LogPosition reportedPosition = decodePosition(reported.getAcceptedPosition());
         boolean isFirstReport = nextPosition.equals(UNKNOWN);
         if (isFirstReport) {

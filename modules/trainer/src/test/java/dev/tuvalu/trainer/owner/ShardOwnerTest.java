@@ -3,7 +3,12 @@ package dev.tuvalu.trainer.owner;
 import static dev.tuvalu.shard.LogPosition.decodePosition;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.NodeContext;
+import dev.tuvalu.log.Log;
+import dev.tuvalu.log.LogEditor;
+import dev.tuvalu.log.LogSettings;
+import dev.tuvalu.log.StoredNames;
 import dev.tuvalu.shard.LogPosition;
 import dev.tuvalu.shard.ShardCopy;
 import dev.tuvalu.shard.ShardStore;
@@ -14,6 +19,7 @@ import dev.tuvalu.trainer.TrainerFixture;
 import dev.tuvalu.trainer.TrainerFixture.RecordedStream;
 import dev.tuvalu.trainer.proto.Push;
 import dev.tuvalu.trainer.proto.PushProgress;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -75,6 +81,24 @@ class ShardOwnerTest {
         assertThat(decodePosition(openStream().messages.getFirst().getAcceptedPosition())
                         .offset())
                 .isIn(0L, 2L);
+    }
+
+    @Test
+    void reportsARepairThatHasNotChangedItsShard() {
+        long timestampBefore = openStream().messages.getFirst().getRepairTimestamp();
+        EventLoop loop = node.controlLoop();
+        String logName = StoredNames.getDeltaLogName(0);
+        var editor = new LogEditor(logName, fixture.process.getStorage(), loop);
+        var log = new Log(logName, fixture.process.getStorage(), loop, LogSettings.fromConfig(node.config()));
+
+        var repair = CompletableFuture.completedFuture(log)
+                .thenComposeAsync(_ -> log.seal(1), loop)
+                .thenComposeAsync(_ -> editor.setLocked(true), loop)
+                .thenComposeAsync(_ -> editor.setLocked(false), loop);
+        fixture.runForMillis(10_000);
+
+        assertThat(repair).isCompleted();
+        assertThat(openStream().messages.getFirst().getRepairTimestamp()).isNotEqualTo(timestampBefore);
     }
 
     private RecordedStream<Push, PushProgress> openStream() {

@@ -105,6 +105,22 @@ class WorkerTest {
     }
 
     @Test
+    void discardsUncommittedRangesAfterARepair() {
+        startAtZero();
+        sendEntries(1, 1);
+
+        owners.getFirst().stream.close("the ownership has ended");
+        fixture.runForMillis(20);
+        owners.getLast()
+                .stream
+                .send(PushProgress.newBuilder().setRepairTimestamp(1).build());
+        fixture.runForMillis(10);
+
+        assertThat(listRanges(2)).isEmpty();
+        assertThat(replaced).containsExactly(worker);
+    }
+
+    @Test
     void requestsItsReplacementWhenAWatermarkIsInsideARange() {
         startAtZero();
         sendEntries(2, 2);
