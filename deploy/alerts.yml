@@ -100,7 +100,7 @@ groups:
         for: 1m
         labels: { severity: warning }
         annotations:
-          summary: Standbys or serving copies do not fit in table.max_memory
+          summary: Standbys or serving copies do not fit in table.max_memory, or their disk fails
           runbook: Memory and expiry
       - alert: TuvaluSettingsDiffer
         # Longer than a rolling restart.
