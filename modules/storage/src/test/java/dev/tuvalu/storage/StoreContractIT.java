@@ -175,6 +175,16 @@ class StoreContractIT {
         assertFails(first.ledgers().read(ledgerId, 0, 1, 1), ErrorCode.UNAVAILABLE);
     }
 
+    @Test
+    void newLedgerNeverHasTheEntriesOfAForgottenOne() throws Exception {
+        long latestId = createLedger(first.ledgers(), 1).getLedgerId();
+        cluster.createForgottenLedger(latestId + 1);
+
+        long ledgerId = createLedger(first.ledgers(), 0).getLedgerId();
+
+        assertThat(second.ledgers().recover(ledgerId).join()).isZero();
+    }
+
     private static void assertFails(CompletableFuture<?> future, ErrorCode expectedCode) {
         assertThatThrownBy(future::join)
                 .cause()

@@ -1,5 +1,6 @@
 package dev.tuvalu.storage;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
@@ -8,6 +9,7 @@ import com.typesafe.config.ConfigFactory;
 import dev.tuvalu.core.security.SecretFiles;
 import dev.tuvalu.core.storage.Storage;
 import dev.tuvalu.storage.bookkeeper.BookKeeperConfigurations;
+import dev.tuvalu.storage.bookkeeper.BookieAuthentication;
 import dev.tuvalu.storage.common.StorageSettings;
 import dev.tuvalu.storage.zookeeper.FailoverZooKeeper;
 import java.io.IOException;
@@ -177,7 +179,11 @@ final class TestCluster implements AutoCloseable {
             ZooKeeper zooKeeper = FailoverZooKeeper.open(settings);
             clients.add(zooKeeper);
             waitUntil(() -> zooKeeper.exists("/", false));
-            inspector = new BookKeeper(BookKeeperConfigurations.createClientConfiguration(settings), zooKeeper);
+            var configuration = BookKeeperConfigurations.createClientConfiguration(settings);
+            configuration.setProperty(
+                    BookieAuthentication.INSTANCE_ID_PROPERTY,
+                    new String(zooKeeper.getData(settings.ledgerRoot() + "/INSTANCEID", false, null), UTF_8));
+            inspector = new BookKeeper(configuration, zooKeeper);
             clients.add(inspector);
         }
         return inspector;
@@ -192,6 +198,15 @@ final class TestCluster implements AutoCloseable {
                 marks.disableLedgerReplication();
             }
         }
+    }
+
+    /** Leaves an entry on three bookies that neither the metadata nor the ID generator knows, as a rollback does. */
+    void createForgottenLedger(long ledgerId) throws Exception {
+        BookKeeper client = getInspector();
+        retryUntilSuccess(() -> CompletableFuture.completedFuture(
+                        client.createLedgerAdv(ledgerId, 3, 3, 3, BookKeeper.DigestType.CRC32C, new byte[0], Map.of())))
+                .addEntry(0, TestLedgers.createEntry(0).toByteArray());
+        client.deleteLedger(ledgerId);
     }
 
     boolean isLedgerLockedForRepair(long ledgerId) throws Exception {

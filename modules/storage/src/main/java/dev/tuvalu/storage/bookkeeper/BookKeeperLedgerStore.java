@@ -17,6 +17,7 @@ import dev.tuvalu.storage.zookeeper.ZooKeeperMetadataStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
@@ -89,8 +90,21 @@ public final class BookKeeperLedgerStore implements LedgerStore {
                 throw createPlacementFailure(bookKeeper.placement(), e);
             }
             bookKeeper.reloadBookieAddresses();
+            checkIdIsUnused(bookKeeper, handle);
             return new BookKeeperLedgerWriter(handle, bookKeeper);
         });
+    }
+
+    /** Metadata that was rolled back repeats ledger IDs until the bookies have noticed, and the ledger would have another's entries. */
+    private static void checkIdIsUnused(BookKeeperConnection bookKeeper, LedgerHandle handle) throws Exception {
+        // Without registered bookies, the probe has its short timeout.
+        if (new LedgerProbe(bookKeeper, handle.getLedgerMetadata(), Set.of(), /* fences= */ false).hasAnyEntry()) {
+            var _ = handle.closeAsync();
+            throw new TuvaluException(
+                    ErrorCode.UNAVAILABLE,
+                    "Cannot create ledger %d: a storage node has entries with that ID, so the coordinators' data is older than its disk"
+                            .formatted(handle.getId()));
+        }
     }
 
     @Override

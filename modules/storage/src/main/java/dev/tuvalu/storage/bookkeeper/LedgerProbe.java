@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.apache.bookkeeper.client.BKException;
@@ -108,6 +109,25 @@ final class LedgerProbe {
         return readFromBookies(
                 BookieProtocol.LAST_ADD_CONFIRMED,
                 metadata.getAllEnsembles().lastEntry().getValue());
+    }
+
+    /** Returns whether a bookie of the first ensemble has any entry. It waits only until an ack quorum has none. */
+    boolean hasAnyEntry() throws Exception {
+        List<BookieId> bookies = metadata.getEnsembleAt(0);
+        var states = new LinkedBlockingQueue<EntryState>();
+        for (BookieId bookie : bookies) {
+            var _ = sendRead(bookie, BookieProtocol.LAST_ADD_CONFIRMED)
+                    .thenAccept(response -> states.add(response.state()));
+        }
+        int absentCount = 0;
+        for (int index = 0; index < bookies.size() && absentCount < metadata.getAckQuorumSize(); index++) {
+            EntryState state = states.take();
+            if (state == EntryState.PRESENT) {
+                return true;
+            }
+            absentCount += state == EntryState.ABSENT ? 1 : 0;
+        }
+        return false;
     }
 
     ProbeResult readEntry(long entryId) throws Exception {
