@@ -1,13 +1,18 @@
 package dev.tuvalu.controller;
 
 import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Multimap;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Table;
 import com.google.common.collect.TreeMultimap;
+import com.typesafe.config.ConfigUtil;
+import dev.tuvalu.api.Limits;
 import dev.tuvalu.core.proto.ClusterRecord;
+import dev.tuvalu.core.proto.ClusterRecordOrBuilder;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.Role;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -18,10 +23,12 @@ import java.util.TreeSet;
  * put a misconfigured node's value into effect.
  */
 final class SettingsAgreement {
+    private static final String ACTION_PREFIX = "actions.";
+
     private SettingsAgreement() {}
 
     /**
-     * Sets the settings and their differences in {@code record}, which already lists the missing members.
+     * Sets the settings, their differences and the removed actions in {@code record}, which already lists the missing members.
      *
      * @param previous has the values in effect so far, and the differences of the missing members
      */
@@ -54,6 +61,19 @@ final class SettingsAgreement {
                     nodesByValue,
                     record);
         }
+        var removedActions = new LinkedHashSet<>(previous.getRemovedActionsList());
+        removedActions.addAll(listActions(previous));
+        removedActions.removeAll(listActions(record));
+        record.addAllRemovedActions(
+                Iterables.skip(removedActions, Math.max(0, removedActions.size() - Limits.MAX_ACTION_NAMES)));
+    }
+
+    private static List<String> listActions(ClusterRecordOrBuilder record) {
+        return record.getSettingsMap().keySet().stream()
+                .filter(key -> key.startsWith(ACTION_PREFIX))
+                .map(key -> ConfigUtil.splitPath(key).getLast())
+                .sorted()
+                .toList();
     }
 
     private static void addSetting(

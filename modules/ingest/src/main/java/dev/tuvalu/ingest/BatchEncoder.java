@@ -1,8 +1,9 @@
 package dev.tuvalu.ingest;
 
+import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.ErrorMessages;
 import dev.tuvalu.api.EventOutcomes;
 import dev.tuvalu.api.Fingerprint;
 import dev.tuvalu.api.IdColumns;
@@ -20,11 +21,13 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Converts a validated request to the form in which the event log stores it. */
 public final class BatchEncoder {
     private BatchEncoder() {}
 
+    /** The result must not be logged if {@link #checkActions} refuses the request. */
     public static StoredBatch encodeBatch(Schema schema, SendEventsRequest request) {
         Column[] columns = sortColumns(schema, request);
         SendEventsRequest hashed = request.toBuilder()
@@ -49,6 +52,21 @@ public final class BatchEncoder {
         }
         setLabels(schema, request, batch);
         return batch.build();
+    }
+
+    /** Returns the error for a request with an action that {@code schema} lacks, or null. */
+    static @Nullable TuvaluException checkActions(Schema schema, SendEventsRequest request) {
+        for (int action = 0; action < request.getActionNamesCount(); action++) {
+            String name = request.getActionNames(action);
+            if (!name.equals(EventOutcomes.NO_ACTION) && !schema.actionLabels().containsKey(name)) {
+                int event = Bytes.indexOf(request.getActions().toByteArray(), (byte) action);
+                return ErrorMessages.createInvalidArgument(
+                        event < 0 ? "action_names[" + action + "]" : "events[" + event + "].action",
+                        ErrorMessages.quoteValue(name) + " is not one of "
+                                + schema.actionLabels().keySet());
+            }
+        }
+        return null;
     }
 
     static Fingerprint getFingerprint(StoredBatch batch) {
@@ -132,11 +150,6 @@ public final class BatchEncoder {
         for (int action = 0; action < masksByAction.length; action++) {
             String name = request.getActionNames(action);
             Boolean positive = schema.actionLabels().get(name);
-            if (positive == null && !name.equals(EventOutcomes.NO_ACTION)) {
-                throw new TuvaluException(
-                        ErrorCode.INVALID_ARGUMENT,
-                        "action_names[%d]: the action has just been removed".formatted(action));
-            }
             masksByAction[action] = positive == null
                     ? new ActionMasks(0, (1 << schema.getObjectiveCount()) - 1)
                     : ActionMasks.fromAction(name, positive, schema.objectives());

@@ -19,6 +19,7 @@ import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.core.cluster.ClusterView;
 import dev.tuvalu.core.cluster.IngestMethods;
 import dev.tuvalu.core.data.RowOperations;
+import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.proto.NodeReport;
 import dev.tuvalu.core.proto.PartitionAssignment;
 import dev.tuvalu.core.proto.Problem;
@@ -226,16 +227,24 @@ public final class IngestNode implements IngestService {
             return CompletableFuture.failedFuture(error);
         }
         hasReceivedEvents.set(true);
-        StoredBatch batch = deadlines.addDeadline(BatchEncoder.encodeBatch(context.schema(), request));
+        Schema schema = context.schema();
+        // The retry of a saved batch is a duplicate, also after the removal of one of its actions.
+        TuvaluException actionError = BatchEncoder.checkActions(schema, request);
+        if (actionError != null && request.hasSource()) {
+            return CompletableFuture.failedFuture(actionError);
+        }
+        StoredBatch batch = deadlines.addDeadline(BatchEncoder.encodeBatch(schema, request));
         int index = selectPartition(batch);
         // A leader fences an offset beyond its log's end, unless the batch is a duplicate.
-        StoredBatch routed = request.getCheckOnly()
+        StoredBatch routed = request.getCheckOnly() || actionError != null
                 ? batch.toBuilder().setObservedOffset(Long.MAX_VALUE).build()
                 : SourceRequests.addObservedOffset(
                         batch, index, request.getSource().getObservedToken());
         return routeBatch(routed).thenCompose(appended -> {
             if (appended.getFenced()) {
-                return CompletableFuture.completedFuture(FENCED_RESPONSE);
+                return actionError == null
+                        ? CompletableFuture.completedFuture(FENCED_RESPONSE)
+                        : CompletableFuture.failedFuture(actionError);
             }
             refuseGap(batch, appended);
             return tokenMerger
@@ -333,6 +342,15 @@ public final class IngestNode implements IngestService {
     public Set<String> getActionNames() {
         cluster.requireView();
         return context.schema().actionLabels().keySet();
+    }
+
+    @Override
+    public boolean isRemovedAction(String name) {
+        return cluster.getView()
+                .getPlacement()
+                .getRecord()
+                .getRemovedActionsList()
+                .contains(name);
     }
 
     @Override

@@ -40,6 +40,7 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each valid record's user is its offset. Unless a response is queued, the cluster saves every batch. */
 class PartitionPipelineTest {
@@ -150,6 +151,19 @@ class PartitionPipelineTest {
 
         assertThat(sentBatches).containsExactly("0-2 [0]", "0-2 []");
         assertThat(producer.history()).hasSize(2);
+    }
+
+    @Test
+    @ExpectedToFail(value = "Kafka and the cluster share no transaction", withExceptions = AssertionError.class)
+    void deadLetterIsNotTrainedWhenItsRecordIsReadAgain() {
+        topologies.add(TOPOLOGY.toBuilder().removeActionLabels("like").build());
+        addFailure(ErrorCode.UNAUTHENTICATED);
+        assertThatThrownBy(() -> submitRecords(1, createRecord(0))).hasRootCauseMessage("UNAUTHENTICATED");
+        pipeline = createPipeline(Long.MAX_VALUE, false, Runnable::run);
+
+        submitRecords(1, createRecord(0));
+
+        assertThat(producer.history().size() + metrics.getCounts().eventCount()).isEqualTo(1);
     }
 
     @Test

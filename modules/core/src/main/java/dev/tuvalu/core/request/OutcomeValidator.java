@@ -12,10 +12,11 @@ import dev.tuvalu.api.v1.SendEventsRequest;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Checks the actions, labels and weights of a batch. Thread-safe. */
-record OutcomeValidator(List<String> objectives, Supplier<Set<String>> actionNames) {
+record OutcomeValidator(List<String> objectives, Supplier<Set<String>> actionNames, Predicate<String> isRemovedAction) {
     void validateOutcomes(SendEventsRequest request, int eventCount) {
         var hasLabel = new boolean[eventCount];
         var seenObjectives = new HashSet<String>();
@@ -40,7 +41,7 @@ record OutcomeValidator(List<String> objectives, Supplier<Set<String>> actionNam
     }
 
     void validateAction(String action, String fieldName) {
-        if (!actionNames.get().contains(action)) {
+        if (!actionNames.get().contains(action) && !isRemovedAction.test(action)) {
             throw createInvalidArgument(fieldName, quoteValue(action) + " is not one of " + actionNames.get());
         }
     }

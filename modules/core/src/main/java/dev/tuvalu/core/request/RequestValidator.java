@@ -22,6 +22,7 @@ import dev.tuvalu.api.v1.UpdateSourcesRequest;
 import dev.tuvalu.core.data.RequestLimits;
 import dev.tuvalu.core.data.Schema;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Checks decoded requests of both protocols against the schema and the limits. Thread-safe. */
@@ -32,11 +33,15 @@ public final class RequestValidator {
     private final OutcomeValidator outcomeValidator;
 
     public RequestValidator(Schema schema, Supplier<Set<String>> actionNames) {
+        this(schema, actionNames, _ -> false);
+    }
 
+    /** A removed action passes, because only ingest can tell whether its batch is the retry of a saved one. */
+    public RequestValidator(Schema schema, Supplier<Set<String>> actionNames, Predicate<String> isRemovedAction) {
         this.schema = schema;
         limits = RequestLimits.fromSchema(schema);
         columnValidator = new ColumnValidator(schema);
-        outcomeValidator = new OutcomeValidator(schema.objectives(), actionNames);
+        outcomeValidator = new OutcomeValidator(schema.objectives(), actionNames, isRemovedAction);
     }
 
     public void validateEvents(SendEventsRequest request) {

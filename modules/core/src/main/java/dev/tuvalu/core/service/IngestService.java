@@ -30,6 +30,11 @@ public interface IngestService {
     /** Returns the actions in effect, which can change. Throws {@code UNAVAILABLE} until the node knows them. */
     Set<String> getActionNames();
 
+    /** Returns whether a saved batch may have an action that is no longer in effect. {@link #sendEvents} accepts only its retries. */
+    default boolean isRemovedAction(String name) {
+        return false;
+    }
+
     /** Returns the longest time for which a request may have waited unread, so that a repetition is still detected. */
     default Duration getMaxPause() {
         return MAX_PAUSE;

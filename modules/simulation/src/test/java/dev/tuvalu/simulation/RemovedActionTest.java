@@ -1,0 +1,54 @@
+package dev.tuvalu.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.tuvalu.api.v1.SendEventsRequest;
+import dev.tuvalu.api.v1.TokenResponse;
+import dev.tuvalu.core.proto.Role;
+import dev.tuvalu.core.request.RequestValidator;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class RemovedActionTest {
+    private final Scenario scenario = Scenario.startIdle(ClusterSpec.DEFAULT);
+
+    @Test
+    void onlyTheRetryOfASavedBatchIsAcceptedAfterTheRemovalOfItsAction() {
+        sendBatch(1, "like");
+
+        scenario.cluster.listNodes(Role.INGEST).forEach(node -> node.restartWithOverrides("actions.like = null"));
+        scenario.awaitStableCluster();
+        scenario.simulator.runFor(Duration.ofSeconds(1));
+
+        assertThat(sendBatch(1, "like").getDuplicate()).isTrue();
+        assertThatThrownBy(() -> sendBatch(2, "like")).hasMessageContaining("events[0].action: \"like\" is not one of");
+        assertThatThrownBy(() -> sendBatch(2, "love")).hasMessageContaining("events[0].action: \"love\" is not one of");
+        scenario.simulator.runFor(Duration.ofSeconds(1));
+        assertThat(scenario.cluster.getHistory().getDenseEventCount()).isEqualTo(1);
+    }
+
+    /** Validates the request as the public server does. */
+    private TokenResponse sendBatch(long id, String action) {
+        SendEventsRequest request = scenario.requests
+                .createBatch(id)
+                .setBatchId("batch-" + id)
+                .clearActionNames()
+                .addActionNames(action)
+                .setActions(ByteString.copyFrom(new byte[1]))
+                .clearWeights()
+                .build();
+        return scenario.cluster.awaitResult(
+                scenario.cluster.getNode("ingest-0").callService(services -> {
+                    var ingest = services.ingest();
+                    new RequestValidator(
+                                    scenario.cluster.getHistory().getSchema(),
+                                    ingest::getActionNames,
+                                    ingest::isRemovedAction)
+                            .validateEvents(request);
+                    return ingest.sendEvents(request);
+                }),
+                Scenario.TIMEOUT);
+    }
+}
