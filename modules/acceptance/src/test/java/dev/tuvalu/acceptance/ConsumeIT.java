@@ -9,6 +9,7 @@ import com.google.common.collect.MoreCollectors;
 import com.google.common.util.concurrent.RateLimiter;
 import dev.tuvalu.api.v1.DeleteRowsRequest;
 import dev.tuvalu.api.v1.Source;
+import dev.tuvalu.client.TuvaluClient;
 import dev.tuvalu.kafka.ClusterAssignor;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -370,9 +371,14 @@ class ConsumeIT {
         assertThat(readEventCounts(5000, recordCount)).containsOnly(1L);
     }
 
+    /** The other cluster has this one's ID, as a copy does. */
     @Test
     void trainsAllPartitionsAndAnAddedOneBesideTheConsumerOfAnotherCluster() throws Exception {
         String name = "shared";
+        String clusterId;
+        try (TuvaluClient client = cluster.connectClient()) {
+            clusterId = client.getTopology().getClusterId();
+        }
         broker.createTopic(name, 2);
         startConsumer(name);
         Map<String, Object> config = Map.of(
@@ -387,7 +393,7 @@ class ConsumeIT {
                 "partition.assignment.strategy",
                 List.of(ClusterAssignor.class.getName(), RangeAssignor.class.getName()),
                 "tuvalu.cluster.id",
-                "other",
+                clusterId,
                 "enable.auto.commit",
                 false);
         try (var other = new KafkaConsumer<>(config, new StringDeserializer(), new StringDeserializer())) {

@@ -11,8 +11,10 @@ import dev.tuvalu.api.v1.RowsResponse;
 import dev.tuvalu.client.NodeClient;
 import java.io.IOException;
 import java.io.Writer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -121,6 +123,34 @@ class ReplayIT {
             cluster.runCommand("start", trainer).assertSuccess();
         }
         await().atMost(Duration.ofMinutes(3)).ignoreExceptions().untilAsserted(ReplayIT::assertExactCounts);
+    }
+
+    @Test
+    @Order(4)
+    void waitsForAnotherReplayOfTheSameInput() throws Exception {
+        Path events =
+                Files.writeString(directory.resolve("one.csv"), "user,clip,author,category,action\n1,1,1,1,like\n");
+        Path stateDirectory = directory.resolve("state");
+        Path errorFile = directory.resolve("replay.err");
+        ProcessBuilder replay = CommandResult.prepareTuvalu(
+                "replay", events, "--dir", cluster.getLocalCluster().getDirectory());
+        replay.environment().put("XDG_STATE_HOME", stateDirectory.toString());
+        CommandResult.runProcess(replay).assertSuccess();
+
+        Process second;
+        try (Stream<Path> files = Files.walk(stateDirectory).filter(Files::isRegularFile);
+                var progress = FileChannel.open(files.findAny().orElseThrow(), StandardOpenOption.WRITE);
+                var _ = progress.lock()) {
+            second = replay.redirectError(errorFile.toFile()).start();
+            await().atMost(Duration.ofMinutes(3))
+                    .until(() ->
+                            !second.isAlive() || Files.readString(errorFile).contains("Waiting for the end"));
+            assertThat(second.isAlive()).isTrue();
+        }
+
+        assertThat(second.waitFor()).isZero();
+        assertThat(cluster.readRows("trainer-0", "user", List.of(1L)).getEventCountsList())
+                .containsExactly(1L);
     }
 
     private static void writeEvents() throws IOException {
