@@ -30,9 +30,10 @@ A penalty at scoring was not built. It needs a field in every replica's row, and
 that omitted it would only hide its cost.
 
 **Cost.** The last rank holds for a few events instead of until likes undo it. A trainer spends up to a 24th of its heap, and one hash map lookup per user and step.
-More steps carry a user's whole row: about a tenth of the synthetic events start or end a change, against 0.7%. Throughput was not measured.
+More steps carry a user's whole row: about a tenth of the synthetic events start or end a change, against 0.7%.
 
-**Open.** On real processes, with six candidates and other skips in between, 35 of 2,000 users kept the rank, and 15 of the last 400. The rate rose during the run, whatever the
-order of the cases, probably because the dense network learns terms that the owner lacks. A larger margin or a further skip in the window costs AUC that the bound does not leave, and the history does not survive a change of owner. Several objectives needed [a further fix](skips-with-several-objectives.md).
+On real processes, the trainers needed [6.1 cores instead of 3.9](../docs/performance.md) for the same load.
+
+Further fixes concern [several objectives](skips-with-several-objectives.md), [the dense network](skips-and-the-dense-network.md) and [longer runs](skips-far-apart.md).
 
 **Tests.** `SkipRunsTest.detectsARunAmongSkipsOfOtherCategories` and `undoesTheChangeForARunAmongOtherSkipsAfterLaterEvents`; `ThreeSkipsTest.threeSkipsLowerRankForNearlyAllUsers`.

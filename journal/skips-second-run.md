@@ -1,8 +1,9 @@
-# A second run of skips undid the first (G1)
+# A second run of skips undid the first
 
 - **Found by** a clients tester, a model: after runs of two categories in one batch, the first one's rank among six did not fall for 52 of 400 users.
-- **Cause:** The second category had to end below the first too, and the least change for that raises the first.
-- **Partial fix:** The categories of one step's runs have no constraints between them, and are solved in turn four times. On real processes 6 of 400 users remain, against 2 without a second run.
-- **Cost:** Four times the solver's work for a user with several runs in one step.
-- **Open:** Solving in turn converges slowly. Of the test's 200 users, 45 failed before, and 17, 10 and 4 fail with 4, 8 and 64 passes; one solver for all constraints was not tried. A run in a later step ignores the earlier one, and 41 fail.
-- **Tests:** `ThreeSkipsTest.aSecondRunInTheSameStepKeepsTheFirstCategoryLowForMostUsers`. `aSecondRunInTheSameStepKeepsTheFirstCategoryLow` and `aSecondRunInTheNextStepKeepsTheFirstCategoryLow` are expected to fail.
+- **Cause:** Each run was solved alone. The least change that takes the second category below all others raises the first.
+- **Fix:** A user's history keeps her unexpired runs. Each step with her events solves for all of them in one problem, from her embedding without temporary changes.
+- **Cost:** A history takes 376 bytes instead of 288, and each event during a run needs a solution and a whole row in its step.
+- **Tests:** `ThreeSkipsTest.aSecondRunInTheSameStepKeepsTheFirstCategoryLow` and `aSecondRunInTheNextStepKeepsTheFirstCategoryLow` had 39 and 138 failures in 1,000 users, and allow 7.
+- **Failed attempts:** Solving the runs in turn still failed for 2% after 64 passes. With a tenfold bound of the dual values, the last target of a pass undid the others.
+- **Open:** 16 dimensions cannot put any five of 64 categories last: about 2.5% of the requests fail even after 1,000 passes. With 500 categories, two runs fail for 1% to 4%.

@@ -3,8 +3,11 @@ package dev.tuvalu.model;
 import static dev.tuvalu.model.SkipRecords.HASH_COUNT;
 import static dev.tuvalu.model.SkipRecords.JACOBIAN_LENGTH;
 
+import dev.tuvalu.model.LastRankSolver.Target;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 
 /**
  * Changes a user's embedding so that one category ranks lower, with little change of similar categories.
@@ -13,7 +16,7 @@ import java.util.BitSet;
  * not stored; after a restart, events fill it again.
  */
 final class CategoryDemoter {
-    /** Covers the error of the logits, which are rounded and lack the dense network and the other features. */
+    /** Covers the error of the logits, which are rounded and lack the other features. */
     private static final float LOGIT_MARGIN = 0.4f;
 
     /** A larger decrease of a logit adds more noise to the other categories. */
@@ -28,10 +31,10 @@ final class CategoryDemoter {
     private static final int MAX_CATEGORY_COUNT = 512;
     private static final int PROJECTION_COUNT = 6;
     private static final int PAIRWISE_PASS_COUNT = 3;
-    private static final int JOINT_PASS_COUNT = 4;
 
     private final SkipRecords categories = new SkipRecords();
-    private final LastRankSolver solver = new LastRankSolver(MAX_CATEGORY_COUNT);
+    private final long[] eventCounts = new long[MAX_CATEGORY_COUNT];
+    private final LastRankSolver solver = new LastRankSolver(eventCounts);
 
     /** By category hash, an index into {@code categories} or -1. */
     private final short[] categoryIndexes = new short[HASH_COUNT];
@@ -58,59 +61,73 @@ final class CategoryDemoter {
                 categoryIndexes[categories.getCategoryHash(nextIndex)] = -1;
             }
             categoryIndexes[hash] = (short) nextIndex;
+            eventCounts[nextIndex] = 0;
             nextIndex = (nextIndex + 1) % MAX_CATEGORY_COUNT;
         }
+        eventCounts[categoryIndexes[hash]]++;
         categories.setRecord(categoryIndexes[hash], records, record);
     }
 
-    /**
-     * Moves a record's category toward the mean of all categories, and if requested below the next lower one.
-     *
-     * @param embedding the user's leading {@code JACOBIAN_LENGTH} values, which are changed in place
-     */
-    void lowerCategory(SkipRecords records, int record, boolean belowNeighbors, float[] embedding) {
-        int skipped = computeLogits(records, record, embedding);
-        removeAdvantage(skipped, embedding);
-        if (belowNeighbors) {
-            moveBelowNeighbors(skipped, embedding);
-        }
+    boolean hasCategories(List<ActiveRun> runs) {
+        return findCategories(runs).cardinality() == runs.size();
     }
 
     /**
-     * Like {@link #lowerCategory} for each record, and then moves its category below all categories without a record or, if that
-     * is impossible, below the next lower one.
+     * Moves a cached category toward the mean of all categories, and if requested below the next lower one.
      *
-     * @param margins by record
+     * @param embedding the user's leading {@code JACOBIAN_LENGTH} values, which are changed in place
      */
-    void moveToLastRanks(SkipRecords records, float[] margins, float[] embedding) {
-        // A later record's change can undo an earlier record's.
-        int passCount = records.getSize() > 1 ? JOINT_PASS_COUNT : 1;
-        for (int pass = 0; pass < passCount; pass++) {
-            for (int record = 0; record < records.getSize(); record++) {
-                int skipped = computeLogits(records, record, embedding);
-                if (pass == 0) {
-                    removeAdvantage(skipped, embedding);
-                }
-                boolean isSolved = solver.moveToLastRank(
-                        jacobians,
-                        categories.getSize(),
-                        skipped,
-                        findCategories(records),
-                        margins[record],
-                        category -> computeLogit(category, embedding),
-                        embedding);
-                if (!isSolved && pass == 0) {
-                    moveBelowNeighbors(skipped, embedding);
-                }
+    void lowerCategory(int categoryHash, boolean belowNeighbors, float[] embedding) {
+        int skipped = categoryIndexes[categoryHash];
+        if (skipped >= 0) {
+            computeLogits(embedding);
+            removeAdvantage(skipped, embedding);
+            if (belowNeighbors) {
+                moveBelowNeighbors(skipped, embedding);
             }
         }
     }
 
-    /** Returns the indexes of the records' categories that are cached. */
-    private BitSet findCategories(SkipRecords records) {
+    /**
+     * Moves the categories of {@code newRuns} below all others, and keeps those of {@code earlierRuns} below all without a
+     * run. If that is impossible, it moves each in turn, the latest last, to the last rank or else below the next lower category.
+     */
+    void moveToLastRanks(List<ActiveRun> newRuns, List<ActiveRun> earlierRuns, float[] embedding) {
+        BitSet newCategories = findCategories(newRuns);
+        BitSet activeCategories = findCategories(earlierRuns);
+        activeCategories.or(newCategories);
+        var targets = new ArrayList<>(createTargets(newRuns, newCategories));
+        targets.addAll(createTargets(earlierRuns, activeCategories));
+        computeLogits(embedding);
+        if (targets.size() > 1 && solveTargets(targets, embedding)) {
+            return;
+        }
+        for (Target target : targets.reversed()) {
+            if (!solveTargets(List.of(target), embedding)) {
+                computeLogits(embedding);
+                removeAdvantage(target.category(), embedding);
+                moveBelowNeighbors(target.category(), embedding);
+            }
+        }
+    }
+
+    private List<Target> createTargets(List<ActiveRun> runs, BitSet exempt) {
+        return runs.stream()
+                .filter(run -> categoryIndexes[run.categoryHash()] >= 0)
+                .map(run -> new Target(categoryIndexes[run.categoryHash()], run.getMargin(), exempt))
+                .toList();
+    }
+
+    private boolean solveTargets(List<Target> targets, float[] embedding) {
+        return solver.moveToLastRanks(
+                jacobians, categories.getSize(), targets, category -> computeLogit(category, embedding), embedding);
+    }
+
+    /** Returns the indexes of the runs' categories that are cached. */
+    private BitSet findCategories(List<ActiveRun> runs) {
         var indexes = new BitSet();
-        for (int record = 0; record < records.getSize(); record++) {
-            int index = categoryIndexes[records.getCategoryHash(record)];
+        for (ActiveRun run : runs) {
+            int index = categoryIndexes[run.categoryHash()];
             if (index >= 0) {
                 indexes.set(index);
             }
@@ -118,10 +135,8 @@ final class CategoryDemoter {
         return indexes;
     }
 
-    /** Fills {@code jacobians} and {@code logits}, and returns the index of the record's category. */
-    private int computeLogits(SkipRecords records, int record, float[] embedding) {
-        cacheCategory(records, record);
-        int skipped = categoryIndexes[records.getCategoryHash(record)];
+    /** Fills {@code jacobians} and {@code logits}. */
+    private void computeLogits(float[] embedding) {
         int count = categories.getSize();
         if (count * JACOBIAN_LENGTH > jacobians.length) {
             jacobians = new float[count * JACOBIAN_LENGTH];
@@ -130,7 +145,6 @@ final class CategoryDemoter {
             categories.readJacobian(category, jacobians, category * JACOBIAN_LENGTH);
             logits[category] = computeLogit(category, embedding);
         }
-        return skipped;
     }
 
     /** Lowers the skipped category toward the mean logit of all categories, less the margin. */

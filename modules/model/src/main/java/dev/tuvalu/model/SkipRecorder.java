@@ -17,9 +17,8 @@ public final class SkipRecorder {
     private final int userFeature;
     private final int categoryFeature;
     private final boolean isEnabled;
-    private final int dimension;
     private final int objectiveCount;
-    private final InputOrder order;
+    private final CategoryLinearizer linearizer;
     private final KeyBatch keys;
     private final RowIndexes rowIndexes;
     private final RowBatch rows;
@@ -37,9 +36,8 @@ public final class SkipRecorder {
         userFeature = settings.findResponsiveFeature(schema, Schema.Side.REQUEST);
         categoryFeature = settings.findResponsiveFeature(schema, Schema.Side.CANDIDATE);
         isEnabled = SkipRuns.findUserTable(schema, settings) >= 0;
-        dimension = schema.dimension();
         objectiveCount = schema.getObjectiveCount();
-        order = new InputOrder(schema);
+        linearizer = new CategoryLinearizer(schema, settings);
         this.keys = keys;
         this.rowIndexes = rowIndexes;
         this.rows = rows;
@@ -105,13 +103,7 @@ public final class SkipRecorder {
         } else {
             optimizer.initializeRow(keys.getFeature(row), keys.getId(row), categoryRow, 0);
         }
-        int position = order.getPosition(categoryFeature);
-        float factor = network.getPairScale(0, order.getPosition(userFeature), position) * RowBatch.WEIGHT_UNIT;
-        Matrix scales = network.getDimensionScales(0);
-        for (int column = 0; column < Math.min(dimension, jacobian.length); column++) {
-            jacobian[column] = factor * scales.values()[scales.getOffset(0, column)] * categoryRow[column];
-        }
-        float bias = network.getBiasScale(0, position) * categoryRow[dimension] * RowBatch.WEIGHT_UNIT;
+        float bias = linearizer.linearizeLogit(network, userFeature, categoryFeature, categoryRow, jacobian);
         return categories.addCategory(keys.getHash(row), bias, jacobian);
     }
 }

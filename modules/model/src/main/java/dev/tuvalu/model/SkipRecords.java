@@ -8,7 +8,7 @@ import java.util.Arrays;
  * A growable list of what {@link SkipRuns} needs of each event, in the order of the events.
  *
  * <p>A record is three int64 values. The first has, from its lowest bit: the unit of the others as a float16 without its
- * sign and its 4 lowest bits, the float16 scaled bias of the category, 14 bits of the category's hash, a bit that marks a
+ * sign and its 4 lowest bits, the float16 logit of the category without a user, 14 bits of the category's hash, a bit that marks a
  * skip, and the index of the user's row in the push. The others are the category's <i>Jacobian</i>, the derivative of its
  * logit by the user's embedding, as int8 values.
  */

@@ -1,5 +1,6 @@
 package dev.tuvalu.model;
 
+import com.google.common.math.LongMath;
 import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.Schema;
 import java.nio.ByteBuffer;
@@ -16,8 +17,8 @@ import java.util.SequencedMap;
  * and the others with a {@link SkipHistory} of each recently active user, which is not stored.
  */
 public final class SkipRuns {
-    /** The heap of one user's {@link SkipHistory} with its map entry. */
-    public static final int HISTORY_BYTES = 288;
+    /** The heap of one user's {@link SkipHistory} with its map entry and the most active runs. */
+    public static final int HISTORY_BYTES = 376;
 
     /**
      * A longer pause ends a user's session. A run that ends right after the pause has a smaller effect, because skips on
@@ -54,6 +55,12 @@ public final class SkipRuns {
 
     /** Belongs to the user of the latest {@link #detectRuns}. */
     private SkipHistory history = new SkipHistory();
+
+    /** That user's events with a category in the step. */
+    private int ownEventCount;
+
+    /** Whether the last event of that user's step follows another of her session. */
+    private boolean isWithinSession;
 
     public SkipRuns(Schema schema, ModelSettings settings, int maxHistoryCount) {
         userTable = findUserTable(schema, settings);
@@ -129,19 +136,24 @@ public final class SkipRuns {
             int state,
             int nextEvidence) {
         history = findHistory(keyHash, computeRowChecksum(previousEventCount, state));
-        // In a shared table, eventCount includes other users' events that name this ID in another feature.
-        int ownEventCount = countRecords(lastRecords[row]);
-        history.remainingEventCount = Math.max(0, history.remainingEventCount - ownEventCount);
+        // In a shared table, eventCount and idleMillis include other users' events that name this ID in another
+        // feature.
+        ownEventCount = countRecords(lastRecords[row]);
+        history.expireRuns(ownEventCount);
         int counter = (state >>> Short.SIZE & HALF_MASK) << HALF_BITS | (state & HALF_MASK);
-        if (idleMillis > MAX_SESSION_PAUSE_MILLIS) {
+        long pauseMillis = LongMath.saturatedAdd(history.idleMillis, idleMillis);
+        history.idleMillis = ownEventCount > 0 ? 0 : pauseMillis;
+        boolean startsSession = ownEventCount > 0 && pauseMillis > MAX_SESSION_PAUSE_MILLIS;
+        if (startsSession) {
             counter = SkipCounter.endSession(counter);
             history.endSession();
         }
+        isWithinSession = !startsSession || ownEventCount > 1;
         reaction.clearRuns();
         if (lastRecords[row] != NO_RECORD) {
             counter = scanRecords(lastRecords[row], counter);
         }
-        boolean isBurst = ownEventCount > MAX_STEP_EVENTS && idleMillis < BURST_MILLIS;
+        boolean isBurst = ownEventCount > MAX_STEP_EVENTS && pauseMillis < BURST_MILLIS;
         if (isBurst && history.burstEventCount > MAX_BURST_EVENTS) {
             reaction.clearRuns();
         } else {
@@ -161,9 +173,8 @@ public final class SkipRuns {
      *
      * @param weights holds the user's committed weights at {@code offset}
      */
-    public boolean applyRuns(int eventCount, long idleMillis, short[] weights, int offset, float[] update) {
-        boolean isWithinSession = idleMillis <= MAX_SESSION_PAUSE_MILLIS || eventCount > 1;
-        return reaction.applyRuns(history, isWithinSession, weights, offset, update);
+    public boolean applyRuns(short[] weights, int offset, float[] update) {
+        return reaction.applyRuns(history, ownEventCount > 0, isWithinSession, weights, offset, update);
     }
 
     /** Starts a new history if the row has been deleted, or if the user's previous step was not committed. */
@@ -206,9 +217,9 @@ public final class SkipRuns {
                 }
                 int span = history.addSkip(hash);
                 if (SkipCounter.completesRun(counter, hash)) {
-                    reaction.addRun(records, record, SkipReaction.SUCCESSIVE_SPAN);
+                    reaction.addRun(records, record, ActiveRun.SUCCESSIVE_SPAN, span != SkipHistory.NO_RUN);
                 } else if (span != SkipHistory.NO_RUN) {
-                    reaction.addRun(records, record, span);
+                    reaction.addRun(records, record, span, /* isRecent= */ true);
                 }
                 counter = SkipCounter.addSkip(counter, hash);
             } else {

@@ -116,7 +116,7 @@ public final class GradientAccumulator implements RowUpdates {
                 idleMillis,
                 optimizerState,
                 nextEvidence);
-        if (skipRuns.applyRuns(getEventCount(index), idleMillis, weights, offset, update)) {
+        if (skipRuns.applyRuns(weights, offset, update)) {
             rowsWithRuns.set(index);
         }
         return nextState;

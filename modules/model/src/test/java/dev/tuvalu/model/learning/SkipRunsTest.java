@@ -1,6 +1,7 @@
 package dev.tuvalu.model.learning;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import com.google.common.base.Splitter;
 import com.typesafe.config.Config;
@@ -22,7 +23,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /**
  * In a sequence of one user's events, a lowercase letter is a skip of that category and an uppercase letter a positive
  * event. A plus sign separates the pushes of a step, and a space separates steps. Steps are 1 s apart, or an hour after a
- * period and 50 ms after a comma.
+ * period and 50 ms after a comma. An at sign is another user's event that has this one as its author.
  */
 class SkipRunsTest {
     /** Leaves runs as the only cause of a noticeable change of the user's embedding. */
@@ -82,10 +83,86 @@ class SkipRunsTest {
         assertThat(computeLastEffect("", sequence)).isEqualTo(Effect.LOWERED_CATEGORY);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"B a b c d a e f a", "B a bcdef a ghij a", "B A a B bcd A a C cde A a", "B a b c d Aa e f Aa"})
+    void detectsARunAmongManySkipsOfOtherCategories(String sequence) {
+        assertThat(computeLastEffect("", sequence)).isEqualTo(Effect.LOWERED_CATEGORY);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"B a A b c d a e f a", "B a b c d a e f A B a", "B a b c d A A a e f a"})
+    void ignoresSkipsAmongManyOthersIfTheUserLikesTheirCategoryInBetween(String sequence) {
+        assertThat(computeLastEffect("", sequence)).isEqualTo(Effect.NONE);
+    }
+
     @Test
-    @ExpectedToFail(value = "A run lies within seven skips", withExceptions = AssertionError.class)
-    void detectsARunAmongManySkipsOfOtherCategories() {
-        assertThat(computeLastEffect("", "B a b c d a e f a")).isEqualTo(Effect.LOWERED_CATEGORY);
+    @ExpectedToFail(value = "A run lies within 12 skips", withExceptions = AssertionError.class)
+    void detectsARunAmongAnyNumberOfOtherSkips() {
+        assertThat(computeLastEffect("", "B a bcdef a ghijk a")).isEqualTo(Effect.LOWERED_CATEGORY);
+    }
+
+    @Test
+    void keepsTheChangeForACategoryThatHasLeftTheCache() {
+        var user = new TrainedUser("", 1);
+        user.trainSteps("B a b a a");
+        double logit = user.computeLogit(user.weights, 'a');
+        assertThat(logit).isLessThan(-NOTICEABLE_CHANGE);
+
+        user.cacheOtherCategories(600);
+        user.trainSteps("B");
+
+        assertThat(user.computeLogit(user.weights, 'a')).isCloseTo(logit, within(1e-2));
+    }
+
+    @Test
+    @ExpectedToFail(value = "A user's latest skips are only on the owner's heap", withExceptions = AssertionError.class)
+    void detectsARunAmongOtherSkipsAcrossAChangeOfOwner() {
+        var user = new TrainedUser("", 1);
+        user.trainSteps("B a b a");
+        user.replaceOwner();
+        assertThat(user.trainSteps("a")).isEqualTo(Effect.LOWERED_CATEGORY);
+    }
+
+    @Test
+    @ExpectedToFail(value = "A row holds only the sum of both changes", withExceptions = AssertionError.class)
+    void undoesATemporaryChangeAfterAChangeOfOwner() {
+        var user = new TrainedUser("", 1);
+        user.trainSteps("B a b a a");
+        user.replaceOwner();
+        user.trainSteps("B B B B");
+        assertThat(user.getMagnitude()).isLessThan(NOTICEABLE_CHANGE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"BC a a a, 1.25", "BC a a a B, 0.5", "BC a a a b a, 0.5", "BC a b a c a, 0.2"})
+    void theMarginIsLargestDirectlyAfterSuccessiveSkips(String sequence, double margin) {
+        var user = new TrainedUser("", 1);
+        user.trainSteps(sequence);
+        double lowestOtherLogit = Math.min(user.computeLogit(user.weights, 'b'), user.computeLogit(user.weights, 'c'));
+        assertThat(lowestOtherLogit - user.computeLogit(user.weights, 'a')).isGreaterThan(margin - 0.08);
+    }
+
+    @Test
+    void eachOfFiveRunsInOneStepLowersItsCategory() {
+        var user = new TrainedUser("", 1);
+        user.trainSteps("FGHIJ aaabbbcccdddeee");
+        for (char skipped : "abcde".toCharArray()) {
+            for (char other : "fghij".toCharArray()) {
+                assertThat(user.computeLogit(user.weights, skipped))
+                        .as("%s below %s", skipped, other)
+                        .isLessThan(user.computeLogit(user.weights, other) - 0.3);
+            }
+        }
+    }
+
+    @Test
+    void eventsThatNameTheUserAsTheAuthorDoNotExtendHerSession() {
+        String sharedTable = "features.author.table = user";
+        assertThat(computeLastEffect(sharedTable, "B a b a c @ a")).isEqualTo(Effect.LOWERED_CATEGORY);
+        assertThat(computeLastEffect(sharedTable, "B a b a c .@ a")).isEqualTo(Effect.NONE);
+        assertThat(computeLastEffect(sharedTable, "B a b a c" + " @".repeat(300) + " a"))
+                .isEqualTo(Effect.NONE);
     }
 
     @Test
@@ -206,8 +283,8 @@ class SkipRunsTest {
     private static final class TrainedUser {
         private final Schema schema;
         private final ModelSettings settings;
-        private final GradientAccumulator accumulator;
         private final short[] weights;
+        private GradientAccumulator accumulator;
         private int state;
         private long eventCount;
 
@@ -235,6 +312,17 @@ class SkipRunsTest {
                     * (float) Math.sqrt(IntStream.range(0, schema.dimension())
                             .mapToDouble(column -> weights[column] * weights[column])
                             .sum());
+        }
+
+        void replaceOwner() {
+            accumulator = new GradientAccumulator(schema, settings);
+        }
+
+        /** Passes another user's events of {@code count} new categories to the owner. */
+        void cacheOtherCategories(int count) {
+            var events = new EventBatch(schema);
+            IntStream.range(0, count).forEach(index -> events.add(new long[] {4, 2, 3, -1 - index}, true));
+            pushEvents(events);
         }
 
         void deleteRow() {
@@ -265,20 +353,28 @@ class SkipRunsTest {
                     .sum();
         }
 
-        private void trainStep(String step) {
+        private void pushEvents(EventBatch events) {
             var batch = new TrainingBatch(schema, settings);
+            batch.prepareEvents(events);
+            batch.computeGradients(DenseNetwork.createInitial(schema, settings));
+            accumulator.addGradients(batch.encodeGradients(0));
+        }
+
+        private void trainStep(String step) {
             accumulator.clear();
             for (String push : Splitter.on('+').split(step.replaceAll("[.,]", ""))) {
                 var events = new EventBatch(schema);
                 push.chars()
                         .forEach(letter -> events.add(
-                                new long[] {1, 2, 3, Character.toLowerCase(letter)}, Character.isUpperCase(letter)));
-                batch.prepareEvents(events);
-                batch.computeGradients(DenseNetwork.createInitial(schema, settings));
-                accumulator.addGradients(batch.encodeGradients(0));
+                                letter == '@'
+                                        ? new long[] {4, 2, 1, 'b'}
+                                        : new long[] {1, 2, 3, Character.toLowerCase(letter)},
+                                Character.isUpperCase(letter)));
+                pushEvents(events);
             }
             int user = IntStream.range(0, accumulator.getRowCount())
-                    .filter(row -> accumulator.getKeys().getFeature(row) == 0)
+                    .filter(row -> accumulator.getKeys().getFeature(row) == 0
+                            && accumulator.getKeys().getId(row) == 1)
                     .findFirst()
                     .orElseThrow();
             long idleMillis = step.startsWith(".") ? 3_600_000 : step.startsWith(",") ? 50 : 1_000;

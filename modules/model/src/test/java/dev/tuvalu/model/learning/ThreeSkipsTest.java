@@ -35,6 +35,10 @@ class ThreeSkipsTest {
     private static final long CONTROL_USER = 0x19F0_4B7C_A3D5_E826L;
     private static final int INITIAL_RANK = 15;
     private static final long FIRST_SEED = 101;
+    private static final int SAMPLE_USERS = 1000;
+
+    /** The documented 0.7% of {@code SAMPLE_USERS}. */
+    private static final int MAX_SAMPLE_FAILURES = 7;
 
     private final Population population = new Population(20_000, 1);
     private final TrafficGenerator generator = new TrafficGenerator(population, TrafficMix.PEAK, 2);
@@ -151,27 +155,73 @@ class ThreeSkipsTest {
     }
 
     @Test
-    void aSecondRunInTheSameStepKeepsTheFirstCategoryLowForMostUsers() {
-        assertThat(countFirstRunFailures(true)).isLessThanOrEqualTo(30);
-    }
-
-    @Test
-    @ExpectedToFail(value = "Solving the runs in turn converges slowly", withExceptions = AssertionError.class)
     void aSecondRunInTheSameStepKeepsTheFirstCategoryLow() {
-        assertThat(countFirstRunFailures(true)).isLessThanOrEqualTo(2);
+        assertThat(countFirstRunFailures(true)).isLessThanOrEqualTo(MAX_SAMPLE_FAILURES);
     }
 
     @Test
-    @ExpectedToFail(value = "A run ignores those of earlier steps", withExceptions = AssertionError.class)
     void aSecondRunInTheNextStepKeepsTheFirstCategoryLow() {
-        assertThat(countFirstRunFailures(false)).isLessThanOrEqualTo(2);
+        assertThat(countFirstRunFailures(false)).isLessThanOrEqualTo(MAX_SAMPLE_FAILURES);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "In 16 dimensions, five of 64 categories often cannot all be last",
+            withExceptions = AssertionError.class)
+    void fiveRunsInOneStepKeepTheFirstCategoryLow() {
+        trainer.trainSteps(300, events -> generator.addEvents(events, 500));
+        int failureCount = countRankFailures(trainer, SAMPLE_USERS, 4, (user, category) -> {
+            trainer.trainSteps(1, events -> {
+                addSkips(events, user, category, 3);
+                IntStream.range(0, 4).forEach(other -> addSkips(events, user, categories[other], 3));
+            });
+        });
+        assertThat(failureCount).isLessThanOrEqualTo(MAX_SAMPLE_FAILURES);
+    }
+
+    /** The dense network learns from the earlier users' runs, until its part of the logits exceeds the margin. */
+    @Test
+    void aRunAmongOtherSkipsAccountsForTheDenseNetwork() {
+        assertThat(countInterleavedRunFailures(2)).isLessThanOrEqualTo(16);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The error of the owner's logits can exceed the margin",
+            withExceptions = AssertionError.class)
+    void aRunAmongOtherSkipsLowersTheRankAmongSixCategories() {
+        assertThat(countInterleavedRunFailures(4)).isLessThanOrEqualTo(MAX_SAMPLE_FAILURES);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The lead of a clip and its author can exceed the margin",
+            withExceptions = AssertionError.class)
+    void theFirstOfTwoTrainedClipsBecomesTheSecond() {
+        trainer.trainSteps(1000, events -> generator.addEvents(events, 500));
+        var candidates = new EventBatch(TestTrainer.SCHEMA);
+        int failureCount = 0;
+        for (int index = 0; index < SAMPLE_USERS; index++) {
+            trainer.trainSteps(1, events -> generator.addEvents(events, 500));
+            trainer.commitAllSteps();
+            do {
+                candidates.clear();
+                generator.addEvents(candidates, 2);
+            } while (candidates.getColumn(CATEGORY)[0] == candidates.getColumn(CATEGORY)[1]);
+            long user = population.getId(USER, index);
+            int first = findFirstCandidate(user, candidates);
+            trainer.trainSteps(3, events -> addSkips(events, user, candidates.getColumn(CATEGORY)[first], 1));
+            trainer.commitAllSteps();
+            failureCount += findFirstCandidate(user, candidates) == first ? 1 : 0;
+        }
+        assertThat(failureCount).isLessThanOrEqualTo(MAX_SAMPLE_FAILURES);
     }
 
     @Test
     void eventsThatNameTheUserAsTheAuthorDoNotEndHerReaction() {
         try (var sharedTrainer = new TestTrainer("features.author.table = user", 2)) {
             sharedTrainer.trainSteps(300, events -> generator.addEvents(events, 500));
-            int failureCount = countRankFailures(sharedTrainer, (user, category) -> {
+            int failureCount = countRankFailures(sharedTrainer, 200, 1, (user, category) -> {
                 sharedTrainer.trainSteps(1, events -> addSkips(events, user, category, 3));
                 sharedTrainer.trainSteps(
                         4,
@@ -268,9 +318,41 @@ class ThreeSkipsTest {
         assertThat(ranking.computeAdvantage(category)).isLessThan(controlRanking.computeAdvantage(category) - 0.1);
     }
 
+    private int findFirstCandidate(long user, EventBatch candidates) {
+        long[] indexes = LongStream.range(0, candidates.getSize()).toArray();
+        return new CategoryRanking(
+                        indexes,
+                        index -> trainer.scoreEvent(
+                                user,
+                                candidates.getColumn(CLIP)[(int) index],
+                                candidates.getColumn(AUTHOR)[(int) index],
+                                candidates.getColumn(CATEGORY)[(int) index]))
+                .findCategory(0);
+    }
+
+    /** @param otherSkipCount the skips of other categories between each two of a run */
+    private int countInterleavedRunFailures(int otherSkipCount) {
+        trainer.trainSteps(300, events -> generator.addEvents(events, 500));
+        return countRankFailures(trainer, SAMPLE_USERS, 0, (user, category) -> {
+            long[] others = random.ints(0, CATEGORY_COUNT)
+                    .distinct()
+                    .mapToLong(index -> categories[index])
+                    .filter(other -> other != category)
+                    .limit(2L * otherSkipCount)
+                    .toArray();
+            trainer.trainSteps(1, events -> {
+                for (int index = 0; index < others.length; index++) {
+                    addSkips(events, user, category, index % otherSkipCount == 0 ? 1 : 0);
+                    addSkips(events, user, others[index], 1);
+                }
+                addSkips(events, user, category, 1);
+            });
+        });
+    }
+
     private int countFirstRunFailures(boolean isOneStep) {
         trainer.trainSteps(300, events -> generator.addEvents(events, 500));
-        return countRankFailures(trainer, (user, category) -> {
+        return countRankFailures(trainer, SAMPLE_USERS, 1, (user, category) -> {
             trainer.trainSteps(1, events -> {
                 addSkips(events, user, category, 3);
                 addSkips(events, user, categories[0], isOneStep ? 3 : 0);
@@ -279,14 +361,15 @@ class ThreeSkipsTest {
         });
     }
 
-    /** Returns for how many of 200 users a category's rank does not fall among six, which exclude {@code categories[0]}. */
-    private int countRankFailures(TestTrainer model, BiConsumer<Long, Long> trainSkips) {
+    /** Returns for how many users a category's rank does not fall among six, which exclude the first {@code excludedCount}. */
+    private int countRankFailures(
+            TestTrainer model, int userCount, int excludedCount, BiConsumer<Long, Long> trainSkips) {
         int failureCount = 0;
-        for (int index = 0; index < 200; index++) {
+        for (int index = 0; index < userCount; index++) {
             model.trainSteps(1, events -> generator.addEvents(events, 500));
             model.commitAllSteps();
             long user = population.getId(USER, index);
-            long[] feed = random.ints(1, CATEGORY_COUNT)
+            long[] feed = random.ints(excludedCount, CATEGORY_COUNT)
                     .distinct()
                     .limit(6)
                     .mapToLong(category -> categories[category])
