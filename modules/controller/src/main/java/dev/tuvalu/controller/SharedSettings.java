@@ -60,6 +60,9 @@ final class SharedSettings {
             new Rule("serving\\.max_lag", ValueType.DURATION, Role.TRAINER, Role.REPLICA),
             new Rule("serving\\.copies", ValueType.OTHER, Role.COORDINATOR, Role.REPLICA));
 
+    /** The keys from which {@link dev.tuvalu.core.runtime.Timing#getHeartbeatInterval} is derived. */
+    private static final Pattern HEARTBEAT_KEYS = Pattern.compile("features\\..+\\.ttl|serving\\.max_lag");
+
     private SharedSettings() {}
 
     /** Returns the roles whose nodes must agree on the key; none for a key that is not shared. */
@@ -92,14 +95,15 @@ final class SharedSettings {
     }
 
     /**
-     * Replaces the role's shared values by the cluster's, and those of ingest nodes, which every role publishes in topologies and
-     * snapshots. An action or a feature's key that the cluster lacks is removed.
+     * Replaces the role's shared values by the cluster's, those of ingest nodes, which every role publishes in topologies and
+     * snapshots, and the {@link #HEARTBEAT_KEYS}. An action or a feature's key that the cluster lacks is removed.
      * Any other key that it lacks comes from a later release, and keeps the node's value.
      */
     static Config applyValues(Config ownConfig, Role role, Map<String, String> clusterValues) {
         Config config = ownConfig;
-        Predicate<String> isUsed =
-                key -> listRoles(key).contains(role) || listRoles(key).contains(Role.INGEST);
+        Predicate<String> isUsed = key -> listRoles(key).contains(role)
+                || listRoles(key).contains(Role.INGEST)
+                || HEARTBEAT_KEYS.matcher(key).matches();
         var difference = Maps.difference(
                 Maps.filterKeys(listValues(ownConfig), isUsed),
                 Maps.filterKeys(ImmutableSortedMap.copyOf(clusterValues), isUsed));

@@ -45,8 +45,10 @@ final class SharedSettingsTest {
         assertThat(config.getString("serving.max_lag")).isEqualTo("30s");
         assertThat(SharedSettings.applyValues(own, Role.REPLICA, clusterValues).getString("serving.max_lag"))
                 .isEqualTo("30s");
-        assertThat(SharedSettings.applyValues(own, Role.INGEST, clusterValues).getString("serving.max_lag"))
-                .isEqualTo("1h");
+        Config ingestConfig = SharedSettings.applyValues(own, Role.INGEST, clusterValues);
+        assertThat(ingestConfig.getString("serving.max_lag")).isEqualTo("30s");
+        assertThat(ingestConfig.getInt("serving.copies")).isEqualTo(7);
+        assertThat(ingestConfig.hasPath("features.clip.rate")).isTrue();
     }
 
     private static Config parseConfig(String overrides) {

@@ -5,7 +5,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.typesafe.config.Config;
 import dev.tuvalu.core.data.RequestLimits;
 import dev.tuvalu.core.data.Schema;
-import dev.tuvalu.core.runtime.Timing;
 import java.time.Duration;
 
 /**
@@ -20,7 +19,6 @@ record IngestSettings(
         long maxPartitionBacklogBytes,
         long maxPendingBytes,
         Duration requestTimeout,
-        Duration heartbeatInterval,
         int maxEntryEvents) {
     private static final int MAX_ENTRY_EVENTS = 8000;
     private static final int MIN_LARGE_BATCH_EVENTS = 100;
@@ -34,7 +32,6 @@ record IngestSettings(
                 Math.ceilDiv(readSize(config, "ingest.max_backlog"), partitionCount),
                 readSize(config, "ingest.max_pending"),
                 readDuration(config, "ingest.request_timeout"),
-                Timing.getHeartbeatInterval(config),
                 Math.min(MAX_ENTRY_EVENTS, RequestLimits.fromSchema(schema).maxEvents()));
     }
 

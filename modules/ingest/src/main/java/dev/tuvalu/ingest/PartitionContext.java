@@ -3,11 +3,14 @@ package dev.tuvalu.ingest;
 import dev.tuvalu.core.cluster.ClusterClock;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.NodeContext;
+import dev.tuvalu.core.runtime.Timing;
 import dev.tuvalu.core.storage.Storage;
 import dev.tuvalu.log.CheckpointStore;
 import dev.tuvalu.log.Log;
 import dev.tuvalu.log.LogSettings;
 import dev.tuvalu.log.StoredNames;
+import java.time.Duration;
+import java.util.function.Supplier;
 
 /** The loop, storage and settings of one partition, which outlive its leaderships. */
 record PartitionContext(
@@ -17,6 +20,7 @@ record PartitionContext(
         Log eventLog,
         CheckpointStore checkpoints,
         IngestSettings settings,
+        Supplier<Duration> heartbeatInterval,
         RequestDeadlines deadlines,
         OperationSequencer sequencer,
         IngestMetrics metrics) {
@@ -38,6 +42,7 @@ record PartitionContext(
                 new Log(StoredNames.getEventLogName(partition), storage, loop, LogSettings.fromConfig(node.config())),
                 new CheckpointStore(StoredNames.getFingerprintCheckpointName(partition), storage, loop),
                 settings,
+                node.liveConfig().followConfig(Timing::getHeartbeatInterval),
                 deadlines,
                 sequencer,
                 metrics);

@@ -278,7 +278,7 @@ final class PartitionLeader {
     private void sendHeartbeats() {
         removeExpiredHolds();
         fences.dropOldFences(scope.getNanos());
-        Duration interval = context.settings().heartbeatInterval();
+        Duration interval = context.heartbeatInterval().get();
         long nowNanos = scope.getNanos();
         if (nowNanos - lastAppendNanos > interval.toNanos() / 2 && appendsInFlight < MAX_APPENDS_IN_FLIGHT) {
             appendEntry();

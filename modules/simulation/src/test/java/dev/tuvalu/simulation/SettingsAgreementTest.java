@@ -1,5 +1,6 @@
 package dev.tuvalu.simulation;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -61,6 +62,23 @@ class SettingsAgreementTest {
                 "both are removed", () -> admin.removeNode("trainer-1") && admin.removeNode("trainer-2"), ofSeconds(5));
         scenario.simulator.runFor(ofSeconds(5));
         assertThat(countRows(scenario)).isEqualTo(3 * 500);
+    }
+
+    @Test
+    void idleClusterStaysFreshUnderAMaxLagThatTheIngestNodesLack() {
+        Scenario scenario = Scenario.startIdle(ClusterSpec.DEFAULT);
+        Stream.of(Role.TRAINER, Role.REPLICA)
+                .flatMap(role -> scenario.cluster.listNodes(role).stream())
+                .forEach(node -> node.restartWithOverrides("serving.max_lag=1s"));
+        scenario.awaitStableCluster();
+        scenario.simulator.runFor(ofSeconds(5));
+
+        for (int index = 0; index < 100; index++) {
+            assertThat(scenario.scoreCandidates(scenario.cluster.getNode("replica-0"), false)
+                            .getAgeMs())
+                    .isLessThan(500);
+            scenario.simulator.runFor(ofMillis(37));
+        }
     }
 
     @Test
