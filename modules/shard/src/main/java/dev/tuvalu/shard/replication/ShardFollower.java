@@ -74,7 +74,7 @@ public final class ShardFollower {
         this.copy = copy;
         this.scope = new Scope(copy.getLoop());
         this.loading = new Scope(scope);
-        this.selector = new SourceSelector(scope::getNanos, scope.getRandom());
+        this.selector = new SourceSelector(scope::getNanos);
         this.stream =
                 new StreamClient<>(scope, cluster, ShardMethods.FOLLOW_STEPS, this::handleMessage, this::leaveSource);
         this.timers = new StepTimers(context.metrics());

@@ -1,12 +1,11 @@
 package dev.tuvalu.shard.replication;
 
-import dev.tuvalu.api.Backoff;
+import com.google.common.collect.Comparators;
 import dev.tuvalu.shard.PeerPenalties;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongSupplier;
-import java.util.random.RandomGenerator;
 
 /**
  * Selects the node whose steps one copy follows.
@@ -17,21 +16,20 @@ import java.util.random.RandomGenerator;
  */
 final class SourceSelector {
     private static final Duration PENALTY_DURATION = Duration.ofSeconds(3);
-    private static final Duration MIN_CHANGE_INTERVAL = Duration.ofMillis(200);
+    private static final Duration MIN_CHANGE_INTERVAL = Duration.ofSeconds(1);
     private static final Duration MAX_CHANGE_INTERVAL = Duration.ofSeconds(8);
 
     private final LongSupplier clockNanos;
     private final PeerPenalties penalties;
-    private final Backoff changeIntervals;
+    private Duration changeInterval = MIN_CHANGE_INTERVAL;
     private FollowRoute route = FollowRoute.NONE;
     private String source = "";
     private boolean isFallback;
     private long nextChangeNanos;
 
-    SourceSelector(LongSupplier clockNanos, RandomGenerator random) {
+    SourceSelector(LongSupplier clockNanos) {
         this.clockNanos = clockNanos;
         this.penalties = new PeerPenalties(clockNanos, PENALTY_DURATION);
-        this.changeIntervals = new Backoff(MIN_CHANGE_INTERVAL, MAX_CHANGE_INTERVAL, random);
         this.nextChangeNanos = clockNanos.getAsLong();
     }
 
@@ -99,14 +97,15 @@ final class SourceSelector {
     }
 
     void recordTimelyStep() {
-        changeIntervals.reset();
+        changeInterval = MIN_CHANGE_INTERVAL;
         nextChangeNanos = clockNanos.getAsLong();
     }
 
     /** Penalizes the selected source for a late step, and starts the next interval between changes. */
     void recordLateStep() {
         penalties.penalizePeer(source);
-        nextChangeNanos = clockNanos.getAsLong() + changeIntervals.nextDelay().toNanos();
+        nextChangeNanos = clockNanos.getAsLong() + changeInterval.toNanos();
+        changeInterval = Comparators.min(changeInterval.multipliedBy(2), MAX_CHANGE_INTERVAL);
     }
 
     /** Returns the time until a source whose stream is open may be left. */

@@ -5,13 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class SourceSelectorTest {
     private long nowNanos;
-    private final SourceSelector selector = new SourceSelector(() -> nowNanos, new SplittableRandom(1));
+    private final SourceSelector selector = new SourceSelector(() -> nowNanos);
 
     @BeforeEach
     void setRoute() {
@@ -42,7 +41,7 @@ class SourceSelectorTest {
             }
         }
 
-        assertThat(changeSeconds).containsExactly(0, 1, 2, 3, 5, 9, 13, 19, 25);
+        assertThat(changeSeconds).containsExactly(0, 1, 3, 7, 15, 23);
     }
 
     @Test
