@@ -17,6 +17,7 @@ public final class RetryBudget {
     private final LongSupplier nanoClock;
     private volatile long credits;
     private long refillNanos;
+    private long suspendedUntilNanos;
 
     /**
      * @param maxBurst the capacity in attempts, which should cover the calls in flight to one peer when it fails
@@ -32,6 +33,7 @@ public final class RetryBudget {
         nanosPerCredit = Math.max(1, TimeUnit.SECONDS.toNanos(1) / minAttemptsPerSecond / CREDITS_PER_ATTEMPT);
         credits = maxCredits;
         refillNanos = nanoClock.getAsLong();
+        suspendedUntilNanos = refillNanos;
     }
 
     /** Records a call. While the bucket is full, this is one volatile read. */
@@ -56,11 +58,17 @@ public final class RetryBudget {
         long accruedCredits = (nanoClock.getAsLong() - refillNanos) / nanosPerCredit;
         refillNanos += accruedCredits * nanosPerCredit;
         addCredits(accruedCredits);
-        if (credits < (long) weight * CREDITS_PER_ATTEMPT) {
+        if (credits < (long) weight * CREDITS_PER_ATTEMPT || suspendedUntilNanos - nanoClock.getAsLong() > 0) {
             return false;
         }
         addCredits((long) -weight * CREDITS_PER_ATTEMPT);
         return true;
+    }
+
+    /** Empties the bucket and admits no attempt for the next second, because every peer has refused a call and attempts would only add load. */
+    public synchronized void recordOverload() {
+        credits = 0;
+        suspendedUntilNanos = nanoClock.getAsLong() + TimeUnit.SECONDS.toNanos(1);
     }
 
     /** Returns the charge of an attempt that turned out to be useful. */

@@ -2,9 +2,7 @@ package dev.tuvalu.simulation;
 
 import static com.google.common.base.Verify.verify;
 
-import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.Token;
-import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.DigestRequest;
 import dev.tuvalu.api.v1.DigestResponse;
 import dev.tuvalu.api.v1.RowsRequest;
@@ -137,13 +135,7 @@ public final class Convergence {
             cluster.runUntil(
                     "every read", () -> responses.values().stream().allMatch(CompletableFuture::isDone), TIMEOUT);
             responses.forEach((node, future) -> {
-                // Together these reads can fill a disk's queue, and no other. A refused one must then succeed alone.
-                boolean isRefused = SimulatedDisk.isEnabled(cluster.getHistory().getConfig())
-                        && future.isCompletedExceptionally()
-                        && future.exceptionNow() instanceof TuvaluException failure
-                        && failure.getCode() == ErrorCode.OVERLOADED;
-                RowsResponse response = cluster.awaitResult(
-                        isRefused ? cluster.getClient().getRows(cluster.getNode(node), request) : future, TIMEOUT);
+                RowsResponse response = cluster.awaitResult(future, TIMEOUT);
                 verify(response.getTokenReflected() && !response.getStale(), "%s is behind token=%s", node, token);
             });
         }

@@ -17,7 +17,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reads of dormant rows on disks with a limited read rate. No key is read twice, so no cache serves one. */
 class DiskOverloadTest {
@@ -46,7 +45,6 @@ class DiskOverloadTest {
     }
 
     @Test
-    @ExpectedToFail(value = "The hedges of whole shards have no budget in keys", withExceptions = AssertionError.class)
     void overloadedServingGroupsServeMostOfWhatTheirDisksAllowAndRecover() {
         Scenario scenario = startScenario(ClusterSpec.DEFAULT.withReplicas(4), "serving.copies=2");
         List<SimulatedNode> replicas = scenario.cluster.listNodes(Role.REPLICA);
@@ -88,7 +86,6 @@ class DiskOverloadTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A disk admits four large reads, however short", withExceptions = AssertionError.class)
     void idleHoldersServeABurstOfLargeReads() {
         Scenario scenario = startScenario("serving.scorers=replica-0");
         scenario.cluster.listNodes(Role.REPLICA).forEach(node -> node.getDisk().limitReadRate(20 * PAGES_PER_SECOND));

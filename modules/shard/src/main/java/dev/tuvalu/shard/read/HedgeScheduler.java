@@ -29,6 +29,11 @@ final class HedgeScheduler {
         return () -> pending.timer.cancel();
     }
 
+    /** See {@link RetryBudget#recordOverload}. */
+    void recordOverload() {
+        budget.recordOverload();
+    }
+
     private final class PendingHedge {
         final String peer;
         final Runnable hedge;

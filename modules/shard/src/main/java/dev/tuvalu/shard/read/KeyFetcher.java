@@ -1,6 +1,5 @@
 package dev.tuvalu.shard.read;
 
-import com.google.common.collect.Comparators;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Multiset;
@@ -50,7 +49,7 @@ final class KeyFetcher {
     /** Allows a holder 4,000 calls per second. */
     private static final long NANOS_PER_SCORER = 250_000;
 
-    /** Also bounds a call's timeout, so that keys avoid a paused holder for as long as its calls are open. */
+    /** Also a call's timeout, which outlasts a full disk queue. Keys avoid a paused holder for as long as its calls are open. */
     private static final Duration PENALTY_DURATION = Duration.ofSeconds(1);
 
     private static final int MAX_OPEN_CALLS_PER_HOLDER = 8;
@@ -249,9 +248,8 @@ final class KeyFetcher {
             request.setKeys(encodedKeys.setFeatures(UnsafeByteOperations.unsafeWrap(features)));
             openCalls.add(holder);
             hedge.scheduleStart(loop, hedgeDelay, () -> cluster.getView().isSlow(holder), this::hedgeCall);
-            Duration timeout = Comparators.min(RowCollector.computeTimeout(keys.size()), PENALTY_DURATION);
             loop.onComplete(
-                    cluster.call(holder, ShardMethods.READ_KEYS, request.build(), timeout),
+                    cluster.call(holder, ShardMethods.READ_KEYS, request.build(), PENALTY_DURATION),
                     this::handleResponse,
                     this::handleFailure);
         }

@@ -228,6 +228,10 @@ public final class PeerRowReader {
             private void handleFailure(Throwable error) {
                 if (error instanceof TuvaluException failure && failure.getCode() == ErrorCode.OVERLOADED) {
                     cause = ErrorCode.OVERLOADED;
+                    // One slow disk is no overload while another copy supplies its shards.
+                    if (!calledPeers.isEmpty()) {
+                        hedges.recordOverload();
+                    }
                 }
                 finishCall(false);
             }

@@ -29,6 +29,7 @@ public final class ShardReader implements RowService {
     private final FreshnessMonitor monitor;
     private final LocalRowReader localReader;
     private final RowCollector collector;
+    private final LargeReadRetrier retrier;
 
     /** Creates a reader; {@code peersByShard} lists the other holders of a shard, the preferred one first. */
     public ShardReader(
@@ -45,6 +46,7 @@ public final class ShardReader implements RowService {
         this.localReader = new LocalRowReader(
                 context, store, monitor::getProof, context.liveConfig().followConfig(Timing::getMaxLag));
         this.collector = new RowCollector(context, cluster, localReader, floors, peersByShard);
+        this.retrier = new LargeReadRetrier(context.getModelLoops().getLast());
     }
 
     /** Starts proving the copies' freshness, and serving the reads of peers. */
@@ -60,6 +62,10 @@ public final class ShardReader implements RowService {
 
     @Override
     public CompletableFuture<RowsResponse> getRows(RowsRequest request) {
+        return retrier.runRead(request.getIdsCount() + request.getStringIdsCount(), () -> getRowsOnce(request));
+    }
+
+    private CompletableFuture<RowsResponse> getRowsOnce(RowsRequest request) {
         var read = new RowRead(context.schema());
         PublicRows.beginRead(read, request, context, withEventCounts);
         return readRows(

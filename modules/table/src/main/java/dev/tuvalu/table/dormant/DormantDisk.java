@@ -29,6 +29,9 @@ public final class DormantDisk {
     /** About 10 ms of work for a solid-state disk. */
     private static final int MAX_QUEUED_READS = 512;
 
+    /** The most that one batch counts toward {@link #MAX_QUEUED_READS}, because it shares the threads with later ones. */
+    public static final int MAX_BATCH_WEIGHT = MAX_QUEUED_READS / 4;
+
     private static final int CACHE_SLOT_COUNT = 1 << 16;
 
     /**
@@ -171,7 +174,7 @@ public final class DormantDisk {
         private final AtomicInteger remainingCount;
 
         ReadBatch(List<DormantRead> reads, Runnable onFinished) {
-            this.weight = Math.min(reads.size(), MAX_QUEUED_READS / 4);
+            this.weight = Math.min(reads.size(), MAX_BATCH_WEIGHT);
             this.reads = reads;
             this.onFinished = onFinished;
             this.remainingCount = new AtomicInteger(reads.size());
