@@ -11,8 +11,20 @@ for a single holder took 3.03 s.
 
 **Cost.** One broken link to a shard's only holder moves all work of that trainer. A holder that reaches no trainer can cause one needless failover.
 
-**Open.** Holders that cannot reach two trainers move nothing. `shardMovesToTheOnlyTrainerThatItsHolderReaches` is expected to fail; no fix was tried.
-
-On real processes of an overloaded machine, reads were fresh again after 3.1 s with one holder, and after 4.7 s and 10.3 s with two. The simulation takes under 3 s; the cause of the difference is unknown.
-
 **Test.** In `PartialFailureTest`: `ownerThatTheHoldersOfItsShardCannotReachLosesIt`, `ownerThatHalfOfTheReplicasCannotReachLosesItsShards` and `onlyHolderThatReachesNoTrainerLeavesNoneSlow`.
+
+## The failover took up to 10 s
+
+A tester, a model, measured 3.1 s, 4.7 s and 10.3 s on real processes. The simulation gave 9.8 s once the holder's stream had timed out twice in the preceding 30 s.
+
+- **Cause.** Only a failed stream started the probes of its link, and a stream's timeout grows to 10 s while timeouts recur.
+- **Fix.** A stream reports its peer after 1.25 s of silence, whatever its timeout. A node also probes an owner whose heads are 400 ms late, so a holder that follows a relay takes part.
+- **Cost.** One ping per node for an owner that stalls, and for each of its standbys.
+- **Test.** `PartialFailureTest.ownerThatItsHoldersCannotReachLosesItsShardWithin3Seconds`.
+
+## A holder that could not reach two trainers became stale
+
+- **Cause.** Such a holder accuses no trainer, and nothing moved its shards.
+- **Fix.** It counts as degraded, and its shards move to the other members of its serving group. The removal of a copy now ends the reads that wait for its steps, which had kept the simulated time at 3.007 s.
+- **Cost.** The move loads the shards, so large ones take longer than 3 s. A group without free capacity keeps them where they are.
+- **Test.** `PartialFailureTest.shardMovesToTheOnlyTrainerThatItsHolderReaches`.

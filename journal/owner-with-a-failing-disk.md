@@ -12,3 +12,5 @@ in place of a restoring owner.
 **Cost.** One failed write during a restore can move the shard. A disk that hangs in a restore, before it has a backlog, is not detected.
 
 **Tests.** `DiskPlacementTest.restartedTrainerReplacesAnOwner...`.
+
+The original script later failed with "trainer-1 did not join". That trainer has no disk, so the planner now rightly gives it no sparse shard, and the script had waited for one in its status.

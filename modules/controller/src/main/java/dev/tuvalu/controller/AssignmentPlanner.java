@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * member without shards still scores, with rows from its group.
  *
  * <p>No assignment receives a shard beyond its capacity. When the memory is short of {@code serving.copies}, there are fewer
- * groups; when it is short of one copy, some shards are in no assignment.
+ * groups; when it is short of one copy, some shards are in no assignment. A {@linkplain LiveNode#isDegraded degraded} member keeps
+ * only the shards for which the rest of its group has no capacity.
  */
 final class AssignmentPlanner {
     private static final int MAX_LOADS_PER_REPLICA = 4;
@@ -157,7 +158,7 @@ final class AssignmentPlanner {
             moved = moveShard(live);
         }
         live.stream()
-                .filter(assignment -> assignment.countLoading() > 0)
+                .filter(assignment -> assignment.countLoading() > 0 && !assignment.isDegraded())
                 .forEach(assignment -> reuseLoadedShards(assignment, group));
     }
 
@@ -181,17 +182,17 @@ final class AssignmentPlanner {
         }
     }
 
-    /** Moves one shard from the fullest member. A shard that it has not loaded moves without a limit or a delay. */
+    /** Moves one shard from a degraded member, or else from the fullest. A shard that it has not loaded moves without a limit or a delay. */
     private boolean moveShard(List<ReplicaAssignment> members) {
         ReplicaAssignment target = findTarget(members).orElse(null);
-        if (target == null) {
+        if (target == null || target.isDegraded()) {
             return false;
         }
         ReplicaAssignment source = Collections.max(
                 members,
-                Comparator.comparing(ReplicaAssignment::exceedsCapacity)
+                Comparator.comparing(ReplicaAssignment::shouldRemoveShard)
                         .thenComparingInt(ReplicaAssignment::countShards));
-        if (!source.exceedsCapacity() && source.countShards() - target.countShards() <= 1) {
+        if (!source.shouldRemoveShard() && source.countShards() - target.countShards() <= 1) {
             return false;
         }
         int shard = source.selectShardToRemove();
@@ -242,7 +243,8 @@ final class AssignmentPlanner {
     private static Optional<ReplicaAssignment> findTarget(List<ReplicaAssignment> members) {
         return members.stream()
                 .filter(ReplicaAssignment::hasFreeCapacity)
-                .min(Comparator.comparingInt(ReplicaAssignment::countShards));
+                .min(Comparator.comparing(ReplicaAssignment::isDegraded)
+                        .thenComparingInt(ReplicaAssignment::countShards));
     }
 
     private static int sumCapacities(List<ReplicaAssignment> assignments) {

@@ -77,6 +77,7 @@ final class FailureDetector {
         });
         for (LiveNode node : nodes) {
             node.setHealth(getHealth(node.getName(), nowNanos));
+            node.setCutOffFromTrainers(evidence.isCutOffFromTrainers(node));
             if (node.isSlow() && !previousNames.contains(node.getName())) {
                 NodeReport report = node.getReport();
                 LOGGER.warn(
@@ -159,7 +160,7 @@ final class FailureDetector {
     private @Nullable Symptom findSymptom(
             LiveNode node, Placement placement, List<LiveNode> nodes, List<LiveNode> writers, ProbeEvidence evidence) {
         if (evidence.isUnresponsive(node)
-                || loopStalls.isStalled(node, nodes)
+                || loopStalls.isStalled(node)
                 || evidence.isCutOffFromReplicas(node, placement)) {
             return Symptom.UNRESPONSIVE;
         } else if (node.isStorageStalled(settings.failureTimeout()) && isStalledAlone(node, writers)) {

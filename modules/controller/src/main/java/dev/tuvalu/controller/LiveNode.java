@@ -26,8 +26,8 @@ final class LiveNode {
     enum CopyState {
         /** It is not loaded, is blocked by the disk, or is a replica's copy whose lag exceeds {@code serving.max_lag}. */
         UNUSABLE,
-        /** Writes to its disk fail, so it takes steps only until the backlog reaches its limit. */
-        DISK_FAILING,
+        /** It is usable now, but its node {@linkplain #isDegraded is degraded}. */
+        DEGRADED,
         USABLE
     }
 
@@ -43,6 +43,7 @@ final class LiveNode {
     private final boolean hasLaggedRecently;
     private final boolean hasRecentHeartbeat;
     private Health health = Health.HEALTHY;
+    private boolean isCutOffFromTrainers;
 
     /** Creates a node that has sent heartbeats without a timeout or a restart for {@code uptime}. */
     LiveNode(HeartbeatRequest heartbeat, Duration uptime, boolean hasLaggedRecently, boolean hasRecentHeartbeat) {
@@ -111,6 +112,17 @@ final class LiveNode {
         this.health = health;
     }
 
+    void setCutOffFromTrainers(boolean isCutOffFromTrainers) {
+        this.isCutOffFromTrainers = isCutOffFromTrainers;
+    }
+
+    /** Returns whether the node's copies are likely to fall behind, because of its disk or its links. */
+    boolean isDegraded() {
+        return report.getDiskFailing()
+                || isCutOffFromTrainers
+                || (getRole() == Role.TRAINER && health == Health.BLOCKED);
+    }
+
     /** Returns whether the node has loaded its copies, has recovered its logs, and keeps up with the owners. */
     boolean isCurrent() {
         return report.getReady() && !hasLaggedRecently;
@@ -128,7 +140,7 @@ final class LiveNode {
         if (!isUsable) {
             return CopyState.UNUSABLE;
         }
-        return report.getDiskFailing() ? CopyState.DISK_FAILING : CopyState.USABLE;
+        return isDegraded() ? CopyState.DEGRADED : CopyState.USABLE;
     }
 
     /** Returns whether this node's copy of {@code shard} is in a better state than that of each of {@code others}. */
@@ -147,6 +159,13 @@ final class LiveNode {
 
     boolean isStorageStalled(Duration timeout) {
         return report.getStorageStallMillis() > timeout.toMillis();
+    }
+
+    /** Returns whether the node is neither blocked nor cut off from the storage nodes. */
+    boolean canWriteLogs(Duration stallTimeout) {
+        return health.compareTo(Health.BLOCKED) < 0
+                && !report.getStorageProbePending()
+                && !isStorageStalled(stallTimeout);
     }
 
     boolean hasLoaded(int shard) {

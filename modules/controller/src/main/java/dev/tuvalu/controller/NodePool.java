@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The live nodes of one role, in order of name, classified by the work that they may have. Being cut off or draining is
- * ignored when it would leave no node.
+ * ignored when it would leave no node, and a writer with work keeps it while no other can write logs.
  *
  * @param usable may keep their work for now
  * @param eligible may keep their work indefinitely: usable and not draining
@@ -31,6 +31,12 @@ record NodePool(
         if (eligible.stream().allMatch(node -> node.getMember().getDraining())) {
             // A node that has finished draining is about to stop, and must not receive work again.
             eligible = preferNodes(usable, node -> assigned.contains(node.getName()));
+        }
+        Predicate<LiveNode> canWrite =
+                node -> node.getRole() != Role.REPLICA && node.canWriteLogs(settings.failureTimeout());
+        if (eligible.stream().noneMatch(canWrite)) {
+            Predicate<LiveNode> isRequired = canWrite.and(node -> assigned.contains(node.getName()));
+            eligible = usable.stream().filter(isRequired.or(eligible::contains)).toList();
         }
         boolean hasWork = !assigned.isEmpty();
         List<LiveNode> stable = eligible.stream()

@@ -57,8 +57,11 @@ record PlacementPlanner(ControllerSettings settings, int shardCount, int partiti
                 .setActiveRowLimit(replicas.findActiveRowLimit())
                 .setCapacityError(replicas.getCapacityError());
         for (LiveNode node : observation.nodes()) {
+            // A stall makes only a node with work slow.
+            boolean lacksStorage =
+                    node.isStorageStalled(settings.failureTimeout()) && !view.isWriterOrWorker(node.getName());
             placement.addMembers(node.getMember().toBuilder()
-                    .setReady(node.getReport().getReady())
+                    .setReady(node.getReport().getReady() && !lacksStorage)
                     .setSlow(node.isSlow())
                     .setServingGroup(replicas.getServingGroup(node.getName())));
         }

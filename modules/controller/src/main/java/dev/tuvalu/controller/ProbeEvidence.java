@@ -111,6 +111,19 @@ final class ProbeEvidence {
                         && placement.getShardsList().stream().anyMatch(shard -> hasMostHolders(shard, soleFailures)));
     }
 
+    /** Returns whether the node cannot reach two trainers that send heartbeats, so that a failover may not help it. */
+    boolean isCutOffFromTrainers(LiveNode node) {
+        return node.getLinkReports().stream()
+                        .filter(report -> report.getWaitTicks() >= PeerProber.BROKEN_LINK_TICKS)
+                        .map(report -> nodesByName.get(report.getSubject()))
+                        .filter(subject -> subject != null
+                                && subject.getRole() == Role.TRAINER
+                                && subject.hasRecentHeartbeat()
+                                && !isOutlier(subject))
+                        .count()
+                >= 2;
+    }
+
     private boolean isObserversOnlyFailure(Link link) {
         return link.observer().getLinkReports().stream()
                         .filter(report -> report.getWaitTicks() >= PeerProber.SUSPICION_TICKS

@@ -49,6 +49,14 @@ final class ReplicaAssignment {
         return countShards() > capacity;
     }
 
+    boolean shouldRemoveShard() {
+        return exceedsCapacity() || (isDegraded() && countShards() > 0);
+    }
+
+    boolean isDegraded() {
+        return node != null && node.isDegraded();
+    }
+
     boolean isLimitedByDisk() {
         return node != null && maxTableBytes != node.getReport().getMaxTableBytes();
     }

@@ -80,20 +80,35 @@ final class ShardPlanner {
         shards.add(holders);
         List<String> names = Stream.concat(Stream.of(assignment.getOwner()), assignment.getStandbysList().stream())
                 .toList();
-        boolean hasSuccessor = names.stream()
+        List<LiveNode> successors = names.stream()
                 .map(pool.eligible()::get)
-                .anyMatch(trainer -> trainer != null && trainer.hasLoaded(holders.shard));
+                .filter(trainer -> trainer != null && trainer.hasLoaded(holders.shard))
+                .toList();
         for (String name : names) {
             LiveNode trainer = pool.findUsable(name);
-            if (trainer == null
-                    ? reserved.contains(name)
-                    : hasSuccessor
-                            && !pool.isEligible(name)
-                            && trainer.getMember().getStopping()) {
-                holders.absentNames.add(name);
-            } else if (trainer != null && (pool.isEligible(name) || trainer.hasLoaded(holders.shard))) {
+            if (trainer == null) {
+                if (reserved.contains(name)) {
+                    holders.absentNames.add(name);
+                }
+            } else if (!pool.isEligible(name)
+                    && trainer.getMember().getStopping()
+                    && !trainer.hasBetterCopy(holders.shard, successors)) {
+                keepStoppingTrainer(holders, trainer, name.equals(assignment.getOwner()), successors);
+            } else if (pool.isEligible(name) || trainer.hasLoaded(holders.shard)) {
                 addTrainer(holders, trainer);
             }
+        }
+    }
+
+    /** An owner keeps its shard while every successor lags, because the takeover would start with a replay. */
+    private void keepStoppingTrainer(
+            ShardHolders holders, LiveNode trainer, boolean isOwner, List<LiveNode> successors) {
+        if (isOwner
+                && trainer.hasCurrentCopy(holders.shard)
+                && successors.stream().noneMatch(successor -> successor.hasCurrentCopy(holders.shard))) {
+            addStayingTrainer(holders, trainer);
+        } else {
+            holders.absentNames.add(trainer.getName());
         }
     }
 
@@ -280,6 +295,13 @@ final class ShardPlanner {
     }
 
     private void addTrainer(ShardHolders holders, LiveNode trainer) {
+        addStayingTrainer(holders, trainer);
+        if (!pool.isEligible(trainer.getName()) || (holders.weight > 0 && memory.lacksRequiredDisk(trainer))) {
+            markLeaving(holders, trainer);
+        }
+    }
+
+    private void addStayingTrainer(ShardHolders holders, LiveNode trainer) {
         String name = trainer.getName();
         if (holders.trainers.isEmpty()) {
             ownedCounts.add(name, holders.weight);
@@ -290,9 +312,6 @@ final class ShardPlanner {
         copyCounts.add(name, holders.weight);
         if (!trainer.hasLoaded(holders.shard)) {
             loadingCounts.add(name);
-        }
-        if (!pool.isEligible(name) || (holders.weight > 0 && memory.lacksRequiredDisk(trainer))) {
-            markLeaving(holders, trainer);
         }
     }
 

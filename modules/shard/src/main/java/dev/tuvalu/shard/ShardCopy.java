@@ -272,6 +272,16 @@ public final class ShardCopy {
         return result;
     }
 
+    /** Completes the pending calls of {@link #awaitSnapshot} with false, because no further step will arrive. */
+    void cancelWaiters() {
+        List<Waiter> cancelled = List.copyOf(waiters);
+        waiters.clear();
+        for (Waiter waiter : cancelled) {
+            waiter.timer().cancel();
+            waiter.result().complete(false);
+        }
+    }
+
     /** Starts collecting steps for a chunk that is about to be requested. The request's timeout bounds their size. */
     public Transfer beginTransfer() {
         transfers.add(new Transfer());

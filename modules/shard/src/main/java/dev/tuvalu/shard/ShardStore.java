@@ -104,7 +104,10 @@ public final class ShardStore {
 
     /** Makes the copy unreachable for new requests. The caller stops its writers, then discards its state. */
     public void removeCopy(int shard) {
-        copies.set(shard, null);
+        ShardCopy removed = copies.getAndSet(shard, null);
+        if (removed != null) {
+            removed.getLoop().execute(removed::cancelWaiters);
+        }
     }
 
     public @Nullable ShardCopy findCopy(int shard) {

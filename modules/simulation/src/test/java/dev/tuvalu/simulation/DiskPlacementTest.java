@@ -126,6 +126,42 @@ class DiskPlacementTest {
     }
 
     @Test
+    void onlyHolderGivesUpItsShardsWhileItsDiskIsFull() {
+        var scenario = Scenario.startIdle(TWO_TRAINERS.withReplicas(2).withOverrides("serving.copies=1"));
+        trainIds(scenario, 0, 1200);
+        SimulatedNode holder = scenario.cluster.getNode("replica-1");
+        holder.getDisk().getFiles().setFull(true);
+
+        trainIds(scenario, 1200, 3000);
+        assertEveryReplicaReadsEveryShard(scenario);
+        trainIds(scenario, 3000, 3500);
+        assertEveryReplicaReadsEveryShard(scenario);
+
+        holder.getDisk().getFiles().setFull(false);
+        scenario.cluster.runUntil("the holder has rows again", () -> Scenario.countRows(holder) > 0, Scenario.TIMEOUT);
+    }
+
+    @Test
+    void stoppingOwnerKeepsItsShardsUntilATrainerWithAWorkingDiskHasLoadedThem() {
+        var scenario = Scenario.startIdle(ClusterSpec.DEFAULT.withDormantRows());
+        trainIds(scenario, 0, 1200);
+        ShardAssignment shard = scenario.cluster.getView().getShard(0);
+        scenario.cluster.getNode(shard.getStandbys(0)).getDisk().getFiles().setFull(true);
+        trainIds(scenario, 1200, 3000);
+        scenario.simulator.runFor(ofSeconds(3));
+
+        scenario.cluster.getNode(shard.getOwner()).requestStop();
+        scenario.cluster.runUntil(
+                "the shard has another owner",
+                () -> !scenario.cluster.getView().getShard(0).getOwner().equals(shard.getOwner()),
+                Scenario.TIMEOUT);
+
+        ShardAssignment moved = scenario.cluster.getView().getShard(0);
+        assertThat(moved.getOwner()).isNotEqualTo(shard.getStandbys(0)).isIn(moved.getLoadedList());
+        trainIds(scenario, 3000, 3500);
+    }
+
+    @Test
     void rowsSurviveAFailureAlthoughMostNodesHaveNoDisk() {
         var scenario = Scenario.startIdle(new ClusterSpec(2, 5, 5, ClusterSpec.DEFAULT.overrides()).withDormantRows());
         for (String role : List.of("trainer-", "replica-")) {

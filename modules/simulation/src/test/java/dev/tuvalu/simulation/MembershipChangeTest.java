@@ -7,11 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.api.v1.StatusResponse;
 import dev.tuvalu.core.proto.Role;
+import dev.tuvalu.core.proto.ShardAssignment;
+import dev.tuvalu.core.service.AdminService;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -41,6 +44,47 @@ class MembershipChangeTest {
             assertThat(failures).as("failures at " + node).isEmpty();
         }
         scenario.verifyConvergence();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"ingest, storage", "trainer, storage", "trainer, replicas"})
+    void drainWaitsWhileTheOnlySuccessorIsCutOff(String role, String peers) {
+        var scenario = Scenario.startWithTraffic(new ClusterSpec(2, 2, 2, ClusterSpec.DEFAULT.overrides()));
+        List<SimulatedNode> replicas = scenario.cluster.listNodes(Role.REPLICA);
+        var conditions = scenario.simulator.getLedgerStore().getConditions();
+        var successor = scenario.cluster.getNode(role + "-1").getProcess();
+        AdminService admin = scenario.cluster.getNode(role + "-0").getAdmin();
+        conditions.setDisconnected(successor, peers.equals("storage"));
+        replicas.forEach(
+                replica -> scenario.network.setPartitioned(successor, replica.getProcess(), peers.equals("replicas")));
+        scenario.simulator.runFor(ofSeconds(22));
+        assertThat(admin.getVerdict().getReasonsList())
+                .anyMatch(reason -> reason.getMessage().endsWith(role + "-1"));
+
+        var _ = admin.drainNode();
+
+        assertThat(scenario.measureMaxVisibility(replicas, ofSeconds(3))).isLessThan(ofSeconds(1));
+        assertThat(admin.drainNode().getDrained()).isFalse();
+        conditions.heal();
+        scenario.network.heal();
+        scenario.cluster.runUntil("the drain finishes", () -> admin.drainNode().getDrained(), Scenario.TIMEOUT);
+    }
+
+    @Test
+    void stoppingOwnerWaitsForItsLaggingStandby() {
+        var scenario = Scenario.startWithTraffic(new ClusterSpec(2, 2, 2, ClusterSpec.DEFAULT.overrides()));
+        ShardAssignment shard = scenario.cluster.getView().getShard(0);
+        scenario.blockSteps(scenario.cluster.getNode(shard.getStandbys(0)), 0);
+        scenario.simulator.runFor(ofSeconds(3));
+
+        scenario.cluster.getNode(shard.getOwner()).requestStop();
+        scenario.simulator.runFor(ofSeconds(3));
+
+        assertThat(scenario.cluster.getView().getShard(0).getOwner()).isEqualTo(shard.getOwner());
+        scenario.network.heal();
+        assertThat(scenario.measureMaxVisibility(scenario.cluster.listNodes(Role.REPLICA), ofSeconds(6)))
+                .isLessThan(ofSeconds(1));
+        assertThat(scenario.cluster.getView().getShard(0).getOwner()).isEqualTo(shard.getStandbys(0));
     }
 
     @ParameterizedTest

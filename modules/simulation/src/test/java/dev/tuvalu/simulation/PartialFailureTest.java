@@ -4,7 +4,6 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.cluster.ClusterView;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.Role;
@@ -12,9 +11,9 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Failures of some links or threads of a node, which keeps sending heartbeats. All durations are simulated. */
 class PartialFailureTest {
@@ -88,8 +87,29 @@ class PartialFailureTest {
         assertFailover(scenario);
     }
 
+    /** Each earlier timeout lengthens a stream's next one. With a fanout of 2, three of five holders follow a relay. */
+    @ParameterizedTest
+    @CsvSource({"1, 8, 0", "1, 8, 2", "2, 8, 2", "5, 2, 0"})
+    void ownerThatItsHoldersCannotReachLosesItsShardWithin3Seconds(int copies, int fanout, int outageCount) {
+        var scenario = startCluster(ClusterSpec.DEFAULT
+                .withReplicas(3 * copies)
+                .withOverrides("cluster.shards=4", "serving.copies=" + copies, "serving.relay_fanout=" + fanout));
+        var shard = scenario.cluster.getView().getShard(0);
+        List<SimulatedNode> holders =
+                shard.getReplicasList().stream().map(scenario.cluster::getNode).toList();
+        for (int outage = 0; outage < outageCount; outage++) {
+            holders.forEach(holder -> scenario.blockSteps(holder, 0));
+            scenario.simulator.runFor(ofSeconds(4));
+            scenario.network.heal();
+            scenario.simulator.runFor(ofSeconds(10));
+        }
+
+        cutLinks(scenario, scenario.cluster.getNode(shard.getOwner()), holders);
+
+        assertFailover(scenario);
+    }
+
     @Test
-    @ExpectedToFail(value = "A holder with several broken links moves no shard", withExceptions = TuvaluException.class)
     void shardMovesToTheOnlyTrainerThatItsHolderReaches() {
         var scenario = startCluster(SINGLE_HOLDERS);
         var shard = scenario.cluster.getView().getShard(0);
@@ -149,6 +169,22 @@ class PartialFailureTest {
 
         scenario.simulator.runFor(MAX_FAILOVER_TIME);
         assertThat(scenario.cluster.getView().isWriterOrWorker(name)).isFalse();
+        scenario.trainRange(0, 20);
+    }
+
+    @Test
+    void earlierStallOfThePeerDoesNotDelayTheFailoverOfHungDataLoops() {
+        var scenario = startCluster(ClusterSpec.DEFAULT);
+        SimulatedNode peer = scenario.cluster.getNode("ingest-1");
+        peer.getProcess().pauseDataLoops();
+        scenario.simulator.runFor(ofMillis(1800));
+        peer.getProcess().resume();
+        scenario.simulator.runFor(ofSeconds(1));
+
+        scenario.cluster.getNode("ingest-0").getProcess().pauseDataLoops();
+
+        scenario.simulator.runFor(MAX_FAILOVER_TIME);
+        assertThat(scenario.cluster.getView().isWriterOrWorker("ingest-0")).isFalse();
         scenario.trainRange(0, 20);
     }
 

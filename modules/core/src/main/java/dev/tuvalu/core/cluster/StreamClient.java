@@ -1,5 +1,6 @@
 package dev.tuvalu.core.cluster;
 
+import com.google.common.collect.Comparators;
 import com.google.protobuf.MessageLite;
 import dev.tuvalu.api.Backoff;
 import dev.tuvalu.core.runtime.ClosedStream;
@@ -15,7 +16,7 @@ import java.util.function.Consumer;
 /**
  * The calling end of successive streams of one method, of which at most one is open. A stream fails when it closes or
  * when no message arrives within a timeout. The timeout grows while timeouts recur, so that the messages
- * on a slow link are eventually received. Confined to its loop.
+ * on a slow link are eventually received. The failure detector learns of a silent link after the shortest timeout. Confined to its loop.
  */
 public final class StreamClient<Q extends MessageLite, R extends MessageLite> {
     private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(4);
@@ -69,7 +70,7 @@ public final class StreamClient<Q extends MessageLite, R extends MessageLite> {
         lastMessageNanos = loop.getNanos();
         stream = cluster.openStream(
                 node, method, firstMessage, StreamListener.runOnLoop(attempt, this::handleMessage, _ -> failStream()));
-        attempt.schedule(timeout, this::checkTimeout);
+        attempt.schedule(Timing.MIN_STREAM_TIMEOUT, this::checkTimeout);
     }
 
     public void send(Q message) {
@@ -106,9 +107,12 @@ public final class StreamClient<Q extends MessageLite, R extends MessageLite> {
     }
 
     private void checkTimeout() {
-        long dueNanos = lastMessageNanos + timeout.toNanos();
-        if (dueNanos - loop.getNanos() > 0) {
-            attempt.scheduleAt(dueNanos, this::checkTimeout);
+        Duration silence = Duration.ofNanos(loop.getNanos() - lastMessageNanos);
+        if (silence.compareTo(Timing.MIN_STREAM_TIMEOUT) < 0) {
+            attempt.schedule(Timing.MIN_STREAM_TIMEOUT.minus(silence), this::checkTimeout);
+        } else if (silence.compareTo(timeout) < 0) {
+            cluster.reportFailure(node);
+            attempt.schedule(Comparators.min(Timing.MIN_STREAM_TIMEOUT, timeout.minus(silence)), this::checkTimeout);
         } else {
             timeout = timeouts.nextDelay();
             timedOutNanos = loop.getNanos();

@@ -36,6 +36,9 @@ final class FreshnessMonitor {
 
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(3);
 
+    /** A node that has waited this long for heads probes their owner, which it may have no stream from. */
+    private static final Duration LATE_HEADS_DELAY = Duration.ofMillis(400);
+
     private final EventLoop loop;
     private final Cluster cluster;
     private final ShardStore store;
@@ -136,16 +139,32 @@ final class FreshnessMonitor {
                         .addShards(shard);
             }
         }
+        requests.forEach((owner, request) -> requestHeads(owner, request.build()));
+    }
+
+    private void requestHeads(String owner, GetShardHeadsRequest request) {
         long requestedNanos = loop.getNanos();
-        requests.forEach((owner, request) -> loop.onComplete(
-                cluster.call(owner, ShardMethods.GET_HEADS, request.build(), REQUEST_TIMEOUT),
-                response -> response.getVersionsMap().forEach((shard, head) -> {
-                    floors.initializeFloor(shard, head);
-                    proofs.get(shard).addHead(head, requestedNanos);
-                    checkShard(shard);
-                    headListener.expectVersion(shard, head);
-                }),
-                FreshnessMonitor::ignoreFailure));
+        EventLoop.Timer lateTimer = loop.schedule(LATE_HEADS_DELAY, () -> reportLateHeads(owner, request));
+        loop.onComplete(
+                cluster.call(owner, ShardMethods.GET_HEADS, request, REQUEST_TIMEOUT),
+                response -> {
+                    lateTimer.cancel();
+                    response.getVersionsMap().forEach((shard, head) -> {
+                        floors.initializeFloor(shard, head);
+                        proofs.get(shard).addHead(head, requestedNanos);
+                        checkShard(shard);
+                        headListener.expectVersion(shard, head);
+                    });
+                },
+                FreshnessMonitor::ignoreFailure);
+    }
+
+    /** The links to the standbys tell the controller whether a failover would help this node. */
+    private void reportLateHeads(String owner, GetShardHeadsRequest request) {
+        cluster.reportFailure(owner);
+        request.getShardsList()
+                .forEach(shard ->
+                        cluster.getView().getShard(shard).getStandbysList().forEach(cluster::reportFailure));
     }
 
     private boolean isHeadDue(int shard) {
