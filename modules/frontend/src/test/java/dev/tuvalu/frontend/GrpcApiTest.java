@@ -32,6 +32,7 @@ import io.grpc.reflection.v1.ServerReflectionGrpc;
 import io.grpc.reflection.v1.ServerReflectionRequest;
 import io.grpc.stub.MetadataUtils;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -166,8 +167,14 @@ class GrpcApiTest {
         fixture.node.precondition = new CompletableFuture<>();
         int capacity = (64 << 20) / (16 << 10);
         var calls = new ArrayList<CompletableFuture<TokenResponse>>();
-        for (int index = 0; index < capacity; index++) {
+        while (calls.size() < capacity) {
             calls.add(fixture.grpc.createBarrier());
+            // A connection sheds a larger backlog that lasts for a second, whatever the budget.
+            await().pollInSameThread()
+                    .pollDelay(Duration.ZERO)
+                    .pollInterval(Duration.ofMillis(1))
+                    .atMost(TIMEOUT)
+                    .until(() -> calls.size() - fixture.node.requests.size() < ConnectionBacklog.MIN_SIZE);
         }
         await().atMost(TIMEOUT).until(() -> fixture.node.requests.size() == capacity);
         assertFailure(fixture.grpc.createBarrier(), ErrorCode.OVERLOADED, (64 << 20) + " bytes are in flight");
