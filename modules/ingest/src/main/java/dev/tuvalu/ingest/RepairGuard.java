@@ -22,9 +22,8 @@ final class RepairGuard {
     static CompletableFuture<AppendBatchResponse> appendBatch(
             PartitionLeader leader, long repairTimestamp, StoredBatch batch) {
         if (isOrderingMarker(batch)) {
-            // A marker from before a repair is no duplicate: it may be lost, or cover the offset of a lost operation
-            // that its
-            // retry has logged again. A second marker changes no row.
+            // A marker from before a repair is no duplicate: it may be lost, or cover the offset of a lost
+            // operation that its retry has logged again. A second marker changes no row.
             return leader.appendBatch(batch.toBuilder()
                     .setFingerprintLow(batch.getFingerprintLow() + repairTimestamp)
                     .build());
