@@ -15,12 +15,14 @@ import dev.tuvalu.frontend.NodeServices;
 import dev.tuvalu.frontend.PublicServer;
 import dev.tuvalu.log.Orphans;
 import dev.tuvalu.node.disk.LocalDisk;
+import dev.tuvalu.node.disk.PeakFileBytes;
 import dev.tuvalu.node.warmup.ThreadPriorities;
 import dev.tuvalu.node.warmup.WarmUp;
 import dev.tuvalu.storage.CoordinatorServer;
 import dev.tuvalu.storage.StorageClient;
 import dev.tuvalu.storage.StorageServer;
 import dev.tuvalu.table.TableMemory;
+import dev.tuvalu.table.dormant.DormantDisk;
 import dev.tuvalu.transport.NettyTransport;
 import dev.tuvalu.transport.ThreadEventLoop;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -30,6 +32,7 @@ import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -129,10 +132,15 @@ public final class Nodes implements AutoCloseable {
     }
 
     private TableMemory createTableMemory(NodeContext context) {
-        return new TableMemory(resources
+        DormantDisk disk = resources
                 .addResource(
                         LocalDisk.fromConfig(config, context.getShardLoops().getFirst()))
-                .getDisk());
+                .getDisk();
+        if (settings.role() == Role.TRAINER && disk.getMaxBytes() > 0) {
+            resources.addResource(PeakFileBytes.startSampling(
+                    Path.of(config.getString("node.data_directory")), config.getDuration("checkpoint.interval")));
+        }
+        return new TableMemory(disk);
     }
 
     private static NodeServices startIngest(RoleAssembler assembler, Storage storage, WarmUp warmUp) {

@@ -27,6 +27,9 @@ public final class DiskLimits {
     /** In the directory of the rows: the limit of the last start, in the same format. */
     private static final String LAST_LIMIT_FILE_NAME = "last-limit";
 
+    /** In the directory of a trainer's rows: the value of {@link PeakFileBytes}, in the same format. */
+    private static final String PEAK_FILE_NAME = "peak-bytes";
+
     private DiskLimits() {}
 
     /**
@@ -69,6 +72,24 @@ public final class DiskLimits {
                 dataDirectory.resolve(LocalDisk.DIRECTORY_NAME),
                 fileBytes,
                 minBytes);
+        long peakBytes = Math.min(readPeakBytes(dataDirectory), lastBytes == null ? 0 : lastBytes);
+        checkArgument(
+                limitBytes >= peakBytes,
+                "%s is %s, but %s recently had %s bytes of dormant rows, which a checkpoint may still have."
+                        + " Run the node with the previous value for three times checkpoint.interval",
+                LocalDisk.MAX_DISK_KEY,
+                limitBytes,
+                dataDirectory.resolve(LocalDisk.DIRECTORY_NAME),
+                peakBytes);
+    }
+
+    static long readPeakBytes(Path dataDirectory) {
+        return Objects.requireNonNullElse(
+                readLimit(dataDirectory.resolve(LocalDisk.DIRECTORY_NAME, PEAK_FILE_NAME)), 0L);
+    }
+
+    static void recordPeakBytes(Path dataDirectory, long peakBytes) {
+        writeLimit(dataDirectory.resolve(LocalDisk.DIRECTORY_NAME, PEAK_FILE_NAME), peakBytes);
     }
 
     /** Records the limit with which the node of {@code dataDirectory} starts. */

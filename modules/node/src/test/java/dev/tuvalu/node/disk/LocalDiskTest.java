@@ -70,6 +70,26 @@ class LocalDiskTest {
     }
 
     @Test
+    void refusesALimitBelowDeletedRowsUntilCheckpointsHaveReplacedThem() throws IOException {
+        Path rowDirectory = Files.createDirectory(directory.resolve("dormant-rows"));
+        Path rowFile = Files.write(rowDirectory.resolve("0-0-0000000000000001-0.rows"), new byte[4000]);
+        DiskLimits.recordLimit(directory, 100_000);
+        new PeakFileBytes(directory).recordSample();
+        Files.delete(rowFile);
+        var afterRestart = new PeakFileBytes(directory);
+
+        for (int sample = 0; sample < PeakFileBytes.SAMPLES_PER_WINDOW; sample++) {
+            afterRestart.recordSample();
+            assertThatIllegalArgumentException()
+                    .isThrownBy(() -> DiskLimits.checkLimit(directory, 0))
+                    .withMessageContainingAll("recently had 4000 bytes", "checkpoint.interval");
+        }
+        DiskLimits.checkLimit(directory, 4000);
+        afterRestart.recordSample();
+        DiskLimits.checkLimit(directory, 0);
+    }
+
+    @Test
     void automaticLimitDoesNotFallWhenTheNodeHasLessSpaceAtItsNextStart() throws IOException {
         long limitBytes = DiskLimits.selectAutomaticLimit(directory, List.of(directory), 1);
 
