@@ -144,6 +144,25 @@ class SkipRunsTest {
     }
 
     @Test
+    @ExpectedToFail(value = "The last rank can need a larger change", withExceptions = AssertionError.class)
+    void aRunChangesEachWeightByAtMostOne() {
+        var user = new TrainedUser("", 1);
+        new RowOptimizer(user.schema, user.settings).initializeRow(3, 'a', user.weights, 0);
+        for (int column = 0; column < user.schema.dimension(); column++) {
+            user.weights[column] = (short) (4 * user.weights[column]);
+        }
+        user.trainSteps("B a a");
+        short[] previous = user.weights.clone();
+
+        user.trainSteps("a");
+
+        for (int column = 0; column < user.schema.dimension(); column++) {
+            assertThat(Math.abs(user.weights[column] - previous[column]) * RowBatch.WEIGHT_UNIT)
+                    .isLessThanOrEqualTo(1);
+        }
+    }
+
+    @Test
     void eachOfFiveRunsInOneStepLowersItsCategory() {
         var user = new TrainedUser("", 1);
         user.trainSteps("FGHIJ aaabbbcccdddeee");
