@@ -105,7 +105,7 @@ final class ShardOwner {
         this.scope = new Scope(copy.getLoop());
         this.writer = writer;
         this.onFailure = onFailure;
-        this.currentBuilder = context.node().liveConfig().followConfig(_ -> StepBuilder.createBuilder(context, copy));
+        this.currentBuilder = StepBuilder.followSettings(context, copy);
         this.builder = currentBuilder.get();
         Step lastStep = copy.getLastStep();
         int partitionCount = context.getSchema().partitionCount();

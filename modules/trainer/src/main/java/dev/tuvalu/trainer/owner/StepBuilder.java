@@ -3,13 +3,17 @@ package dev.tuvalu.trainer.owner;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
+import com.typesafe.config.Config;
 import dev.tuvalu.api.v1.RowOperation;
 import dev.tuvalu.shard.DenseState;
 import dev.tuvalu.shard.ShardCopy;
 import dev.tuvalu.shard.SparseState;
 import dev.tuvalu.shard.proto.Step;
 import dev.tuvalu.trainer.TrainerContext;
+import java.util.HashMap;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the accepted gradients of one shard and computes its next step from the committed state. */
@@ -35,6 +39,20 @@ interface StepBuilder {
      * needs a further step. The state is not changed.
      */
     boolean buildOperationStep(RowOperation operation, Step.Builder step);
+
+    /**
+     * Returns a supplier of the builder for the current settings. A change of other roles' settings keeps the builder,
+     * because it holds the users' skip histories.
+     */
+    static Supplier<StepBuilder> followSettings(TrainerContext context, ShardCopy copy) {
+        var builderByConfig = new HashMap<Config, StepBuilder>();
+        return context.node().liveConfig().followConfig(config -> {
+            Config trainerConfig =
+                    config.withoutPath("actions").withoutPath("ingest").withoutPath("serving");
+            builderByConfig.keySet().retainAll(Set.of(trainerConfig));
+            return builderByConfig.computeIfAbsent(trainerConfig, _ -> createBuilder(context, copy));
+        });
+    }
 
     static StepBuilder createBuilder(TrainerContext context, ShardCopy copy) {
         StepBuilder builder = switch (copy.getState()) {

@@ -3,11 +3,13 @@ package dev.tuvalu.trainer.owner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import com.typesafe.config.ConfigFactory;
 import dev.tuvalu.api.v1.KeyRange;
 import dev.tuvalu.api.v1.RowOperation;
 import dev.tuvalu.core.data.EventBatch;
 import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowBatch;
+import dev.tuvalu.core.runtime.LiveConfig;
 import dev.tuvalu.model.DenseNetwork;
 import dev.tuvalu.model.learning.TrainingBatch;
 import dev.tuvalu.shard.ShardCopy;
@@ -20,10 +22,13 @@ import dev.tuvalu.trainer.TrainerContext;
 import dev.tuvalu.trainer.TrainerFixture;
 import java.nio.ByteOrder;
 import java.nio.ShortBuffer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SparseStepBuilderTest {
     private static final long USER_ID = 1;
@@ -34,7 +39,7 @@ class SparseStepBuilderTest {
             new TrainerFixture(TrainerFixture.TRAINER, "model.request.embedding_variance = 1e-6").context;
 
     private SparseState state;
-    private SparseStepBuilder builder;
+    private Supplier<StepBuilder> currentBuilder;
     private long version;
 
     @BeforeEach
@@ -42,7 +47,7 @@ class SparseStepBuilderTest {
         ShardCopy copy = new ShardStore(context.node(), new TableMemory(), true).addCopy(0);
         copy.beginEmpty();
         state = (SparseState) copy.getState();
-        builder = new SparseStepBuilder(context, 0, state, copy.getLoop());
+        currentBuilder = StepBuilder.followSettings(context, copy);
     }
 
     @Test
@@ -62,17 +67,35 @@ class SparseStepBuilderTest {
         assertThat(computeMaxEmbeddingWeight()).isLessThan(NOTICEABLE_WEIGHT);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "actions.buy = true, true",
+        "ingest.retry_horizon = 7m, true",
+        "serving.max_lag = 7s, true",
+        "features.category.responsive = false, false"
+    })
+    void aRunContinuesAcrossAChangeOfOtherRolesSettings(String change, boolean hasReaction) {
+        IntStream.of(2, 1, 2).forEach(category -> trainEvent(category, false));
+        LiveConfig config = context.node().liveConfig();
+        config.updateConfig(ConfigFactory.parseString(change).withFallback(config.getConfig()));
+
+        trainEvent(2, false);
+
+        assertThat(computeMaxEmbeddingWeight() > NOTICEABLE_WEIGHT).isEqualTo(hasReaction);
+    }
+
     private void trainEvent(long category, boolean isPositive) {
         var events = new EventBatch(context.getSchema());
         events.add(new long[] {USER_ID, 2, 3, category}, isPositive);
         var batch = new TrainingBatch(context.getSchema(), context.modelSettings());
         batch.prepareEvents(events);
         batch.computeGradients(DenseNetwork.createInitial(context.getSchema(), context.modelSettings()));
-        builder.addGradients(batch.encodeGradients(0));
+        currentBuilder.get().addGradients(batch.encodeGradients(0));
         commitStep(null);
     }
 
     private void commitStep(@Nullable RowOperation operation) {
+        StepBuilder builder = currentBuilder.get();
         assertThat(builder.prepareStep(operation, Step.getDefaultInstance())).isCompleted();
         Step.Builder step = Step.newBuilder().setVersion(++version).setClockMillis(version * 1000);
         if (operation == null) {
