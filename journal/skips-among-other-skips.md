@@ -32,6 +32,7 @@ that omitted it would only hide its cost.
 **Cost.** The last rank holds for a few events instead of until likes undo it. A trainer spends up to a 24th of its heap, and one hash map lookup per user and step.
 More steps carry a user's whole row: about a tenth of the synthetic events start or end a change, against 0.7%.
 
+`TrainingBenchmark 1000000 3000000 2000000` fell from 564,000 to 291,000 events per CPU second (ranges of three runs: 504,000-594,000 and 289,000-305,000).
 On real processes, the trainers needed [6.1 cores instead of 3.9](../docs/performance.md) for the same load.
 
 Further fixes concern [several objectives](skips-with-several-objectives.md), [the dense network](skips-and-the-dense-network.md) and [longer runs](skips-far-apart.md).
