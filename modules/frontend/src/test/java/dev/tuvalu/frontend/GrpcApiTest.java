@@ -168,15 +168,15 @@ class GrpcApiTest {
         int capacity = (64 << 20) / (16 << 10);
         var calls = new ArrayList<CompletableFuture<TokenResponse>>();
         while (calls.size() < capacity) {
-            calls.add(fixture.grpc.createBarrier());
             // A connection sheds a larger backlog that lasts for a second, whatever the budget.
+            for (int index = 0; index < ConnectionBacklog.MIN_SIZE; index++) {
+                calls.add(fixture.grpc.createBarrier());
+            }
             await().pollInSameThread()
-                    .pollDelay(Duration.ZERO)
                     .pollInterval(Duration.ofMillis(1))
                     .atMost(TIMEOUT)
-                    .until(() -> calls.size() - fixture.node.requests.size() < ConnectionBacklog.MIN_SIZE);
+                    .until(() -> fixture.node.requests.size() == calls.size());
         }
-        await().atMost(TIMEOUT).until(() -> fixture.node.requests.size() == capacity);
         assertFailure(fixture.grpc.createBarrier(), ErrorCode.OVERLOADED, (64 << 20) + " bytes are in flight");
         assertThat(fixture.grpc.getStatus()).succeedsWithin(TIMEOUT);
         fixture.node.precondition.complete(null);

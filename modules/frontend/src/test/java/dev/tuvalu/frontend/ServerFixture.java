@@ -54,7 +54,10 @@ final class ServerFixture implements AutoCloseable {
         server = PublicServer.start(settings, Schema.fromConfig(config), metrics, services.apply(node));
         grpc = NodeClient.connect(
                 getUrl(),
-                ClientSettings.newBuilder(API_TOKEN).setReadTimeout(TIMEOUT).build());
+                ClientSettings.newBuilder(API_TOKEN)
+                        .setReadTimeout(TIMEOUT)
+                        .setIngestTimeout(TIMEOUT)
+                        .build());
     }
 
     String getUrl() {
