@@ -11,5 +11,8 @@ command sends nothing and fails. Without the option it checks the first 64 batch
 **Cost.** One more pass over the events. A replay that saved a later batch but not its first cannot be continued, because the cluster's responses equal those after that batch's expiry.
 A replay of which fewer than 64 batches are still known can go unnoticed without the option, like any repetition after the horizon without a progress file.
 
-**Tests.** `FileReplayerTest.skipsTheExpiredBatchesOfALegacyReplay`, `findsALegacyReplayWhoseFirstWindowHasExpired` and `findsTheExpiredBatchesOfALegacyReplayWithoutTimestamps`.
+**Second fix.** A tester, a model, repeated the command after `--resume-legacy` had finished. The progress file dated the skipped batches to that run, so the expired ones were sent again. It now records them as
+older than the horizon, and a repetition with the option relies on it too.
+
+**Tests.** Two repetitions of a resumed replay in `FileReplayerTest`; `FileReplayerTest.skipsTheExpiredBatchesOfALegacyReplay`, `findsALegacyReplayWhoseFirstWindowHasExpired` and `findsTheExpiredBatchesOfALegacyReplayWithoutTimestamps`.
 `keepsBatchIdsOfFirstRelease` began with only the second batch saved, and now begins with the first. `refusesALegacyReplayOfWhichOnlyTheSecondBatchIsKnown` has its former state.

@@ -138,7 +138,9 @@ class ReplayIT {
         CommandResult.runProcess(replay).assertSuccess();
 
         Process second;
-        try (Stream<Path> files = Files.walk(stateDirectory).filter(Files::isRegularFile);
+        try (Stream<Path> files = Files.walk(stateDirectory)
+                        .filter(Files::isRegularFile)
+                        .filter(file -> !file.toString().endsWith(".actions"));
                 var progress = FileChannel.open(files.findAny().orElseThrow(), StandardOpenOption.WRITE);
                 var _ = progress.lock()) {
             second = replay.redirectError(errorFile.toFile()).start();

@@ -78,7 +78,7 @@ public final class FileReplayer {
             // A cluster that publishes no horizon would save the batches of the check.
             boolean supportsChecks = !progressSettings.retryHorizon().isZero();
             if (supportsChecks && resumesLegacyReplay) {
-                wasSavedByLegacyReplay = findSavedLegacyBatches(input.legacyHash());
+                wasSavedByLegacyReplay = findSavedLegacyBatches(input.legacyHash(), progress);
             } else if (supportsChecks && !progress.wasSentEarlier(0)) {
                 checkNoLegacyReplay(input);
             }
@@ -112,16 +112,18 @@ public final class FileReplayer {
      * An absent batch was never saved, or its fingerprint has expired. Batch {@code i} was sent only after all batches up to
      * {@code i - MAX_PENDING_BATCHES} were acknowledged. So those were saved if it is known, and it has not expired if the last of them is known.
      */
-    private LongPredicate findSavedLegacyBatches(String legacyHash) throws IOException {
+    private LongPredicate findSavedLegacyBatches(String legacyHash, ReplayProgress progress) throws IOException {
         BitSet known = new BatchChecker(legacyHash, _ -> true).findKnownBatches();
-        if (known.isEmpty()) {
+        if (known.isEmpty() && !progress.wasSentEarlier(0)) {
             throw new IOException(
                     "Nothing was sent, because --resume-legacy finds no such replay that saved a batch within ingest.retry_horizon."
                             + " Omit the option to train all events, or replay a file with the remaining ones");
         }
         int acknowledgedCount = Math.max(0, known.length() - MAX_PENDING_BATCHES);
         for (int index = acknowledgedCount; index < known.length(); index++) {
-            if (!known.get(index) && !known.get(Math.max(0, index - MAX_PENDING_BATCHES))) {
+            if (!known.get(index)
+                    && !known.get(Math.max(0, index - MAX_PENDING_BATCHES))
+                    && !progress.wasAcknowledgedEarlier(index)) {
                 throw new IOException(
                         ("Nothing was sent. The earlier replay sent at least its first %d events in time order, and --resume-legacy cannot"
                                         + " tell whether some after the first %d were never saved, or were saved over ingest.retry_horizon ago."
@@ -134,6 +136,7 @@ public final class FileReplayer {
             }
         }
         known.set(0, acknowledgedCount);
+        progress.markUnrecordedBatches(known.length());
         return index -> known.get(Math.toIntExact(index));
     }
 
@@ -304,6 +307,8 @@ public final class FileReplayer {
                 sendBatch();
             }
             waitForBatches(0);
+            // The last batches may have been skipped.
+            progress.recordProgress(batchCount, batchCount, progress.getFirstSendMillis(batchCount));
             return new Result(duplicateCount, resentCount);
         }
 

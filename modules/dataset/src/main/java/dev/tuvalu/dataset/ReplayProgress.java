@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Longs;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -67,6 +68,9 @@ public final class ReplayProgress implements Closeable {
     /** Zero if it is unknown. */
     private final long horizonMillis;
 
+    /** The number of batches that a replay without this file may have sent, at unknown times. */
+    private long unrecordedCount;
+
     private ReplayProgress(Settings settings, @Nullable FileChannel file) throws IOException {
         this.settings = settings;
         this.file = file;
@@ -111,6 +115,11 @@ public final class ReplayProgress implements Closeable {
         return new ReplayProgress(settings, file);
     }
 
+    /** Keeps later runs from sending the first {@code batchCount} batches, whose fingerprints may expire at any time. */
+    void markUnrecordedBatches(long batchCount) {
+        unrecordedCount = batchCount;
+    }
+
     boolean wasSentEarlier(long batchIndex) {
         return batchIndex < earlier.sentCount();
     }
@@ -150,15 +159,17 @@ public final class ReplayProgress implements Closeable {
     /** Must precede the sending of batch {@code sentCount - 1}. */
     void recordProgress(long acknowledgedCount, long sentCount, long pendingSinceMillis) throws IOException {
         if (file != null) {
+            long expiredMillis = settings.clock().millis() - horizonMillis - 1;
+            long firstPendingMillis =
+                    acknowledgedCount < earlier.sentCount() && earlier.acknowledgedCount() < earlier.sentCount()
+                            ? earlier.pendingSinceMillis()
+                            : pendingSinceMillis;
             var bytes = ByteBuffer.allocate(FILE_BYTES)
                     .putLong(FORMAT_VERSION)
-                    .putLong(earlier.startMillis())
+                    .putLong(unrecordedCount > 0 ? expiredMillis : earlier.startMillis())
                     .putLong(Math.max(acknowledgedCount, earlier.acknowledgedCount()))
-                    .putLong(Math.max(sentCount, earlier.sentCount()))
-                    .putLong(
-                            acknowledgedCount < earlier.sentCount() && earlier.acknowledgedCount() < earlier.sentCount()
-                                    ? earlier.pendingSinceMillis()
-                                    : pendingSinceMillis)
+                    .putLong(Longs.max(sentCount, earlier.sentCount(), unrecordedCount))
+                    .putLong(acknowledgedCount < unrecordedCount ? expiredMillis : firstPendingMillis)
                     .putLong(horizonMillis)
                     .putLong(
                             wasAcknowledgedEarlier(acknowledgedCount) && !settings.trustsOtherIncarnations()

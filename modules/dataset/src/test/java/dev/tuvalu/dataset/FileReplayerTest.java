@@ -367,6 +367,33 @@ class FileReplayerTest {
         assertThat(savedEventCount).isEqualTo(2_200);
     }
 
+    @Test
+    void repetitionWithoutTheOptionSkipsTheExpiredBatchesOfAResumedReplay() throws IOException {
+        String text = removeTimestamps(saveLegacyReplay(100, index -> index < 90, 10));
+        resumesLegacyReplay = true;
+        replayText(text, "");
+        resumesLegacyReplay = false;
+
+        replayText(text, "");
+
+        assertThat(savedEventCount).isEqualTo(50_000);
+    }
+
+    @Test
+    void repetitionOfAResumedReplayReportsDuplicatesAfterTheRetryHorizon() throws IOException {
+        String text = saveLegacyReplay(4, index -> index != 2, 0);
+        resumesLegacyReplay = true;
+        replayText(text, "");
+        passRetryHorizon();
+
+        replayText(text, "");
+
+        assertThat(result).isEqualTo(new FileReplayer.Result(2_000, 0));
+        resumesLegacyReplay = false;
+        assertThatIOException().isThrownBy(() -> replayText(text, "")).withMessageContaining("pass --resume-legacy");
+        assertThat(savedEventCount).isEqualTo(2_000);
+    }
+
     /** Returns an input of {@code batchCount} batches. The fingerprints of the first {@code expiredCount} have expired. */
     private String saveLegacyReplay(int batchCount, IntPredicate isSaved, int expiredCount) throws IOException {
         String text =
