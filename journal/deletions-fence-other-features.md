@@ -4,4 +4,9 @@
 
 **Cause.** A `SourceFence` has no table, so `SourceFences` compares its IDs with those of every feature.
 
-**Open.** No fix was tried. The fence needs the features of its table, which changes the event log's format. `DeletionFenceTest` shows the stall, but not with this trigger.
+**Fix.** A fence names its table, and applies only to the features that use it. Fences are never logged, so no stored format changes. No record had been dropped wrongly: a fence only makes the consumer
+filter its batch again, and `DeletionFilter` compares by table.
+
+**Cost.** The leader decodes a batch's columns while its sender has not observed the latest fence.
+
+**Test.** `DeletionFenceTest.deletionFencesOnlyTheFeaturesOfItsTable`.

@@ -198,8 +198,12 @@ final class OperationSequencer {
     private StoredBatch addFence(StoredBatch batch, RowKeys keys) {
         List<Long> ids =
                 keys.getIdsCount() > SourceFences.computeMaxFenceIds(partitionCount) ? List.of() : keys.getIdsList();
+        List<Integer> tables = IntStream.range(0, ids.size())
+                .mapToObj(index -> (int) keys.getFeatures().byteAt(index))
+                .distinct()
+                .toList();
         return batch.toBuilder()
-                .setSourceFence(SourceFence.newBuilder().addAllIds(ids))
+                .setSourceFence(SourceFence.newBuilder().addAllIds(ids).addAllTables(tables))
                 .build();
     }
 

@@ -1,6 +1,7 @@
 package dev.tuvalu.ingest;
 
 import dev.tuvalu.core.cluster.ClusterClock;
+import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.core.runtime.Timing;
@@ -15,6 +16,7 @@ import java.util.function.Supplier;
 /** The loop, storage and settings of one partition, which outlive its leaderships. */
 record PartitionContext(
         int partition,
+        Schema schema,
         EventLoop loop,
         ClusterClock clock,
         Log eventLog,
@@ -37,6 +39,7 @@ record PartitionContext(
         EventLoop loop = node.dataLoops().get(partition % node.dataLoops().size());
         return new PartitionContext(
                 partition,
+                node.schema(),
                 loop,
                 clock,
                 new Log(StoredNames.getEventLogName(partition), storage, loop, LogSettings.fromConfig(node.config())),

@@ -90,7 +90,7 @@ final class PartitionLeader {
         this.scope = scope;
         this.writer = recovered.writer();
         this.state = recovered.state();
-        this.fences = new SourceFences(state.getEndOffset(), context.settings().partitionCount());
+        this.fences = new SourceFences(state.getEndOffset(), context.schema());
         this.holds = new SourceHolds(state.sources().listSources(), scope.getNanos());
         this.checkpointer = new FingerprintCheckpointer(context, scope, state, recovered.checkpointOffset());
         this.deletionCompleter = new DeletionCompleter(context, scope, state, this::appendBatch);

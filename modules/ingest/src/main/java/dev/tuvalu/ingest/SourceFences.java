@@ -1,21 +1,24 @@
 package dev.tuvalu.ingest;
 
 import com.google.common.primitives.Longs;
+import dev.tuvalu.core.data.EventBatch;
+import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.proto.SourceFence;
 import dev.tuvalu.core.proto.StoredBatch;
-import java.nio.ByteOrder;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 
 /**
  * The fences of one leadership. A fence is a log entry that the sender of a source's batch or update must have observed, as
  * its {@code observed_token} states. A fence applies from its acceptance, so its end offset is a future.
  *
- * <p>A fence with IDs applies only to the batches that name one, in any feature, so a stream of deletions does not starve a
+ * <p>A fence with IDs applies only to the batches that name one in a feature of its table, so a stream of deletions does not starve a
  * consumer. A general fence applies to everything, and so replaces all earlier ones. The takeover is one, which is why no fence
  * is stored.
  *
@@ -35,16 +38,23 @@ final class SourceFences {
     private static final int MAX_RETAINED_IDS = 1 << 23;
 
     @SuppressWarnings("ArrayRecordComponent") // Fences are never compared.
-    private record IdFence(long[] sortedIds, CompletableFuture<Long> endOffset, long addedAtNanos) {}
+    private record IdFence(
+            long[] sortedIds, List<Integer> tables, CompletableFuture<Long> endOffset, long addedAtNanos) {
+        boolean appliesToTable(int table) {
+            return tables.isEmpty() || tables.contains(table);
+        }
+    }
 
+    private final Schema schema;
     private final int maxIdCount;
     private final Deque<IdFence> idFences = new ArrayDeque<>();
     private int idCount;
     private CompletableFuture<Long> generalEndOffset;
 
-    SourceFences(long takeoverOffset, int partitionCount) {
+    SourceFences(long takeoverOffset, Schema schema) {
+        this.schema = schema;
         generalEndOffset = CompletableFuture.completedFuture(takeoverOffset);
-        maxIdCount = MAX_RETAINED_IDS / partitionCount;
+        maxIdCount = MAX_RETAINED_IDS / schema.partitionCount();
     }
 
     /** A deletion of more IDs is a general fence. */
@@ -61,7 +71,7 @@ final class SourceFences {
         }
         long[] ids = Longs.toArray(fence.getIdsList());
         Arrays.sort(ids);
-        idFences.add(new IdFence(ids, endOffset, nowNanos));
+        idFences.add(new IdFence(ids, fence.getTablesList(), endOffset, nowNanos));
         idCount += ids.length;
         dropOldFences(nowNanos);
     }
@@ -86,16 +96,20 @@ final class SourceFences {
         if (idFences.isEmpty() || hasObserved(batch, idFences.getLast().endOffset())) {
             return false;
         }
-        var ids = new long[batch.getIds().size() / Long.BYTES];
-        batch.getIds()
-                .asReadOnlyByteBuffer()
-                .order(ByteOrder.LITTLE_ENDIAN)
-                .asLongBuffer()
-                .get(ids);
-        Arrays.sort(ids);
-        return idFences.reversed().stream()
+        List<IdFence> unobserved = idFences.reversed().stream()
                 .takeWhile(fence -> !hasObserved(batch, fence.endOffset()))
-                .anyMatch(fence -> haveCommonId(ids, fence.sortedIds()));
+                .toList();
+        var events = new EventBatch(schema);
+        events.addAll(batch);
+        return IntStream.range(0, schema.getFeatureCount())
+                .anyMatch(feature -> isColumnFenced(events, feature, unobserved));
+    }
+
+    private boolean isColumnFenced(EventBatch events, int feature, List<IdFence> fences) {
+        long[] ids = Arrays.copyOf(events.getColumn(feature), events.getIdStart(feature, events.getSize()));
+        Arrays.sort(ids);
+        int table = schema.getFeature(feature).table();
+        return fences.stream().anyMatch(fence -> fence.appliesToTable(table) && haveCommonId(ids, fence.sortedIds()));
     }
 
     private static boolean haveCommonId(long[] first, long[] second) {

@@ -2,10 +2,9 @@ package dev.tuvalu.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.primitives.Longs;
-import com.google.protobuf.ByteString;
+import com.typesafe.config.ConfigFactory;
+import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.proto.SourceFence;
-import dev.tuvalu.core.proto.StoredBatch;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -17,8 +16,11 @@ final class SourceFencesTest {
     private static final long IDS_PER_OFFSET = 1_000_000;
     private static final long UNRELATED_ID = -1;
 
+    private static final Schema SCHEMA = Schema.fromConfig(
+            ConfigFactory.parseString("cluster.partitions = 256").withFallback(ConfigFactory.load()));
+
     /** It retains 32,768 IDs. */
-    private final SourceFences fences = new SourceFences(0, 256);
+    private final SourceFences fences = new SourceFences(0, SCHEMA);
 
     @ParameterizedTest
     @CsvSource({"8, 4096", "4096, 1"})
@@ -55,9 +57,8 @@ final class SourceFencesTest {
     }
 
     private boolean isFenced(long observedOffset, long id) {
-        return fences.isFenced(StoredBatch.newBuilder()
+        return fences.isFenced(BatchEncoder.encodeBatch(SCHEMA, TestBatches.createBatch(id)).toBuilder()
                 .setObservedOffset(observedOffset)
-                .setIds(ByteString.copyFrom(Longs.toByteArray(Long.reverseBytes(id))))
                 .build());
     }
 }

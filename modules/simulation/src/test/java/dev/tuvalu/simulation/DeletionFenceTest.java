@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.api.v1.DeleteRowsRequest;
 import dev.tuvalu.api.v1.RowOperation;
+import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.core.data.DeletionSet;
 import dev.tuvalu.core.data.RowOperations;
@@ -128,6 +129,28 @@ class DeletionFenceTest {
     }
 
     @Test
+    void deletionFencesOnlyTheFeaturesOfItsTable(@TempDir Path directory) {
+        fixture = new LifecycleFixture(
+                directory,
+                "model.features=[user, history, clip]",
+                "features.history { side = request, table = clip, max_ids = 2 }");
+        scenario = fixture.scenario;
+        String token = fixture.createModel().createBarrier();
+
+        scenario.cluster.awaitResult(scenario.traffic.deleteRows("clip", List.of(7L)), Scenario.TIMEOUT);
+
+        assertThat(List.of("user", "history", "clip"))
+                .map(feature -> {
+                    var request = scenario.requests.createBatch(1);
+                    request.getColumnsBuilderList().stream()
+                            .filter(column -> column.getFeature().equals(feature))
+                            .forEach(column -> column.setIds(0, 7));
+                    return isFenced(sendBatch(token, request));
+                })
+                .containsExactly(false, true, true);
+    }
+
+    @Test
     void bulkDeletionFencesOnlyItsIds() {
         fixture.deleteUsers(10, 5010);
         fixture.deleteUsers(5010, 10_010);
@@ -230,8 +253,12 @@ class DeletionFenceTest {
     }
 
     private CompletableFuture<TokenResponse> sendEvents(String observedToken, long... ids) {
-        var request = scenario.requests.createBatch(ids).clearBatchId();
-        request.getSourceBuilder()
+        return sendBatch(observedToken, scenario.requests.createBatch(ids));
+    }
+
+    private CompletableFuture<TokenResponse> sendBatch(String observedToken, SendEventsRequest.Builder request) {
+        request.clearBatchId()
+                .getSourceBuilder()
                 .setName("source-" + sourceCount++)
                 .setEndOffset(1)
                 .setObservedToken(observedToken);
