@@ -32,6 +32,7 @@ final class ClusterRecorder {
     /** Messages quote counts and IDs that keep changing, and each change would cost a placement version. */
     private static final Duration MESSAGE_REFRESH_INTERVAL = Duration.ofSeconds(5);
 
+    private final Duration failureTimeout;
     private final ClusterRecord initialRecord;
     private final OutageTracker partitionOutages;
     private final OutageTracker shardOutages;
@@ -39,6 +40,7 @@ final class ClusterRecorder {
 
     /** A cluster without a record starts from the shared values of {@code config}. */
     ClusterRecorder(Config config, Duration failureTimeout, long nowNanos) {
+        this.failureTimeout = failureTimeout;
         Duration allowance = failureTimeout.multipliedBy(FAILOVER_ALLOWANCE_TIMEOUTS);
         initialRecord = ClusterRecord.newBuilder()
                 .putAllSettings(SharedSettings.listValues(config))
@@ -64,6 +66,7 @@ final class ClusterRecorder {
                         nodes,
                         nowNanos))
                 .addAllProblems(groupProblems(nodes))
+                .addAllBlockedDrains(BlockedDrains.listNames(placement, nodes, failureTimeout))
                 .setStorage(nodes.stream()
                         .filter(node -> node.getName().equals(placement.getController())
                                 && node.getReport().hasStorage())
@@ -104,7 +107,7 @@ final class ClusterRecorder {
         var view = new ClusterView(previous);
         return Stream.concat(previous.getRecord().getMissingMembersList().stream(), previous.getMembersList().stream())
                 .filter(member -> !excludedNames.contains(member.getName()))
-                .filter(member -> !member.getDraining() || member.getStopping() || view.hasWork(member.getName()))
+                .filter(member -> !view.hasFinishedDrain(member.getName()))
                 .map(member -> member.toBuilder()
                         .clearReady()
                         .clearSlow()

@@ -26,7 +26,7 @@ final class LiveNode {
     enum CopyState {
         /** It is not loaded, is blocked by the disk, or is a replica's copy whose lag exceeds {@code serving.max_lag}. */
         UNUSABLE,
-        /** It is usable now, but its node {@linkplain #isDegraded is degraded}. */
+        /** It is usable now, but has stopped taking steps, or its node {@linkplain #isDegraded is degraded}. */
         DEGRADED,
         USABLE
     }
@@ -118,9 +118,7 @@ final class LiveNode {
 
     /** Returns whether the node's copies are likely to fall behind, because of its disk or its links. */
     boolean isDegraded() {
-        return report.getDiskFailing()
-                || isCutOffFromTrainers
-                || (getRole() == Role.TRAINER && health == Health.BLOCKED);
+        return report.getDiskFailing() || isCutOffFromTrainers;
     }
 
     /** Returns whether the node has loaded its copies, has recovered its logs, and keeps up with the owners. */
@@ -140,13 +138,19 @@ final class LiveNode {
         if (!isUsable) {
             return CopyState.UNUSABLE;
         }
-        return isDegraded() ? CopyState.DEGRADED : CopyState.USABLE;
+        boolean isInterrupted = health.compareTo(Health.BLOCKED) >= 0
+                || report.getDelayedShardsList().contains(shard)
+                || (getRole() == Role.REPLICA && member.getStopping());
+        return isDegraded() || isInterrupted ? CopyState.DEGRADED : CopyState.USABLE;
     }
 
-    /** Returns whether this node's copy of {@code shard} is in a better state than that of each of {@code others}. */
-    boolean hasBetterCopy(int shard, List<LiveNode> others) {
-        CopyState state = getCopyState(shard);
-        return others.stream().allMatch(other -> state.compareTo(other.getCopyState(shard)) > 0);
+    /**
+     * Returns whether none of {@code successors} can replace this node's copy of {@code shard}. A degraded copy replaces no
+     * other degraded one, because that may be the first to recover.
+     */
+    boolean hasRequiredCopy(int shard, List<LiveNode> successors) {
+        boolean isUnusable = getCopyState(shard) == CopyState.UNUSABLE;
+        return successors.stream().noneMatch(other -> isUnusable || other.getCopyState(shard) == CopyState.USABLE);
     }
 
     boolean hasRecentHeartbeat() {

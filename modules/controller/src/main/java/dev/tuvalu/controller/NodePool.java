@@ -36,7 +36,9 @@ record NodePool(
                 node -> node.getRole() != Role.REPLICA && node.canWriteLogs(settings.failureTimeout());
         if (eligible.stream().noneMatch(canWrite)) {
             Predicate<LiveNode> isRequired = canWrite.and(node -> assigned.contains(node.getName()));
-            eligible = usable.stream().filter(isRequired.or(eligible::contains)).toList();
+            eligible = usable.stream()
+                    .filter(isRequired.or(Set.copyOf(eligible)::contains))
+                    .toList();
         }
         boolean hasWork = !assigned.isEmpty();
         List<LiveNode> stable = eligible.stream()

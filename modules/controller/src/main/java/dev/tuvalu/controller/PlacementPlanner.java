@@ -63,6 +63,7 @@ record PlacementPlanner(ControllerSettings settings, int shardCount, int partiti
             placement.addMembers(node.getMember().toBuilder()
                     .setReady(node.getReport().getReady() && !lacksStorage)
                     .setSlow(node.isSlow())
+                    .setDrained(node.getMember().getDraining() && view.hasFinishedDrain(node.getName()))
                     .setServingGroup(replicas.getServingGroup(node.getName())));
         }
         // The pool omits live trainers while they are joining after an outage.

@@ -24,7 +24,7 @@ import java.util.stream.Stream;
  *
  * <p>A replica that loses a shard from its assignment keeps its loaded copy until every assignment's replica has loaded that
  * shard. A draining replica keeps the shards that every replica holds, so that it can serve its last requests, but is
- * no longer offered to its peers. In both cases, a copy in a better state than all of its successors stays and is offered.
+ * no longer offered to its peers. In both cases, a copy that no successor can replace stays and is offered.
  *
  * <p>Those retained copies take memory too, so a replica starts loading a shard of its assignment only when it fits beside
  * them. Meanwhile it gives up each retained copy that some assignment's replica has loaded, so that two full replicas do not
@@ -129,7 +129,7 @@ final class ReplicaPlanner {
             boolean isReplaced = staying.stream().anyMatch(replica -> replica.hasLoaded(shard))
                     && holders.stream()
                             .filter(replica -> replica.getMember().getDraining())
-                            .noneMatch(replica -> replica.hasBetterCopy(shard, staying));
+                            .noneMatch(replica -> replica.hasRequiredCopy(shard, staying));
             return new ShardReplicas(holders, isReplaced ? staying : holders);
         }
         List<String> names = assignmentHolders.get(shard);
@@ -147,7 +147,7 @@ final class ReplicaPlanner {
                 .filter(replica -> replica.hasLoaded(shard))
                 .filter(replica -> loadedCount == 0
                         || (loadedCount < names.size() && !deferredShards.containsKey(replica.getName()))
-                        || replica.hasBetterCopy(shard, holders))
+                        || replica.hasRequiredCopy(shard, holders))
                 .toList();
         holders.addAll(retained);
         holders.sort(Comparator.comparing(LiveNode::getName));

@@ -16,8 +16,8 @@ import java.util.stream.Stream;
  * Gives each shard an owner and one standby on another machine, and evens out the copies per trainer.
  *
  * <p>A move needs no state of its own. It starts by appending a second standby; while a shard has three trainers, one
- * of the first two is leaving, and it is removed once the other two have loaded the shard, unless its copy is in a better
- * state than both of theirs.
+ * of the first two is leaving, and it is removed once the other two have loaded the shard, unless neither of their
+ * copies can replace its own.
  *
  * <p>A trainer that is slow, stopping or briefly absent stays the standby of its shards, so no copy is rebuilt.
  *
@@ -92,7 +92,7 @@ final class ShardPlanner {
                 }
             } else if (!pool.isEligible(name)
                     && trainer.getMember().getStopping()
-                    && !trainer.hasBetterCopy(holders.shard, successors)) {
+                    && !trainer.hasRequiredCopy(holders.shard, successors)) {
                 keepStoppingTrainer(holders, trainer, name.equals(assignment.getOwner()), successors);
             } else if (pool.isEligible(name) || trainer.hasLoaded(holders.shard)) {
                 addTrainer(holders, trainer);
@@ -193,10 +193,10 @@ final class ShardPlanner {
         }
     }
 
-    /** Finds a leaving trainer whose copy is in a better state than that of every staying trainer. */
+    /** Finds a leaving trainer whose copy no staying trainer can replace. */
     private static Optional<LiveNode> findRequiredLeaving(ShardHolders holders) {
         return holders.leaving.stream()
-                .filter(trainer -> trainer.hasBetterCopy(holders.shard, holders.listStaying()))
+                .filter(trainer -> trainer.hasRequiredCopy(holders.shard, holders.listStaying()))
                 .findFirst();
     }
 

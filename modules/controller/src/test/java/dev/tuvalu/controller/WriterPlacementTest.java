@@ -257,6 +257,19 @@ final class WriterPlacementTest {
     }
 
     @Test
+    void drainWaitsWhileTheDisksOfBothTrainersFail() {
+        List<Integer> shards = listAssignedShards(createCluster(2), "trainer-0");
+        fixture.addNode("trainer-0").isDiskFailing = true;
+        fixture.addNode("trainer-1").isDiskFailing = true;
+        fixture.addNode("trainer-0").member.setDraining(true);
+
+        assertThat(listAssignedShards(fixture.planOnce(), "trainer-0")).isEqualTo(shards);
+
+        fixture.addNode("trainer-1").isDiskFailing = false;
+        assertThat(listAssignedShards(fixture.planOnce(), "trainer-0")).isEmpty();
+    }
+
+    @Test
     void drainFinishesAlthoughTheStandbysLag() {
         fixture.addNode("trainer-1").laggingShards = listAssignedShards(createCluster(2), "trainer-1");
         fixture.addNode("trainer-0").member.setDraining(true);

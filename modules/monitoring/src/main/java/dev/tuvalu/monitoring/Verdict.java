@@ -151,11 +151,7 @@ final class Verdict {
     }
 
     private void checkDrains() {
-        List<String> names = view.getPlacement().getMembersList().stream()
-                .filter(member -> member.getDraining() && !member.getStopping() && view.hasWork(member.getName()))
-                .filter(member -> view.listMembers(member.getRole()).stream().allMatch(Member::getDraining))
-                .map(Member::getName)
-                .toList();
+        List<String> names = record.getBlockedDrainsList();
         if (!names.isEmpty()) {
             messages.put(
                     HealthCause.DRAIN_BLOCKED, "Draining, but no other node can take their work: " + joinNames(names));

@@ -5,6 +5,7 @@ import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.core.cluster.ClusterView;
 import dev.tuvalu.core.proto.NodeReport;
 import dev.tuvalu.core.runtime.NodeContext;
+import dev.tuvalu.core.runtime.Timing;
 import dev.tuvalu.core.service.RowService;
 import dev.tuvalu.shard.DiskFailureMonitor;
 import dev.tuvalu.shard.ShardCopy;
@@ -33,6 +34,9 @@ import java.util.stream.IntStream;
  * changes run on the control loop; the public methods are thread-safe.
  */
 public final class ReplicaNode {
+
+    /** The proof of a copy that follows its owner is at most three heartbeats old. */
+    private static final Duration MAX_FOLLOWER_LAG = Timing.MAX_HEARTBEAT_INTERVAL.multipliedBy(4);
 
     /** Peers keep reading a moved shard here until the new placement has reached them. */
     private static final Duration REMOVAL_DELAY = Duration.ofSeconds(1);
@@ -104,6 +108,8 @@ public final class ReplicaNode {
                 .addAllLoadedShards(loadedShards)
                 .addAllLaggingShards(
                         loadedShards.stream().filter(reader::hasLaggingCopy).toList())
+                .addAllDelayedShards(
+                        loadedShards.stream().filter(this::isDelayed).toList())
                 .setDiskFailing(diskFailures.isFailing())
                 .build();
     }
@@ -116,6 +122,10 @@ public final class ReplicaNode {
                     .setLagMs(FreshnessProof.convertToMillis(context.getNanos() - proof.lagProvedNanos()))
                     .setAgeMs(FreshnessProof.convertToMillis(context.getNanos() - proof.ageProvedNanos()));
         });
+    }
+
+    private boolean isDelayed(int shard) {
+        return context.getNanos() - reader.getProof(shard).lagProvedNanos() > MAX_FOLLOWER_LAG.toNanos();
     }
 
     private boolean isShardReady(int shard) {

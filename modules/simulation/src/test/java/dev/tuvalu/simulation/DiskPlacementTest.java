@@ -115,6 +115,8 @@ class DiskPlacementTest {
         scenario.simulator.runFor(ofSeconds(60));
 
         assertThat(draining.getAdmin().drainNode().getDrained()).isFalse();
+        assertThat(draining.getAdmin().getVerdict().getReasonsList())
+                .anyMatch(reason -> reason.getCause().equals("drain_blocked"));
         trainIds(scenario, endId, 3500);
         scenario.simulator.runFor(ofSeconds(40));
         assertThatNoException().isThrownBy(() -> scenario.readEveryShard(scenario.cluster.getNode("replica-1"), false));

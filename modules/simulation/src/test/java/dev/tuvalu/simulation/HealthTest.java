@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every node reaches the same verdict from its placement, which is what its metrics and {@code /readyz} report. */
 class HealthTest {
@@ -315,6 +316,21 @@ class HealthTest {
         scenario.simulator.runFor(ofSeconds(3));
 
         assertThat(collectOverview().getHealth().getRowCount()).isEqualTo(400);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The call takes readiness from the node's own status",
+            withExceptions = AssertionError.class)
+    void healthCallNamesAnIdleTrainerThatIsCutOffFromStorage() {
+        var trainer = scenario.cluster.getNode("trainer-0").getProcess();
+        scenario.simulator.getLedgerStore().getConditions().setDisconnected(trainer, true);
+        scenario.simulator.runFor(ofSeconds(25));
+
+        assertThat(scenario.cluster
+                        .awaitResult(getAdmin().collectHealth(), Scenario.TIMEOUT)
+                        .getReasonsList())
+                .anyMatch(reason -> reason.getMessage().endsWith("trainer-0"));
     }
 
     private void awaitHealthy() {

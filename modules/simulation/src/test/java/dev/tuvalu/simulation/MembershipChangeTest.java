@@ -65,6 +65,8 @@ class MembershipChangeTest {
 
         assertThat(scenario.measureMaxVisibility(replicas, ofSeconds(3))).isLessThan(ofSeconds(1));
         assertThat(admin.drainNode().getDrained()).isFalse();
+        assertThat(admin.getVerdict().getReasonsList())
+                .anyMatch(reason -> reason.getCause().equals("drain_blocked"));
         conditions.heal();
         scenario.network.heal();
         scenario.cluster.runUntil("the drain finishes", () -> admin.drainNode().getDrained(), Scenario.TIMEOUT);
@@ -85,6 +87,39 @@ class MembershipChangeTest {
         assertThat(scenario.measureMaxVisibility(scenario.cluster.listNodes(Role.REPLICA), ofSeconds(6)))
                 .isLessThan(ofSeconds(1));
         assertThat(scenario.cluster.getView().getShard(0).getOwner()).isEqualTo(shard.getStandbys(0));
+    }
+
+    @Test
+    void drainWaitsForASuccessorWhoseCopyHasStoppedWithinMaxLag() {
+        var scenario = Scenario.startWithTraffic(ClusterSpec.DEFAULT.withReplicas(2));
+        AdminService admin = scenario.cluster.getNode("replica-0").getAdmin();
+        scenario.blockSteps(scenario.cluster.getNode("replica-1"), 0);
+        scenario.simulator.runFor(ofSeconds(4));
+
+        var _ = admin.drainNode();
+        scenario.simulator.runFor(ofSeconds(3));
+
+        assertThat(admin.drainNode().getDrained()).isFalse();
+        scenario.network.heal();
+        scenario.cluster.runUntil("the drain finishes", () -> admin.drainNode().getDrained(), Scenario.TIMEOUT);
+    }
+
+    @Test
+    void drainedReplicaIsNotMissingAlthoughItsCopiesWereOfferedAgain() {
+        var scenario = Scenario.startIdle(ClusterSpec.DEFAULT.withReplicas(2));
+        SimulatedNode drained = scenario.cluster.getNode("replica-0");
+        SimulatedNode successor = scenario.cluster.getNode("replica-1");
+        scenario.cluster.runUntil(
+                "the drain finishes", () -> drained.getAdmin().drainNode().getDrained(), Scenario.TIMEOUT);
+        scenario.blockSteps(successor, 0);
+        scenario.cluster.runUntil(
+                "its copy is offered again", () -> scenario.cluster.getView().hasWork("replica-0"), Scenario.TIMEOUT);
+
+        drained.getProcess().crash();
+        scenario.simulator.runFor(ofSeconds(5));
+
+        assertThat(scenario.cluster.getView().findMember("replica-0")).isNull();
+        assertThat(scenario.cluster.getView().isMissing("replica-0")).isFalse();
     }
 
     @ParameterizedTest

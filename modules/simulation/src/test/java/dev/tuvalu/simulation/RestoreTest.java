@@ -107,8 +107,11 @@ class RestoreTest {
                 .hasMessageContainingAll("rows for shard", "holds 250");
         assertThat(Snapshot.openSnapshot(target.takeSnapshot()).getRowCount()).isZero();
 
-        ModelRestorer.Result result = target.restoreSnapshot(
-                snapshot, target.createModel(), new ModelRestorer.Options(true, false, false, List.of()));
+        SimulatedModel model = target.createModel();
+        model.beforeOperation = operation -> assertThat(operation.getExceedsCapacity() || !operation.hasWrittenRows())
+                .isTrue();
+        ModelRestorer.Result result =
+                target.restoreSnapshot(snapshot, model, new ModelRestorer.Options(true, false, false, List.of()));
         assertThat(result.excessCount()).isPositive();
         assertThat(target.readRows()).hasSize((int) result.restoredCount());
     }

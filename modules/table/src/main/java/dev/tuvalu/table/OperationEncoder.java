@@ -22,6 +22,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntToLongFunction;
 import java.util.random.RandomGenerator;
 
 /**
@@ -121,24 +122,37 @@ public final class OperationEncoder {
         newIndexes.sort(Comparator.comparingLong(rows::getIdleMillis));
         List<Integer> crowdedIndexes = listCrowdedRows(table, keys, newIndexes);
         newIndexes.removeAll(Set.copyOf(crowdedIndexes));
+        boolean allowsEviction = operation.getAllowEviction();
+        int previousTombstoneCount = tombstoneSelector.getTombstoneCount();
+        // A restore that fits must lose no row to a segment's limit. With disks, a segment's excess becomes dormant.
+        boolean limitsSegments = memoryCapacity == Long.MAX_VALUE
+                && (operation.getRestoreId() == 0 ? allowsEviction : operation.getExceedsCapacity());
+        IntToLongFunction getNewRank =
+                index -> EvictionSelector.computeRank(clockMillis - rows.getIdleMillis(index), Long.MAX_VALUE);
+        List<Integer> excessIndexes = limitsSegments
+                ? new SegmentEvictor(store, tombstoneSelector, rowCapacity).selectRows(keys, newIndexes, getNewRank)
+                : List.of();
+        int segmentEvictionCount =
+                tombstoneSelector.getTombstoneCount() - previousTombstoneCount + excessIndexes.size();
+        newIndexes.removeAll(Set.copyOf(excessIndexes));
         var limit = new RowLimit(table.getRowCount(), maxRowCount, rowCapacity);
         int replacedCount = replacedPositions.getSize() + edit.getUpdatedCount();
         int newCount = newIndexes.size();
-        boolean allowsEviction = operation.getAllowEviction();
         int insertedCount = (int) Math.min(
                 newCount,
-                allowsEviction ? limit.countInsertableRows(replacedCount) : limit.countFreeRows(deletedCount));
+                allowsEviction
+                        ? limit.countInsertableRows(replacedCount)
+                        : limit.countFreeRows(tombstoneSelector.getTombstoneCount() + edit.getDroppedCount()));
         // At equal update times, a written row displaces a stored one.
         long[] newRanks = newIndexes.subList(0, insertedCount).reversed().stream()
-                .mapToLong(
-                        index -> EvictionSelector.computeRank(clockMillis - rows.getIdleMillis(index), Long.MAX_VALUE))
+                .mapToLong(getNewRank::applyAsLong)
                 .toArray();
         Evictions evictions = allowsEviction
                 ? evictionSelector.selectRows(store, edit, insertedCount, newRanks, limit, random)
                 : new Evictions(0, 0);
-        int evictedCount = evictions.storedCount() + evictions.newCount();
-        Set<Integer> unwrittenIndexes = ImmutableSet.copyOf(
-                Iterables.concat(crowdedIndexes, newIndexes.subList(insertedCount - evictions.newCount(), newCount)));
+        int evictedCount = evictions.storedCount() + evictions.newCount() + segmentEvictionCount;
+        Set<Integer> unwrittenIndexes = ImmutableSet.copyOf(Iterables.concat(
+                crowdedIndexes, excessIndexes, newIndexes.subList(insertedCount - evictions.newCount(), newCount)));
         int[] freeCounts = countFreeRows(table);
         for (int index : rowIndexes) {
             if (unwrittenIndexes.contains(index)) {
@@ -152,7 +166,8 @@ public final class OperationEncoder {
             }
         }
         return new Result(
-                finishStep(table, rows, edit, insertedCount, replacedCount, evictedCount, random),
+                finishStep(
+                        table, rows, edit, insertedCount + excessIndexes.size(), replacedCount, evictedCount, random),
                 deletedCount,
                 newCount - insertedCount + crowdedIndexes.size(),
                 true);

@@ -2,6 +2,7 @@ package dev.tuvalu.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Booleans;
 import dev.tuvalu.api.v1.KeyRange;
 import dev.tuvalu.api.v1.RowOperation;
@@ -10,10 +11,12 @@ import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowOperations;
 import dev.tuvalu.core.data.RowValuesBuilder;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -156,6 +159,63 @@ class RowOperationTest {
         assertThat(Booleans.countTrue(TestShard.readRows(shard.replica, TestShard.createKeys(1, 0, 1000))
                         .getPresence()))
                 .isEqualTo(expectedRetainedCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3600, 300", "12000, 300", "12000, 3000"})
+    void importInTheOrderOfTheSegmentsKeepsEachWithinItsPartOfTheCapacity(int importedCount, int rowsPerOperation) {
+        shard.commitStep(TestShard.createKeys(1, 0, 4000));
+        shard.clockMillis += 1000;
+        int endId = 4000 + importedCount;
+        List<Integer> ids = IntStream.range(4000, endId)
+                .boxed()
+                .sorted(Comparator.comparingInt(
+                        id -> shard.owner.getStore().getPages().getSegment(KeyBatch.hashKey(1, id))))
+                .toList();
+
+        for (List<Integer> part : Lists.partition(ids, rowsPerOperation)) {
+            var rows = new RowValuesBuilder(ROW_LENGTH);
+            part.forEach(id -> rows.addRow(1, id, createWeights(1), 0, 0, 0));
+            applyOperation(
+                    shard,
+                    RowOperation.newBuilder()
+                            .setWrittenRows(rows.takeRows())
+                            .setAllowEviction(true)
+                            .build(),
+                    4000);
+        }
+
+        assertThat(shard.replica.getStore().getMaxRowIndexLimit())
+                .isLessThanOrEqualTo(new MemoryShare(4000, 4).getPeakCount());
+        assertThat(shard.owner.getRowCount()).isEqualTo(4000);
+        assertThat(Booleans.countTrue(TestShard.readRows(shard.replica, TestShard.createKeys(1, 4000, endId))
+                        .getPresence()))
+                .isEqualTo(Math.min(importedCount, 4000));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void onlyARestoreThatExceedsTheCapacityLimitsASegmentToItsMostRecentRows(boolean exceedsCapacity) {
+        List<Integer> ids = IntStream.range(0, 12_000)
+                .filter(id -> shard.owner.getStore().getPages().getSegment(KeyBatch.hashKey(1, id)) == 0)
+                .boxed()
+                .toList();
+
+        for (List<Integer> part : Lists.partition(ids, 300)) {
+            var rows = new RowValuesBuilder(ROW_LENGTH);
+            part.forEach(id -> rows.addRow(1, id, createWeights(1), 0, 0, Math.abs(id - 6000)));
+            var operation = RowOperation.newBuilder()
+                    .setWrittenRows(rows.takeRows())
+                    .setRestoreId(1)
+                    .setExceedsCapacity(exceedsCapacity);
+            applyOperation(shard, operation.build(), 4000);
+        }
+
+        assertThat(shard.replica.getStore().getMaxRowIndexLimit())
+                .isEqualTo(exceedsCapacity ? new MemoryShare(4000, 4).getPeakCount() : ids.size());
+        assertThat(Booleans.countTrue(TestShard.readRows(shard.replica, TestShard.createKeys(1, 4000, 8000))
+                        .getPresence()))
+                .isEqualTo(ids.stream().filter(id -> id >= 4000 && id < 8000).count());
     }
 
     @Test

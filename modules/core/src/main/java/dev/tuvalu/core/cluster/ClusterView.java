@@ -64,6 +64,15 @@ public final class ClusterView {
                                 || shard.getLoadedList().contains(name));
     }
 
+    /** Returns whether the node's drain has finished, so that the cluster does not expect it after its exit. */
+    public boolean hasFinishedDrain(String name) {
+        Member member = findMember(name);
+        return member != null
+                && member.getDraining()
+                && !member.getStopping()
+                && (member.getDrained() || !hasWork(name));
+    }
+
     /** Returns whether the node leads or trains a partition, or owns a shard. */
     public boolean isWriterOrWorker(String name) {
         return placement.getPartitionsList().stream()

@@ -68,6 +68,7 @@ public final class RowOperations {
         RowOperation header = RowOperation.newBuilder()
                 .setRestoreId(operation.getRestoreId())
                 .setAllowEviction(operation.getAllowEviction())
+                .setExceedsCapacity(operation.getExceedsCapacity())
                 .setDeletionTimestamp(operation.getDeletionTimestamp())
                 .build();
         List<DeletionRecord> carriedDeletions =

@@ -70,6 +70,7 @@ public final class ModelRestorer {
     private final long restoreId;
     private final RestorePlan plan;
     private final RestoreDeletions deletions;
+    private boolean exceedsCapacity;
     private String beginToken = "";
     private long sentOperationCount;
     private long sentRowCount;
@@ -94,7 +95,7 @@ public final class ModelRestorer {
         SourceList initialSources;
         try {
             cluster.waitUntilVisible();
-            var _ = countExcessRows(cluster.readLifecycle());
+            exceedsCapacity = countExcessRows(cluster.readLifecycle()) > 0 && allowEviction;
             initialSources = cluster.listSources();
         } catch (TuvaluException error) {
             throw new IOException(error.getMessage() + ". The model is unchanged", error);
@@ -164,7 +165,7 @@ public final class ModelRestorer {
             snapshot.readOperations("Restoring", operation -> {
                 RowOperation retained = deleted.removeDeletedRows(plan.getTargetSchema(), pass.apply(operation));
                 sentRowCount += RowOperations.countWrittenRows(retained);
-                sendOperation(prepareOperation.apply(retained));
+                sendOperation(prepareOperation.apply(retained).setExceedsCapacity(exceedsCapacity));
                 if (++sentOperationCount % OPERATIONS_PER_SUPERSESSION_CHECK == 0 && isSuperseded()) {
                     throw createSupersessionError();
                 }
