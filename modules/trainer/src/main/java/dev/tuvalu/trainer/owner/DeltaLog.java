@@ -126,13 +126,6 @@ final class DeltaLog {
     }
 
     void readSteps(ReadStepsRequest request, CompletableFuture<ReadStepsResponse> result) {
-        if (replayCount == MAX_CONCURRENT_REPLAYS) {
-            result.completeExceptionally(new TuvaluException(
-                    ErrorCode.OVERLOADED, "Shard %d serves %d replays".formatted(request.getShard(), replayCount)));
-            return;
-        }
-        replayCount++;
-        loop.onComplete(result, response -> replayCount--, error -> replayCount--);
         // Steps need no proof that they are the latest, and waiting for one would keep the follower behind the window.
         CompletableFuture<Long> committedEnd =
                 owner != null ? completedFuture(owner.getCommittedVersion()) : readHead();
@@ -151,7 +144,13 @@ final class DeltaLog {
             result.complete(ReadStepsResponse.getDefaultInstance());
         } else if (stepCount > maxReplaySteps) {
             result.complete(snapshotRequired);
+        } else if (replayCount == MAX_CONCURRENT_REPLAYS) {
+            // Repeated refusals make a follower discard its copy, so only one that is known to be behind gets them.
+            result.completeExceptionally(new TuvaluException(
+                    ErrorCode.OVERLOADED, "Shard %d serves %d replays".formatted(request.getShard(), replayCount)));
         } else {
+            replayCount++;
+            loop.onComplete(result, response -> replayCount--, error -> replayCount--);
             loop.onComplete(
                     log.readEntries(request.getAfterVersion(), head, 4 * ShardMethods.MAX_FETCH_BYTES),
                     entries -> result.complete(ReadStepsResponse.newBuilder()

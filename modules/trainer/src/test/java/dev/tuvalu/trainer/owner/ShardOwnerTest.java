@@ -3,6 +3,8 @@ package dev.tuvalu.trainer.owner;
 import static dev.tuvalu.shard.LogPosition.decodePosition;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.log.Log;
@@ -11,7 +13,9 @@ import dev.tuvalu.log.LogSettings;
 import dev.tuvalu.log.StoredNames;
 import dev.tuvalu.shard.LogPosition;
 import dev.tuvalu.shard.ShardCopy;
+import dev.tuvalu.shard.ShardMethods;
 import dev.tuvalu.shard.ShardStore;
+import dev.tuvalu.shard.proto.ReadStepsRequest;
 import dev.tuvalu.table.TableMemory;
 import dev.tuvalu.testkit.StoreConditions;
 import dev.tuvalu.trainer.TrainerContext;
@@ -19,7 +23,9 @@ import dev.tuvalu.trainer.TrainerFixture;
 import dev.tuvalu.trainer.TrainerFixture.RecordedStream;
 import dev.tuvalu.trainer.proto.Push;
 import dev.tuvalu.trainer.proto.PushProgress;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -99,6 +105,27 @@ class ShardOwnerTest {
 
         assertThat(repair).isCompleted();
         assertThat(openStream().messages.getFirst().getRepairTimestamp()).isNotEqualTo(timestampBefore);
+    }
+
+    /** A follower discards its copy after repeated refusals, although that copy may be the last. */
+    @Test
+    void refusesNoReplayAsOverloadedWhileItsHeadIsUnknown() {
+        fixture.simulator.getLedgerStore().getConditions().setUnavailable(true);
+        fixture.runForMillis(15_000);
+
+        var replays = Stream.generate(() -> fixture.peer
+                        .transport()
+                        .call(
+                                TrainerFixture.TRAINER,
+                                ShardMethods.READ_STEPS,
+                                ReadStepsRequest.getDefaultInstance(),
+                                Duration.ofSeconds(1))
+                        .handle((_, error) -> ((TuvaluException) EventLoop.unwrapFailure(error)).getCode()))
+                .limit(5)
+                .toList();
+        fixture.runForMillis(2000);
+
+        assertThat(replays).map(CompletableFuture::resultNow).containsOnly(ErrorCode.UNAVAILABLE);
     }
 
     private RecordedStream<Push, PushProgress> openStream() {
