@@ -9,4 +9,4 @@ A rule in the planner was rejected: an owner without a checkpoint reports an emp
 
 **Cost.** Until the repair, a trainer holds those copies beside its assigned ones. If it lacks the memory for a shard that it must own, they yield to it like any standby.
 
-**Test.** `PlacementRollbackTest`.
+**Test.** `UnassignedCopyTest.copiesOutlastARollbackOfThePlacementUntilTheOwnersWrite`.

@@ -231,15 +231,26 @@ public final class TrainerNode {
                 || assignment.getStandbysList().contains(node.name());
     }
 
-    /** A trainer that was dropped for a pause keeps its copies, because it is likely to be assigned them again. */
+    /**
+     * A trainer that was dropped for a pause keeps its copies, because it is likely to be assigned them again. A complete copy
+     * also stays while no owner has recovered its shard, because the stored shard may be lost.
+     */
     private void removeUnneededCopies() {
         shards.forEach((shard, held) -> {
-            if (!isAssigned(shard) && appliedView.findMember(node.name()) != null && !held.isRetained()) {
+            if (!isAssigned(shard)
+                    && appliedView.findMember(node.name()) != null
+                    && !held.isRetained()
+                    && !(held.getCopy().isComplete() && hasOutage(shard))) {
                 shards.remove(shard);
                 store.removeCopy(shard);
                 held.getCopy().getLoop().execute(held::stop);
             }
         });
+    }
+
+    private boolean hasOutage(int shard) {
+        return appliedView.getPlacement().getRecord().getShardOutagesList().stream()
+                .anyMatch(outage -> outage.getIndex() == shard);
     }
 
     private TrainerShard createShard(int shard) {

@@ -9,14 +9,14 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** The coordinators return with a placement from before most trainers joined, while the trainers keep running. */
-class PlacementRollbackTest {
+/** A trainer's copy may be the last of its shard while no owner can read the stored one. */
+class UnassignedCopyTest {
     private static final int SHARD_COUNT = 6;
     private static final String PLACEMENT_PATH = "/placement";
 
     @Test
-    void trainersKeepTheirUnassignedCopiesUntilTheOwnersWrite() {
-        var scenario = Scenario.startIdle(new ClusterSpec(1, 2, 1, ClusterSpec.DEFAULT.overrides())
+    void copiesOutlastARollbackOfThePlacementUntilTheOwnersWrite() {
+        var scenario = Scenario.startIdle(new ClusterSpec(1, 2, 6, ClusterSpec.DEFAULT.overrides())
                 .withOverrides("cluster.shards=" + SHARD_COUNT));
         SimulatedCluster cluster = scenario.cluster;
         List<SimulatedNode> initialTrainers = cluster.listNodes(Role.TRAINER);
@@ -37,6 +37,31 @@ class PlacementRollbackTest {
         List<SimulatedNode> trainers = cluster.listNodes(Role.TRAINER);
         assertThat(trainers).allMatch(trainer -> trainer.getView().getGeneration() == 1);
         assertThat(listCopies(trainers).stream().distinct()).hasSize(SHARD_COUNT);
+
+        scenario.simulator.getLedgerStore().getConditions().heal();
+        scenario.verifyConvergence();
+        cluster.runUntil(
+                "no unassigned copy remains", () -> listCopies(trainers).size() == 2 * SHARD_COUNT, Scenario.TIMEOUT);
+    }
+
+    @Test
+    void copiesOutlastTheGraceOfTheirTrainersUntilTheOwnersWrite() {
+        var scenario = Scenario.startIdle(new ClusterSpec(1, 4, 1, ClusterSpec.DEFAULT.overrides())
+                .withOverrides("cluster.shards=" + SHARD_COUNT));
+        SimulatedCluster cluster = scenario.cluster;
+        scenario.trainRange(0, 200);
+        List<SimulatedNode> trainers = cluster.listNodes(Role.TRAINER);
+        List<SimulatedNode> holders = trainers.stream()
+                .filter(trainer -> listCopies(List.of(trainer)).contains(0))
+                .toList();
+
+        scenario.simulator.getLedgerStore().getConditions().setUnavailable(true);
+        holders.forEach(holder -> holder.getProcess().pause());
+        scenario.simulator.runFor(ofSeconds(35));
+        holders.forEach(holder -> holder.getProcess().resume());
+        scenario.simulator.runFor(ofSeconds(5));
+
+        assertThat(listCopies(holders)).contains(0);
 
         scenario.simulator.getLedgerStore().getConditions().heal();
         scenario.verifyConvergence();
