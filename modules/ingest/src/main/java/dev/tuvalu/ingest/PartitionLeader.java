@@ -49,6 +49,9 @@ final class PartitionLeader {
     /** Further batches share the next entry, so a busy node sends fewer packets per batch. */
     private static final int MAX_APPENDS_IN_FLIGHT = 2;
 
+    /** A lower bound of the time from the fence of {@code tuvalu recover} until the end of its repair. */
+    private static final Duration MIN_REPAIR_DURATION = Duration.ofSeconds(1);
+
     static final AppendBatchResponse EXPIRED_RESPONSE =
             AppendBatchResponse.newBuilder().setExpired(true).build();
 
@@ -76,6 +79,9 @@ final class PartitionLeader {
     private long uncommittedBytes;
     private int appendsInFlight;
     private long lastAppendNanos;
+    /** The start of the latest committed append, or of this leadership. */
+    private long provedAtNanos;
+
     private boolean headIsUrgent;
     private boolean flushScheduled;
 
@@ -98,6 +104,7 @@ final class PartitionLeader {
         this.onCommit = onCommit;
         this.onFailure = onFailure;
         this.lastAppendNanos = scope.getNanos() - Timing.MAX_HEARTBEAT_INTERVAL.toNanos();
+        this.provedAtNanos = scope.getNanos();
         scope.execute(this::sendHeartbeats);
     }
 
@@ -120,9 +127,10 @@ final class PartitionLeader {
             CompletableFuture<AppendBatchResponse> committed = original != null
                     ? original.response()
                     : CompletableFuture.completedFuture(createResponse(state.getEndOffset(), sourceOffset));
-            // A deposed leader's fingerprints stay valid, but its source offsets do not.
+            // A deposed leader's source offsets are invalid at once, and its fingerprints after a repair.
+            boolean mayHaveMissedRepair = scope.getNanos() - provedAtNanos > MIN_REPAIR_DURATION.toNanos();
             CompletableFuture<?> confirmed =
-                    SourceOffsets.hasSource(batch) ? readHead(/* isUrgent= */ true) : committed;
+                    SourceOffsets.hasSource(batch) || mayHaveMissedRepair ? readHead(/* isUrgent= */ true) : committed;
             return committed.thenCombine(
                     confirmed,
                     (response, _) -> response.toBuilder().setDuplicate(true).build());
@@ -308,10 +316,17 @@ final class PartitionLeader {
         List<StoredBatch> batches = takeBatches();
         ByteString entry = EventEntryCodec.encodeEntry(batches);
         appendsInFlight++;
-        lastAppendNanos = scope.getNanos();
+        long startNanos = scope.getNanos();
+        lastAppendNanos = startNanos;
         CompletableFuture<Long> append = writer.append(entry);
         eventServer.recordAppend(entry);
-        scope.onComplete(append, offset -> commitEntry(offset, entry, batches), onFailure);
+        scope.onComplete(
+                append,
+                offset -> {
+                    provedAtNanos = startNanos;
+                    commitEntry(offset, entry, batches);
+                },
+                onFailure);
         CompletableFuture<Long> head = requestedHead;
         if (head != null) {
             requestedHead = null;

@@ -68,6 +68,20 @@ final class FingerprintEditorTest {
     }
 
     @Test
+    void leaderThatWasPausedDuringARepairReportsNoDuplicate() {
+        cluster.sendBatch(node, createBatch(0));
+        node.process.pause();
+        lockLog();
+        cluster.runForMillis(2000);
+
+        var retry = node.ingest.sendEvents(createBatch(0));
+        node.process.resume();
+
+        cluster.simulator.runUntil(retry::isDone, Duration.ofSeconds(30));
+        assertThat(retry).isCompletedExceptionally();
+    }
+
+    @Test
     void batchThatMayBeInAnUnknownEntryIsRefusedAcrossCheckpointsUntilItExpires() {
         FingerprintEditor editor = readCopyAfter(createBatch(0), createBatch(1));
         editor.addUnknownEntry(/* followsHeader= */ false);
@@ -240,9 +254,7 @@ final class FingerprintEditorTest {
         for (SendEventsRequest batch : batches) {
             cluster.sendBatch(node, batch);
         }
-        var settings = LogSettings.fromConfig(cluster.client.getContext().config());
-        runOnLoop(() -> new Log(logName, cluster.client.getStorage(), loop, settings).seal(1));
-        runOnLoop(() -> log.setLocked(true));
+        lockLog();
         cluster.runForMillis(5000);
         assertThat(node.ingest.isReady()).isFalse();
 
@@ -256,6 +268,12 @@ final class FingerprintEditorTest {
         editor.addChunk(response.getChunk());
         assertThat(editor.hasAllSegments()).isTrue();
         return editor;
+    }
+
+    private void lockLog() {
+        var settings = LogSettings.fromConfig(cluster.client.getContext().config());
+        runOnLoop(() -> new Log(logName, cluster.client.getStorage(), loop, settings).seal(1));
+        runOnLoop(() -> log.setLocked(true));
     }
 
     private void restartFromCheckpoint(FingerprintEditor editor) {
