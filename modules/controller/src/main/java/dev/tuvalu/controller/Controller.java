@@ -271,7 +271,11 @@ public final class Controller {
                 .collect(Collectors.toSet());
         Plan next = planner.get().computePlan(plan, new Observation(name, nodes, reserved));
         next = capacityPlanner.addRowCapacity(plan, next, nodes, nowNanos);
-        next = recorder.addRecord(plan.placement(), next, nodes, nowNanos);
+        next = recorder.addRecord(
+                plan.isSuperseding() ? SettingsAgreement.adoptLiveValues(plan.placement(), nodes) : plan.placement(),
+                next,
+                nodes,
+                nowNanos);
         next = ChangeHistory.addChanges(plan.placement(), next, nodes, loop.getUnixMillis());
         next = next.withStartTime(
                 plan.getVersion() == initialVersion

@@ -37,6 +37,12 @@ record Plan(Placement placement, List<StoredAssignment> assignments, List<NodeMe
         return new Plan(next.build(), assignments, nodeMemories);
     }
 
+    /** Returns whether every shard's epoch is as {@link #supersedeVersion} sets it, which lasts until a plan keeps an owner. */
+    boolean isSuperseding() {
+        return getVersion() > VERSIONS_PER_GENERATION
+                && placement.getShardsList().stream().allMatch(shard -> shard.getEpoch() == getVersion());
+    }
+
     Plan withStartTime(long unixMillis) {
         return new Plan(placement.toBuilder().setStartUnixMillis(unixMillis).build(), assignments, nodeMemories);
     }

@@ -11,6 +11,7 @@ import dev.tuvalu.api.Limits;
 import dev.tuvalu.core.proto.ClusterRecord;
 import dev.tuvalu.core.proto.ClusterRecordOrBuilder;
 import dev.tuvalu.core.proto.Member;
+import dev.tuvalu.core.proto.Placement;
 import dev.tuvalu.core.proto.Role;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -66,6 +67,23 @@ final class SettingsAgreement {
         removedActions.removeAll(listActions(record));
         record.addAllRemovedActions(
                 Iterables.skip(removedActions, Math.max(0, removedActions.size() - Limits.MAX_ACTION_NAMES)));
+    }
+
+    /**
+     * Returns a placement from before a rollback with the values on which the live nodes agree. Its other members may have
+     * been removed since, and would keep its old values in effect.
+     */
+    static Placement adoptLiveValues(Placement placement, List<LiveNode> nodes) {
+        ClusterRecord.Builder live = ClusterRecord.newBuilder();
+        updateSettings(placement.getRecord(), nodes, live);
+        Placement.Builder adopted = placement.toBuilder();
+        adopted.getRecordBuilder()
+                .clearSettings()
+                .putAllSettings(live.getSettingsMap())
+                .clearSettingDifferences()
+                .clearRemovedActions()
+                .addAllRemovedActions(live.getRemovedActionsList());
+        return adopted.build();
     }
 
     private static List<String> listActions(ClusterRecordOrBuilder record) {

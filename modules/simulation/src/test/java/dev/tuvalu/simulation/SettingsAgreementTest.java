@@ -82,6 +82,31 @@ class SettingsAgreementTest {
     }
 
     @Test
+    void rollbackOfThePlacementRestoresNoTtlThatOnlyARemovedTrainerHad() {
+        Scenario scenario = Scenario.startIdle(ClusterSpec.DEFAULT.withOverrides(SHORT_TTL));
+        var backup = scenario.simulator.getMetadataStore().getValue("/placement");
+        scenario.cluster.listNodes(Role.TRAINER).forEach(trainer -> trainer.restartWithOverrides(LONG_TTL));
+        scenario.awaitStableCluster();
+        scenario.trainRange(0, 500);
+        scenario.cluster.getNode("trainer-2").getProcess().crash();
+        scenario.simulator.runFor(ofSeconds(3));
+        AdminService admin = scenario.cluster.getNode("replica-0").getAdmin();
+        scenario.cluster.runUntil("it is removed", () -> admin.removeNode("trainer-2"), ofSeconds(10));
+        scenario.simulator.runFor(ofSeconds(5));
+
+        // Storage nodes refuse old metadata until the repair.
+        scenario.simulator.getLedgerStore().getConditions().setUnavailable(true);
+        scenario.crashNodes(Role.COORDINATOR);
+        scenario.simulator.getMetadataStore().restoreValue("/placement", backup);
+        scenario.restartNodes(Role.COORDINATOR);
+        scenario.simulator.runFor(ofSeconds(10));
+        scenario.simulator.getLedgerStore().getConditions().heal();
+        scenario.simulator.runFor(ofSeconds(15));
+
+        assertThat(countRows(scenario)).isEqualTo(4 * 500);
+    }
+
+    @Test
     void labelChangesOnlyOnceEveryIngestNodeHasIt() {
         Scenario scenario = Scenario.startIdle(ClusterSpec.DEFAULT);
         SimulatedNode first = scenario.cluster.getNode("ingest-0");
