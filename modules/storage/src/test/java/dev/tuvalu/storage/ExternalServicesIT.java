@@ -15,7 +15,13 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tuvalu.core.storage.LedgerStore;
 import dev.tuvalu.core.storage.LedgerStore.LedgerWriter;
 import dev.tuvalu.core.storage.MetadataStore;
+import dev.tuvalu.core.storage.Storage;
+import dev.tuvalu.storage.bookkeeper.BookKeeperConfigurations;
+import dev.tuvalu.storage.bookkeeper.BookKeeperConnection;
+import dev.tuvalu.storage.bookkeeper.BookKeeperLedgerStore;
+import dev.tuvalu.storage.bookkeeper.StorageMembership;
 import dev.tuvalu.storage.common.StorageSettings;
+import dev.tuvalu.storage.zookeeper.FailoverZooKeeper;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -24,6 +30,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.security.auth.login.Configuration;
 import org.apache.bookkeeper.auth.AuthCallbacks.GenericCallback;
@@ -48,11 +55,13 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Stock bookies, and a stock ZooKeeper server, in the test's process. Neither authenticates its clients. */
 class ExternalServicesIT {
     private final Deque<AutoCloseable> resources = new ArrayDeque<>();
     private Class<?> storageClass = SortedLedgerStorage.class;
+    private long maxBatchReadBytes = 1;
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;
@@ -107,6 +116,39 @@ class ExternalServicesIT {
         }
 
         assertThat(ledgers.read(writer.getLedgerId(), 0, 1000, 1 << 20).join()).startsWith(createEntry(0));
+    }
+
+    /** The client reads as it does from Tuvalu's own storage nodes, which a test cannot slow down in proportion to a read's size. */
+    @Test
+    @ExpectedToFail(
+            value = "A batch read that exceeds the request timeout returns nothing",
+            withExceptions = AssertionError.class)
+    void slowBatchReadReturnsItsFirstEntries() throws Exception {
+        String zooKeeper = startZooKeeper();
+        TestCluster cluster = createCluster("storage.zookeeper_servers = [\"" + zooKeeper + "\"]");
+        storageClass = SlowLedgerStorage.class;
+        maxBatchReadBytes = 1 << 20;
+        startBookies(cluster, zooKeeper);
+        Storage storage = cluster.connect();
+        LedgerWriter writer = createLedger(storage.ledgers(), 0);
+        for (int entry = 0; entry < 400; entry += 100) {
+            appendEntries(writer, entry, entry + 100);
+        }
+        StorageSettings settings = StorageSettings.fromConfig(cluster.getConfig());
+        var session = FailoverZooKeeper.open(settings);
+        resources.push(session);
+        var connection =
+                BookKeeperConnection.open(BookKeeperConfigurations.createClientConfiguration(settings), session);
+        resources.push(connection::close);
+        var ledgers = new BookKeeperLedgerStore(
+                CompletableFuture.completedFuture(connection),
+                session,
+                settings.metadataRoot(),
+                new StorageMembership(storage.metadata()),
+                /* usesBundledBookies= */ true,
+                storage.ledgers()::getStatus);
+
+        assertThat(ledgers.read(writer.getLedgerId(), 0, 400, 1 << 20)).succeedsWithin(Duration.ofMinutes(1));
     }
 
     @Test
@@ -174,7 +216,7 @@ class ExternalServicesIT {
                     .setAdvertisedAddress(HOST)
                     .setListeningInterface("default")
                     .setAllowLoopback(true)
-                    .setMaxBatchReadSize(1)
+                    .setMaxBatchReadSize(maxBatchReadBytes)
                     .setLedgerStorageClass(storageClass.getName())
                     .setJournalDirsName(directories)
                     .setLedgerDirNames(directories)
