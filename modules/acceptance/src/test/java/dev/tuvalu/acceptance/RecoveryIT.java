@@ -128,6 +128,7 @@ class RecoveryIT extends RecoveryFixture {
     @Test
     @Order(5)
     void runningIngestNodesKeepFingerprintsAndOffsetsWhenEveryStorageDiskIsLost() throws IOException {
+        String incarnation = readIncarnation();
         replaceDisks("storage-0", "storage-1", "storage-2", "storage-3");
 
         assertThat(recoverCluster())
@@ -154,6 +155,13 @@ class RecoveryIT extends RecoveryFixture {
                         () -> assertThat(NodeProbe.fetchHealth(endpoint.seedUrls(), endpoint.createCommandSettings())
                                         .getReasonsList())
                                 .noneMatch(HealthCause.LEDGERS_UNDER_REPLICATED::matches));
+        await().atMost(TIMEOUT).until(() -> !readIncarnation().equals(incarnation));
+    }
+
+    private String readIncarnation() throws IOException {
+        try (TuvaluClient client = cluster.connectClient()) {
+            return client.getTopology().getIncarnation();
+        }
     }
 
     private long findBulkUser() throws IOException {

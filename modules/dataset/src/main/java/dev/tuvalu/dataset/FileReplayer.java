@@ -80,7 +80,7 @@ public final class FileReplayer {
             if (supportsChecks && resumesLegacyReplay) {
                 wasSavedByLegacyReplay = findSavedLegacyBatches(input.legacyHash(), progress);
             } else if (supportsChecks && !progress.wasSentEarlier(0)) {
-                checkNoLegacyReplay(input);
+                checkNoLegacyReplay(input, ReplayProgress.hasProgress(progressSettings, input.legacyHash()));
             }
             var batcher = new Batcher(hash, RateLimiter.create(eventsPerSecond), progress, wasSavedByLegacyReplay);
             history.forEachEvent("Sending", batcher::addEvent);
@@ -89,15 +89,15 @@ public final class FileReplayer {
     }
 
     /** Checks the first window of batches, and one batch of each later window in case the first has expired. */
-    private void checkNoLegacyReplay(HashedInput input) throws IOException {
+    private void checkNoLegacyReplay(HashedInput input, boolean hasLegacyProgress) throws IOException {
         LongPredicate isChecked = index -> index < MAX_PENDING_BATCHES || index % MAX_PENDING_BATCHES == 0;
         BitSet known = new BatchChecker(input.legacyHash(), isChecked).findKnownBatches();
-        if (known.isEmpty()) {
+        if (known.isEmpty() && !hasLegacyProgress) {
             return;
         }
         if (!input.hash().equals(input.legacyHash())) {
             throw new IOException(
-                    "Nothing was sent, because the same events were replayed within ingest.retry_horizon without regard to timestamps,"
+                    "Nothing was sent, because the same events were replayed without regard to timestamps,"
                             + " as release 0.2.0 does. If that replay was of this input, pass --resume-legacy to train each event once."
                             + " If its timestamps were others, pass a new --replay-id");
         }

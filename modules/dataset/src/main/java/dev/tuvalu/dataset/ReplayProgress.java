@@ -115,6 +115,10 @@ public final class ReplayProgress implements Closeable {
         return new ReplayProgress(settings, file);
     }
 
+    static boolean hasProgress(Settings settings, String replayHash) {
+        return settings.directory().resolve(replayHash).toFile().length() > 0;
+    }
+
     /** Keeps later runs from sending the first {@code batchCount} batches, whose fingerprints may expire at any time. */
     void markUnrecordedBatches(long batchCount) {
         unrecordedCount = batchCount;
