@@ -142,6 +142,7 @@ class RecoveryIT extends RecoveryFixture {
                 .build());
         assertThat(readEventCounts()).containsOnly(expectedEventCount);
         assertThat(cluster.runCommand("sources").output()).containsPattern("bulk\\W+" + MAX_ROWS);
+        await().atMost(TIMEOUT).until(() -> !readIncarnation().equals(incarnation));
     }
 
     @Test
@@ -155,7 +156,6 @@ class RecoveryIT extends RecoveryFixture {
                         () -> assertThat(NodeProbe.fetchHealth(endpoint.seedUrls(), endpoint.createCommandSettings())
                                         .getReasonsList())
                                 .noneMatch(HealthCause.LEDGERS_UNDER_REPLICATED::matches));
-        await().atMost(TIMEOUT).until(() -> !readIncarnation().equals(incarnation));
     }
 
     private String readIncarnation() throws IOException {
