@@ -6,7 +6,6 @@ import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.core.proto.ShardAssignment;
 import java.time.Duration;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** Finds the drains that wait for a repair or a further node, and not only for a successor to load. */
 final class BlockedDrains {
@@ -26,23 +25,33 @@ final class BlockedDrains {
             LiveNode node, Placement placement, List<LiveNode> nodes, Duration failureTimeout) {
         List<LiveNode> successors = nodes.stream()
                 .filter(other ->
-                        other.getRole() == node.getRole() && !other.getMember().getDraining())
+                        other.getRole() == node.getRole() && !other.getMember().getDraining() && !other.isScorer())
                 .toList();
-        return successors.stream()
-                        .noneMatch(other -> other.getRole() == Role.REPLICA || other.canWriteLogs(failureTimeout))
-                || IntStream.range(0, placement.getShardsCount())
-                        .anyMatch(shard -> isShardBlocked(node, shard, placement.getShards(shard), successors));
+        if (successors.stream().noneMatch(other -> other.getRole() == Role.REPLICA || other.canWriteLogs(failureTimeout))) {
+            return true;
+        }
+        boolean hasRequiredCopy = false;
+        for (int shard = 0; shard < placement.getShardsCount(); shard++) {
+            ShardAssignment assignment = placement.getShards(shard);
+            List<LiveNode> holders = listHolders(assignment, successors);
+            // A successor loads only a few shards at a time, so the others may have no holder yet.
+            if (isLoading(shard, holders)) {
+                return false;
+            }
+            hasRequiredCopy |= assignment.getLoadedList().contains(node.getName()) && node.hasRequiredCopy(shard, holders);
+        }
+        return hasRequiredCopy;
     }
 
-    private static boolean isShardBlocked(
-            LiveNode node, int shard, ShardAssignment assignment, List<LiveNode> successors) {
-        List<LiveNode> holders = successors.stream()
-                .filter(other -> assignment.getOwner().equals(other.getName())
-                        || assignment.getStandbysList().contains(other.getName())
-                        || assignment.getReplicasList().contains(other.getName()))
+    private static boolean isLoading(int shard, List<LiveNode> holders) {
+        return holders.stream().anyMatch(holder -> !holder.hasLoaded(shard) && !holder.isDegraded());
+    }
+
+    private static List<LiveNode> listHolders(ShardAssignment assignment, List<LiveNode> nodes) {
+        return nodes.stream()
+                .filter(node -> assignment.getOwner().equals(node.getName())
+                        || assignment.getStandbysList().contains(node.getName())
+                        || assignment.getReplicasList().contains(node.getName()))
                 .toList();
-        return assignment.getLoadedList().contains(node.getName())
-                && node.hasRequiredCopy(shard, holders)
-                && holders.stream().allMatch(holder -> holder.hasLoaded(shard) || holder.isDegraded());
     }
 }

@@ -110,6 +110,7 @@ final class ClusterRecorder {
                 .filter(member -> !view.hasFinishedDrain(member.getName()))
                 .map(member -> member.toBuilder()
                         .clearReady()
+                        .clearLacksStorage()
                         .clearSlow()
                         .clearDraining()
                         .clearStopping()

@@ -62,6 +62,7 @@ record PlacementPlanner(ControllerSettings settings, int shardCount, int partiti
                     node.isStorageStalled(settings.failureTimeout()) && !view.isWriterOrWorker(node.getName());
             placement.addMembers(node.getMember().toBuilder()
                     .setReady(node.getReport().getReady() && !lacksStorage)
+                    .setLacksStorage(lacksStorage)
                     .setSlow(node.isSlow())
                     .setDrained(node.getMember().getDraining() && view.hasFinishedDrain(node.getName()))
                     .setServingGroup(replicas.getServingGroup(node.getName())));

@@ -92,8 +92,7 @@ final class PlannerFixture {
         return plan.placement();
     }
 
-    /** Plans once, without loading anything. */
-    Placement planOnce() {
+    List<LiveNode> listLiveNodes() {
         List<LiveNode> liveNodes = nodes.values().stream()
                 .map(node -> new LiveNode(
                         HeartbeatRequest.newBuilder()
@@ -116,6 +115,12 @@ final class PlannerFixture {
                         /* hasRecentHeartbeat= */ true))
                 .toList();
         liveNodes.forEach(node -> node.setHealth(nodes.get(node.getName()).health));
+        return liveNodes;
+    }
+
+    /** Plans once, without loading anything. */
+    Placement planOnce() {
+        List<LiveNode> liveNodes = listLiveNodes();
         Plan previous = plan;
         plan = planner.computePlan(previous, new Observation(CONTROLLER, liveNodes, reserved));
         plan = capacityPlanner.addRowCapacity(previous, plan, liveNodes, nowNanos);

@@ -127,7 +127,7 @@ final class ClusterSnapshot {
         return sample == null
                 ? NodeState.UNREACHABLE
                 : NodeState.fromMember(member.toBuilder()
-                        .setReady(sample.getStatus().getReady())
+                        .setReady(sample.getStatus().getReady() && !member.getLacksStorage())
                         .build());
     }
 

@@ -25,7 +25,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every node reaches the same verdict from its placement, which is what its metrics and {@code /readyz} report. */
 class HealthTest {
@@ -319,9 +318,6 @@ class HealthTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The call takes readiness from the node's own status",
-            withExceptions = AssertionError.class)
     void healthCallNamesAnIdleTrainerThatIsCutOffFromStorage() {
         var trainer = scenario.cluster.getNode("trainer-0").getProcess();
         scenario.simulator.getLedgerStore().getConditions().setDisconnected(trainer, true);
