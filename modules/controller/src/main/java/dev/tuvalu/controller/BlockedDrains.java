@@ -27,7 +27,8 @@ final class BlockedDrains {
                 .filter(other ->
                         other.getRole() == node.getRole() && !other.getMember().getDraining() && !other.isScorer())
                 .toList();
-        if (successors.stream().noneMatch(other -> other.getRole() == Role.REPLICA || other.canWriteLogs(failureTimeout))) {
+        if (successors.stream()
+                .noneMatch(other -> other.getRole() == Role.REPLICA || other.canWriteLogs(failureTimeout))) {
             return true;
         }
         boolean hasRequiredCopy = false;
@@ -38,7 +39,8 @@ final class BlockedDrains {
             if (isLoading(shard, holders)) {
                 return false;
             }
-            hasRequiredCopy |= assignment.getLoadedList().contains(node.getName()) && node.hasRequiredCopy(shard, holders);
+            hasRequiredCopy |=
+                    assignment.getLoadedList().contains(node.getName()) && node.hasRequiredCopy(shard, holders);
         }
         return hasRequiredCopy;
     }

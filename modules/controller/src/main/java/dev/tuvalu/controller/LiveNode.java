@@ -146,11 +146,13 @@ final class LiveNode {
 
     /**
      * Returns whether none of {@code successors} can replace this node's copy of {@code shard}. A degraded copy replaces no
-     * other degraded one, because that may be the first to recover.
+     * other degraded one, because that may be the first to recover, unless that takes space on the failing disk of a staying node.
      */
     boolean hasRequiredCopy(int shard, List<LiveNode> successors) {
-        boolean isUnusable = getCopyState(shard) == CopyState.UNUSABLE;
-        return successors.stream().noneMatch(other -> isUnusable || other.getCopyState(shard) == CopyState.USABLE);
+        CopyState state = getCopyState(shard);
+        boolean needsDiskSpace = report.getDiskFailing() && !member.getDraining();
+        CopyState minState = state == CopyState.UNUSABLE || needsDiskSpace ? state : CopyState.USABLE;
+        return successors.stream().allMatch(other -> other.getCopyState(shard).compareTo(minState) < 0);
     }
 
     boolean hasRecentHeartbeat() {
