@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
@@ -49,44 +50,33 @@ class ConsumeIT {
     private static final int USER_COUNT = 1000;
     private static final int PARTITION_COUNT = 4;
 
+    /** The client's error for a write without a source that takes longer than {@link #RETRY_HORIZON}. */
+    private static final String EXPIRED_WRITE_MESSAGE = "its first attempt is older than ingest.retry_horizon";
+
     @AutoClose
     private static KafkaBroker broker;
 
     @AutoClose
-    private static TestCluster sharedCluster;
-
-    private TestCluster cluster;
+    private static TestCluster cluster;
 
     @AutoClose
     private ConsumerProcesses consumers;
 
-    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
-    private Path directory;
-
     @BeforeAll
     static void startServers(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws IOException {
         broker = new KafkaBroker(directory.resolve("kafka"));
-        sharedCluster = startCluster(directory, RETRY_HORIZON);
-    }
-
-    private static TestCluster startCluster(Path directory, Duration retryHorizon) throws IOException {
-        return TestCluster.startCluster(
+        cluster = TestCluster.startCluster(
                 directory.resolve("cluster"),
                 "--replicas=1",
                 "--set=cluster.shards=2",
                 "--set=cluster.partitions=2",
                 "--set=node.max_warm_up=0s",
                 "--set=ingest.checkpoint_interval=1s",
-                "--set=ingest.retry_horizon=" + retryHorizon.toMillis() + "ms");
+                "--set=ingest.retry_horizon=" + RETRY_HORIZON.toMillis() + "ms");
     }
 
     @BeforeEach
-    void selectSharedCluster() throws IOException {
-        selectCluster(sharedCluster);
-    }
-
-    private void selectCluster(TestCluster selected) throws IOException {
-        cluster = selected;
+    void prepareConsumers(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws IOException {
         consumers = new ConsumerProcesses(cluster, broker, directory);
         consumers.addKafkaProperties("session.timeout.ms=3000", "heartbeat.interval.ms=300");
     }
@@ -250,7 +240,7 @@ class ConsumeIT {
         String source = findSourceName(name);
         assertThat(result.exitStatus()).isOne();
         assertThat(result.errorOutput()).contains("truncated-0 below the consumed offset 3", source + " to offset 1");
-        cluster.runCommand("sources", "--set", source + "=1").assertSuccess();
+        updateSources("--set", source + "=1", () -> findSource(name).getOffset() == 1);
         consumeUntil(name, 4);
 
         assertThat(readEventCounts(3300, 6)).containsOnly(1L);
@@ -265,9 +255,11 @@ class ConsumeIT {
         awaitCommittedOffsets(name, 2);
         String source = findSourceName(name);
 
-        cluster.runCommand("sources", "--set", source + "=1").assertSuccess();
-        awaitCondition(() -> readEventCounts(3401, 1).getFirst() == 2);
-        assertThat(cluster.runCommand("sources", "--remove", source).output()).doesNotContain(source);
+        Callable<Boolean> isTrained = () -> readEventCounts(3401, 1).getFirst() == 2;
+        updateSources("--set", source + "=1", () -> findSource(name).getOffset() == 1 || isTrained.call());
+        awaitCondition(isTrained);
+        assertThat(updateSources("--remove", source, () -> !listSources().contains(source)))
+                .doesNotContain(source);
 
         consumers.awaitExit(process).assertFailure("that offset was removed or lost");
         consumers.awaitExit(startConsumer(name)).assertFailure("that offset was removed or lost");
@@ -308,8 +300,9 @@ class ConsumeIT {
         awaitCommittedOffsets(name, 2);
         String source = findSourceName(name);
 
-        cluster.runCommand("sources", "--set", source + "=1").assertSuccess();
-        awaitCondition(() -> readEventCounts(3901, 1).getFirst() == 1 && broker.sumCommittedOffsets(name) == 2);
+        Callable<Boolean> isTrained = () -> readEventCounts(3901, 1).getFirst() == 1;
+        updateSources("--set", source + "=1", () -> findSource(name).getOffset() == 1 || isTrained.call());
+        awaitCondition(() -> isTrained.call() && broker.sumCommittedOffsets(name) == 2);
         assertThat(readEventCounts(3900, 1)).containsExactly(0L);
         assertThat(consumers.scrapeMetrics(process)).contains("tuvalu_consumer_skipped_offsets_total 2.0");
     }
@@ -325,7 +318,8 @@ class ConsumeIT {
                 .assertSuccess();
         assertThat(findSource(name).hasEpoch()).isTrue();
 
-        cluster.runCommand("sources", "--set", findSourceName(name) + "=2").assertSuccess();
+        String source = findSourceName(name);
+        updateSources("--set", source + "=2", () -> findSource(name).getOffset() == 2);
         startConsumer(name);
         awaitCondition(() -> findSource(name).hasEpoch());
     }
@@ -414,16 +408,8 @@ class ConsumeIT {
         assertThat(readEventCounts(3500, 3)).containsOnly(1L);
     }
 
-    /** It has its own cluster, because a write without a source must fail if it outlasts a short retry horizon. */
     @Test
     void runningConsumerDropsOlderRecordImmediatelyAfterDeletion() throws Exception {
-        try (TestCluster defaultHorizonCluster = startCluster(directory, Duration.ofHours(1))) {
-            selectCluster(defaultHorizonCluster);
-            assertOlderRecordIsDroppedAfterDeletion();
-        }
-    }
-
-    private void assertOlderRecordIsDroppedAfterDeletion() throws Exception {
         String name = "deletion";
         broker.createTopic(name, 1);
         produceEvents(name, "none", 3700);
@@ -433,12 +419,7 @@ class ConsumeIT {
         long earlierMillis = System.currentTimeMillis();
         try (var client = cluster.connectClient();
                 var producer = broker.createProducer(Map.of())) {
-            client.deleteRows(DeleteRowsRequest.newBuilder()
-                            .setBatchId(name)
-                            .setFeature("user")
-                            .addIds(3700)
-                            .build())
-                    .join();
+            deleteUser(client, 3700);
             producer.send(new ProducerRecord<>(name, 0, earlierMillis, null, formatEvent(3700)))
                     .get();
             producer.send(new ProducerRecord<>(name, 0, earlierMillis, null, formatEvent(3701)))
@@ -497,12 +478,42 @@ class ConsumeIT {
         return consumers.startConsumer(name, name, options);
     }
 
-    private String findSourceName(String group) throws IOException {
-        return Iterables.getOnlyElement(findMatches(
-                "kafka/.+/" + group + "(?=\t)", cluster.runCommand("sources").output()));
+    /** Returns the sources after the update, which is repeated only if it has outlasted the retry horizon without effect. */
+    private static String updateSources(String option, String value, Callable<Boolean> isSaved) throws Exception {
+        do {
+            CommandResult result = cluster.runCommand("sources", option, value);
+            if (!result.errorOutput().contains(EXPIRED_WRITE_MESSAGE)) {
+                result.assertSuccess();
+                return result.output();
+            }
+            // The deadlines of its attempts pass, and a barrier then follows any that a leader has accepted.
+            Thread.sleep(RETRY_HORIZON);
+            try (var client = cluster.connectClient()) {
+                client.createBarrier().join();
+            }
+        } while (!isSaved.call());
+        return listSources();
     }
 
-    private Source findSource(String group) throws IOException {
+    private static void deleteUser(TuvaluClient client, long user) {
+        var deletion = DeleteRowsRequest.newBuilder().setBatchId("deletion").setFeature("user");
+        try {
+            client.deleteRows(deletion.addIds(user).build()).join();
+        } catch (CompletionException error) {
+            assertThat(error).hasMessageContaining(EXPIRED_WRITE_MESSAGE);
+            deleteUser(client, user);
+        }
+    }
+
+    private static String listSources() throws IOException {
+        return cluster.runCommand("sources").output();
+    }
+
+    private static String findSourceName(String group) throws IOException {
+        return Iterables.getOnlyElement(findMatches("kafka/.+/" + group + "(?=\t)", listSources()));
+    }
+
+    private static Source findSource(String group) throws IOException {
         try (var client = cluster.connectClient()) {
             return client.listSources().join().getSourcesList().stream()
                     .filter(source -> source.getName().endsWith("/" + group))
@@ -599,7 +610,7 @@ class ConsumeIT {
         await().atMost(Duration.ofMinutes(2)).ignoreExceptions().until(condition);
     }
 
-    private List<Long> readEventCounts(long firstUser, int userCount) throws IOException {
+    private static List<Long> readEventCounts(long firstUser, int userCount) throws IOException {
         List<Long> users =
                 LongStream.range(firstUser, firstUser + userCount).boxed().toList();
         return cluster.readRows("trainer-0", "user", users).getEventCountsList();

@@ -4,6 +4,7 @@ import static dev.tuvalu.storage.TestCluster.waitUntil;
 import static dev.tuvalu.storage.TestLedgers.appendEntries;
 import static dev.tuvalu.storage.TestLedgers.assertHasEntries;
 import static dev.tuvalu.storage.TestLedgers.createLedger;
+import static dev.tuvalu.storage.TestLedgers.waitUntilNodeIsMissing;
 import static dev.tuvalu.storage.TestLedgers.waitUntilReplicated;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -68,7 +69,7 @@ class ReplicationAuditIT extends StorageNodeFixture {
 
         if (isPaused) {
             ensemble.getFirst().pause();
-            waitUntilNodeIsMissing();
+            waitUntilNodeIsMissing(ledgers);
         } else {
             stopNode(ensemble.getFirst());
         }
@@ -125,13 +126,7 @@ class ReplicationAuditIT extends StorageNodeFixture {
 
     private void stopNode(NodeProcess node) throws InterruptedException {
         node.stop();
-        waitUntilNodeIsMissing();
-    }
-
-    private void waitUntilNodeIsMissing() {
-        waitUntil(() -> assertThat(ledgers.getStatus().getNodesList())
-                .extracting(StorageStatus.Node::getState)
-                .contains("missing"));
+        waitUntilNodeIsMissing(ledgers);
     }
 
     private void killAndReadEntries(List<NodeProcess> nodes, LedgerWriter writer, int expectedCount) throws Exception {

@@ -4,6 +4,7 @@ import static dev.tuvalu.storage.TestCluster.TIMEOUT;
 import static dev.tuvalu.storage.TestCluster.waitUntil;
 import static dev.tuvalu.storage.TestLedgers.assertHasEntries;
 import static dev.tuvalu.storage.TestLedgers.createLedger;
+import static dev.tuvalu.storage.TestLedgers.waitUntilNodeIsMissing;
 import static dev.tuvalu.storage.TestLedgers.waitUntilReplicated;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -96,11 +97,12 @@ class StorageDrainIT {
             List<NodeProcess> ensemble = cluster.readEnsemble(writer.getLedgerId());
             HostAndPort drained = getAddress(ensemble.getFirst());
             StorageClient client = cluster.connectClient();
+            waitUntil(() -> assertThat(client.countWritableStorageNodes().get()).isEqualTo(5));
             // Its registration outlives it.
             ensemble.getLast().kill();
             assertThatThrownBy(() -> client.drainStorageNode(drained, Duration.ofSeconds(3)))
                     .hasMessageContaining("is not drained");
-            waitUntil(() -> assertThat(client.countWritableStorageNodes().get()).isEqualTo(4));
+            waitUntilNodeIsMissing(client.getStorage().ledgers());
             ThrowingRunnable assertDrainWaits =
                     () -> assertThatThrownBy(() -> client.drainStorageNode(drained, Duration.ofSeconds(3)))
                             .hasMessageContaining("are not all running");

@@ -48,6 +48,12 @@ public final class TestLedgers {
         });
     }
 
+    static void waitUntilNodeIsMissing(LedgerStore ledgers) {
+        TestCluster.waitUntil(() -> assertThat(ledgers.getStatus().getNodesList())
+                .extracting(StorageStatus.Node::getState)
+                .contains("missing"));
+    }
+
     static void assertRecoversEntries(LedgerStore ledgers, long ledgerId, int expectedCount) {
         assertThat(TestCluster.retryUntilSuccess(() -> ledgers.recover(ledgerId)))
                 .isEqualTo(expectedCount);
