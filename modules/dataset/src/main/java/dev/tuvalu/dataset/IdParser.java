@@ -38,7 +38,7 @@ final class IdParser {
     private boolean fileHasRVector;
     private @Nullable String firstSpaceSeparatedList;
     private boolean fileHasUnquotedWord;
-    private @Nullable String firstPythonNullList;
+    private @Nullable String firstPythonNullError;
 
     IdParser(Topology.Feature feature, int column, InputOptions options, Notices notices) {
         this.notices = notices;
@@ -84,13 +84,11 @@ final class IdParser {
                     + " may be one ID, because R omits c() around one element; --list-separator ',' keeps it,"
                     + " and --list-separator ' ' splits it");
         }
-        if (fileHasUnquotedWord && firstPythonNullList != null) {
-            throw new IOException(firstPythonNullList
-                    + " has None or nan, which may be an ID, because the column has strings without quotes;"
-                    + " --verbatim-ids reads it as an ID, and --null with that text omits it");
+        if (fileHasUnquotedWord && firstPythonNullError != null) {
+            throw new IOException(firstPythonNullError);
         }
         fileHasUnquotedWord = false;
-        firstPythonNullList = null;
+        firstPythonNullError = null;
         fileHasRVector = false;
         firstSpaceSeparatedList = null;
     }
@@ -152,12 +150,21 @@ final class IdParser {
             fileHasUnquotedWord |= list.hasUnquotedWord();
             if (list.omitsPythonNull()) {
                 notices.recordOccurrence("lists whose element None or nan is read as a missing value", location);
-                if (firstPythonNullList == null) {
-                    firstPythonNullList = location.get() + ": " + ErrorMessages.quoteValue(value);
+                if (firstPythonNullError == null) {
+                    firstPythonNullError = location.get() + ": " + describePythonNull(value);
                 }
             }
         }
         return list.elements();
+    }
+
+    private String describePythonNull(String list) {
+        return "%s has None or nan, which may be an ID, because the column has strings without quotes; %s, and --null with that text omits it"
+                .formatted(
+                        ErrorMessages.quoteValue(list),
+                        listParser.keepsPythonNullsVerbatim(list)
+                                ? "--verbatim-ids reads it as an ID"
+                                : "an export as JSON or Parquet is unambiguous");
     }
 
     long parseId(String text) {

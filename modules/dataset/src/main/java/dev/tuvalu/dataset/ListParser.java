@@ -108,6 +108,16 @@ final class ListParser {
         return options.listSeparator() == null && !options.verbatimIds();
     }
 
+    /** Tests whether {@code value} has no Python null with {@code verbatimIds}. */
+    boolean keepsPythonNullsVerbatim(String value) {
+        var verbatim = new InputOptions.Values(options.nullTexts(), options.listSeparator(), true);
+        try {
+            return !new ListParser(verbatim, hasStringElements).splitText(value).omitsPythonNull();
+        } catch (IllegalArgumentException _) {
+            return false;
+        }
+    }
+
     static boolean isRVector(String value) {
         return value.stripLeading().startsWith("c(");
     }

@@ -100,6 +100,30 @@ class ListNotationsTest {
                 .isEqualTo(hashIds(expectedIds));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"[None]%[jazz]", "[None, 'a,b']%[jazz]"})
+    void advisesVerbatimIdsIfThatReadsNoneAsAnId(String column) throws IOException {
+        assertThatIOException()
+                .isThrownBy(() -> readIds("string", column, null))
+                .withMessageContaining("--verbatim-ids");
+        assertThat(readIdsWithOptions("string", column, new InputOptions.Values(Set.of(), null, true)))
+                .containsAll(hashIds("None"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void advisesOnlyANamedNullForNoneBesidePythonQuotes(boolean verbatimIds) throws IOException {
+        String column = "['surf', None]%[jazz]";
+
+        assertThatIOException()
+                .isThrownBy(() ->
+                        readIdsWithOptions("string", column, new InputOptions.Values(Set.of(), null, verbatimIds)))
+                .withMessageContaining("--null")
+                .withMessageNotContaining("--verbatim-ids");
+        assertThat(readIdsWithOptions("string", column, new InputOptions.Values(Set.of("None"), null, verbatimIds)))
+                .isEqualTo(hashIds("surf%jazz"));
+    }
+
     @Test
     void notesAnOmittedNoneUnlessItIsANamedNull() throws IOException {
         assertThat(readIds("string", "[None]%['a,b', nan]%['surf', null]", null))
