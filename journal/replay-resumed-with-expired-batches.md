@@ -12,7 +12,11 @@ command sends nothing and fails. Without the option it checks the first 64 batch
 A replay of which fewer than 64 batches are still known can go unnoticed without the option, like any repetition after the horizon without a progress file.
 
 **Second fix.** A tester, a model, repeated the command after `--resume-legacy` had finished. The progress file dated the skipped batches to that run, so the expired ones were sent again. It now records them as
-older than the horizon, and a repetition with the option relies on it too. With timestamps, one without the option finds that file and fails.
+older than the horizon, and a repetition with the option relies on it too. With timestamps, one without the option finds that file and fails, also if only its timestamps differ.
 
-**Tests.** Two repetitions of a resumed replay in `FileReplayerTest`; `FileReplayerTest.skipsTheExpiredBatchesOfALegacyReplay`, `findsALegacyReplayWhoseFirstWindowHasExpired` and `findsTheExpiredBatchesOfALegacyReplayWithoutTimestamps`.
+**Third fix.** A reviewing model found two false refusals in the second. A resumed replay that was interrupted at a gap between legacy batches could not be continued; it now sends each batch that the check proves unsaved.
+The repetition of an input without events took its own progress file for a legacy one.
+
+**Tests.** `FileReplayerTest.repetitionWithoutTheOptionSkipsTheExpiredBatchesOfAResumedReplay`, `repetitionOfAResumedReplayReportsDuplicatesAfterTheRetryHorizon`, `continuesAResumedReplayThatWasInterruptedAtAnUnsavedLegacyBatch`, `repeatsAReplayWithoutEvents`,
+`skipsTheExpiredBatchesOfALegacyReplay`, `findsALegacyReplayWhoseFirstWindowHasExpired` and `findsTheExpiredBatchesOfALegacyReplayWithoutTimestamps`.
 `keepsBatchIdsOfFirstRelease` began with only the second batch saved, and now begins with the first. `refusesALegacyReplayOfWhichOnlyTheSecondBatchIsKnown` has its former state.

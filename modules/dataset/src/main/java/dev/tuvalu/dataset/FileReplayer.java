@@ -92,16 +92,13 @@ public final class FileReplayer {
     private void checkNoLegacyReplay(HashedInput input, boolean hasLegacyProgress) throws IOException {
         LongPredicate isChecked = index -> index < MAX_PENDING_BATCHES || index % MAX_PENDING_BATCHES == 0;
         BitSet known = new BatchChecker(input.legacyHash(), isChecked).findKnownBatches();
-        if (known.isEmpty() && !hasLegacyProgress) {
-            return;
-        }
-        if (!input.hash().equals(input.legacyHash())) {
+        if (!input.hash().equals(input.legacyHash()) && (hasLegacyProgress || !known.isEmpty())) {
             throw new IOException(
                     "Nothing was sent, because the same events were replayed without regard to timestamps,"
                             + " as release 0.2.0 does. If that replay was of this input, pass --resume-legacy to train each event once."
                             + " If its timestamps were others, pass a new --replay-id");
         }
-        if (!known.get(0)) {
+        if (!known.isEmpty() && !known.get(0)) {
             throw new IOException(
                     "Nothing was sent, because this input was replayed without a record of the progress, as by release 0.2.0, and its first"
                             + " batches may have left ingest.retry_horizon. Pass --resume-legacy to train each event once");
@@ -120,10 +117,9 @@ public final class FileReplayer {
                             + " Omit the option to train all events, or replay a file with the remaining ones");
         }
         int acknowledgedCount = Math.max(0, known.length() - MAX_PENDING_BATCHES);
+        LongPredicate isUnexpired = index -> known.get(Math.toIntExact(Math.max(0, index - MAX_PENDING_BATCHES)));
         for (int index = acknowledgedCount; index < known.length(); index++) {
-            if (!known.get(index)
-                    && !known.get(Math.max(0, index - MAX_PENDING_BATCHES))
-                    && !progress.wasAcknowledgedEarlier(index)) {
+            if (!known.get(index) && !isUnexpired.test(index) && !progress.wasAcknowledgedEarlier(index)) {
                 throw new IOException(
                         ("Nothing was sent. The earlier replay sent at least its first %d events in time order, and --resume-legacy cannot"
                                         + " tell whether some after the first %d were never saved, or were saved over ingest.retry_horizon ago."
@@ -135,9 +131,10 @@ public final class FileReplayer {
                                         (long) index * getBatchSize()));
             }
         }
-        known.set(0, acknowledgedCount);
+        LongPredicate wasSaved = index -> index < acknowledgedCount || known.get(Math.toIntExact(index));
         progress.markUnrecordedBatches(known.length());
-        return index -> known.get(Math.toIntExact(index));
+        progress.markUnsavedBatches(isUnexpired.and(wasSaved.negate()));
+        return wasSaved;
     }
 
     private HashedInput hashEvents(String replayId) throws IOException {
@@ -375,6 +372,9 @@ public final class FileReplayer {
                             && pendingBatches.element().delivery().isDone())) {
                 PendingBatch batch = pendingBatches.remove();
                 Delivery delivery = waitForDelivery(batch);
+                if (delivery == Delivery.DUPLICATE && !progress.wasSentEarlier(batch.index())) {
+                    progress.markUnrecordedBatches(batch.index() + 1);
+                }
                 if (delivery == Delivery.DUPLICATE
                         || (delivery == Delivery.RESENT && progress.wasSavedEarlier(batch.index()))) {
                     duplicateCount += batch.eventCount();

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,9 @@ public final class ReplayProgress implements Closeable {
 
     /** An acknowledged batch is skipped in the last tenth of the horizon, in which its repetition could miss the deadline. */
     private static final double USABLE_HORIZON_FRACTION = 0.9;
+
+    /** The time of a batch that a replay without this file has sent. It is before every horizon. */
+    private static final long UNKNOWN_MILLIS = Long.MIN_VALUE / 2;
 
     /**
      * Where the progress is stored, and for how long the cluster recognizes a retry.
@@ -70,6 +74,8 @@ public final class ReplayProgress implements Closeable {
 
     /** The number of batches that a replay without this file may have sent, at unknown times. */
     private long unrecordedCount;
+
+    private LongPredicate wasNeverSaved = _ -> false;
 
     private ReplayProgress(Settings settings, @Nullable FileChannel file) throws IOException {
         this.settings = settings;
@@ -121,7 +127,12 @@ public final class ReplayProgress implements Closeable {
 
     /** Keeps later runs from sending the first {@code batchCount} batches, whose fingerprints may expire at any time. */
     void markUnrecordedBatches(long batchCount) {
-        unrecordedCount = batchCount;
+        unrecordedCount = Math.max(unrecordedCount, batchCount);
+    }
+
+    /** Lets this run send the selected batches, even if an earlier one has marked them as unrecorded. */
+    void markUnsavedBatches(LongPredicate wasNeverSaved) {
+        this.wasNeverSaved = wasNeverSaved;
     }
 
     boolean wasSentEarlier(long batchIndex) {
@@ -155,7 +166,8 @@ public final class ReplayProgress implements Closeable {
         if (wasAcknowledgedEarlier(batchIndex)) {
             return earlier.startMillis();
         }
-        return wasSentEarlier(batchIndex)
+        boolean isFirstAttempt = earlier.pendingSinceMillis() == UNKNOWN_MILLIS && wasNeverSaved.test(batchIndex);
+        return wasSentEarlier(batchIndex) && !isFirstAttempt
                 ? earlier.pendingSinceMillis()
                 : settings.clock().millis();
     }
@@ -163,17 +175,16 @@ public final class ReplayProgress implements Closeable {
     /** Must precede the sending of batch {@code sentCount - 1}. */
     void recordProgress(long acknowledgedCount, long sentCount, long pendingSinceMillis) throws IOException {
         if (file != null) {
-            long expiredMillis = settings.clock().millis() - horizonMillis - 1;
             long firstPendingMillis =
                     acknowledgedCount < earlier.sentCount() && earlier.acknowledgedCount() < earlier.sentCount()
                             ? earlier.pendingSinceMillis()
                             : pendingSinceMillis;
             var bytes = ByteBuffer.allocate(FILE_BYTES)
                     .putLong(FORMAT_VERSION)
-                    .putLong(unrecordedCount > 0 ? expiredMillis : earlier.startMillis())
+                    .putLong(unrecordedCount > 0 ? UNKNOWN_MILLIS : earlier.startMillis())
                     .putLong(Math.max(acknowledgedCount, earlier.acknowledgedCount()))
                     .putLong(Longs.max(sentCount, earlier.sentCount(), unrecordedCount))
-                    .putLong(acknowledgedCount < unrecordedCount ? expiredMillis : firstPendingMillis)
+                    .putLong(acknowledgedCount < unrecordedCount ? UNKNOWN_MILLIS : firstPendingMillis)
                     .putLong(horizonMillis)
                     .putLong(
                             wasAcknowledgedEarlier(acknowledgedCount) && !settings.trustsOtherIncarnations()

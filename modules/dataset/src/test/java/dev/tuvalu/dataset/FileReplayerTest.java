@@ -394,6 +394,40 @@ class FileReplayerTest {
         assertThat(savedEventCount).isEqualTo(2_000);
     }
 
+    @Test
+    void repeatsAReplayWithoutEvents() throws IOException {
+        replayText("user,action\n", "");
+
+        assertThat(replayText("user,action\n", "")).isZero();
+    }
+
+    @Test
+    void continuesAResumedReplayThatWasInterruptedAtAnUnsavedLegacyBatch() throws IOException {
+        String text = saveLegacyReplay(5, index -> index != 2, 0);
+        resumesLegacyReplay = true;
+        batchLimit = 0;
+        assertThatThrownBy(() -> replayText(text, "")).isInstanceOf(CompletionException.class);
+        batchLimit = Integer.MAX_VALUE;
+
+        replayText(text, "");
+
+        assertThat(savedEventCount).isEqualTo(2_500);
+    }
+
+    @Test
+    void skipsTheExpiredBatchesOfAReplayWithAnotherProgressFile() throws IOException {
+        replayText(REPEATED_EVENTS, "");
+        Files.move(directory.resolve("progress"), directory.resolve("other-progress"));
+        now = now.plus(RETRY_HORIZON).minusSeconds(1);
+        replayText(REPEATED_EVENTS, "");
+        now = now.plusSeconds(2);
+        savedBatches.clear();
+
+        replayText(REPEATED_EVENTS, "");
+
+        assertThat(savedEventCount).isEqualTo(2_200);
+    }
+
     /** Returns an input of {@code batchCount} batches. The fingerprints of the first {@code expiredCount} have expired. */
     private String saveLegacyReplay(int batchCount, IntPredicate isSaved, int expiredCount) throws IOException {
         String text =
