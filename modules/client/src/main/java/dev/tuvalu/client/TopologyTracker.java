@@ -109,7 +109,7 @@ final class TopologyTracker implements AutoCloseable {
     }
 
     /** A node that has not yet joined reports no nodes, and that must not replace a known topology. */
-    private static CompletableFuture<Topology> fetchTopology(NodeCalls client) {
+    static CompletableFuture<Topology> fetchTopology(NodeCalls client) {
         var result = new CompletableFuture<Topology>();
         var unused = client.getTopology().whenComplete((topology, error) -> {
             if (error != null) {

@@ -24,6 +24,7 @@ import dev.tuvalu.api.v1.SendOperationRequest;
 import dev.tuvalu.api.v1.SourceList;
 import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.api.v1.Topology;
+import dev.tuvalu.api.v1.TopologyRequest;
 import dev.tuvalu.api.v1.UpdateSourcesRequest;
 import dev.tuvalu.client.CallPolicy.EndpointSelector;
 import java.util.List;
@@ -105,6 +106,11 @@ public final class TuvaluClient implements AutoCloseable {
     /** Returns the latest known topology, without a call. */
     public Topology getTopology() {
         return tracker.getResolvedTopology().topology();
+    }
+
+    /** Reads the topology of an ingest node. Unlike {@link #getTopology}, its actions are never older than this call. */
+    public CompletableFuture<Topology> fetchTopology() {
+        return callIngestNode(TopologyRequest.getDefaultInstance(), TopologyTracker::fetchTopology);
     }
 
     /**

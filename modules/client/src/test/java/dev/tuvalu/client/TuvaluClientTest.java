@@ -56,6 +56,16 @@ class TuvaluClientTest {
     }
 
     @Test
+    void fetchesAnAddedActionFromARunningIngestNode() {
+        try (var client = cluster.connectClient(createSettings())) {
+            firstIngest.killServer();
+            cluster.actions = List.of("view", "buy");
+
+            assertThat(client.fetchTopology().join().getActionLabelsMap()).containsKey("buy");
+        }
+    }
+
+    @Test
     void refusesAWriteWithAnUnpairedSurrogate() {
         try (var client = cluster.connectClient(createSettings())) {
             assertThat(client.sendEvents(createBatch("phone/" + Character.MIN_HIGH_SURROGATE)))

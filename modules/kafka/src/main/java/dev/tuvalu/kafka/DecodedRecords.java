@@ -12,6 +12,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.KafkaException;
 
@@ -28,13 +29,19 @@ record DecodedRecords(SendEventsRequest request, List<InvalidRecord> invalidReco
         DecodedRecords decodeRecords(SourceRange range, List<ConsumerRecord<byte[], byte[]>> records);
     }
 
+    /** The actions of {@code cachedTopology} may be older than the records, so only those of {@code fetchTopology} make one invalid. */
     static DecodedRecords decodeRecords(
-            Topology topology,
+            Topology cachedTopology,
+            Supplier<Topology> fetchTopology,
             DeletionSet deletions,
             ConsumerSettings settings,
             SourceRange range,
             List<ConsumerRecord<byte[], byte[]>> records) {
-        JsonEventDecoder.Result result = decodeValues(topology, records);
+        JsonEventDecoder.Result result = decodeValues(cachedTopology, records);
+        Topology topology = result.errors().isEmpty() ? cachedTopology : fetchTopology.get();
+        if (!topology.getActionLabelsMap().equals(cachedTopology.getActionLabelsMap())) {
+            result = decodeValues(topology, records);
+        }
         var invalid = new ArrayList<InvalidRecord>();
         var valid = new ArrayList<ConsumerRecord<byte[], byte[]>>(records.size());
         for (int index = 0; index < records.size(); index++) {

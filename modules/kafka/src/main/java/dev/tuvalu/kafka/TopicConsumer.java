@@ -66,6 +66,7 @@ public final class TopicConsumer {
                             DeletionTracker.Copy copy = deletions.getCopy();
                             return DecodedRecords.decodeRecords(
                                     client.getTopology(),
+                                    () -> ClusterCalls.retryCall(client::fetchTopology),
                                     copy.deletions(),
                                     settings,
                                     range.toBuilder()

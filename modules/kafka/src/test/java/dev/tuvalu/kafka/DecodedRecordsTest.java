@@ -97,6 +97,7 @@ class DecodedRecordsTest {
             boolean allowsUnrecordedDeletions, List<ConsumerRecord<byte[], byte[]>> records) {
         return DecodedRecords.decodeRecords(
                 schema.buildTopology().build(),
+                schema.buildTopology()::build,
                 deletions,
                 createSettings(allowsUnrecordedDeletions),
                 SourceRange.getDefaultInstance(),

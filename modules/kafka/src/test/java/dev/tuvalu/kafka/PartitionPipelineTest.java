@@ -61,6 +61,7 @@ class PartitionPipelineTest {
     private final ConsumerMetrics metrics = new ConsumerMetrics();
     private PartitionPipeline pipeline = createPipeline(Long.MAX_VALUE, false, Runnable::run);
     private final Queue<Topology> topologies = new ArrayDeque<>();
+    private Optional<Topology> staleTopology = Optional.empty();
     private long clusterOffset;
     private int expiredWriteCount;
     private DeletionSet deletions = DeletionSet.EMPTY;
@@ -135,6 +136,17 @@ class PartitionPipelineTest {
         assertThat(sentBatches).containsExactly("0-2 [0, 1]", "0-2 [1]");
         assertThat(producer.history()).hasSize(1);
         assertThat(metrics.getCounts()).isEqualTo(new RecordCounts(1, 1, 0));
+    }
+
+    @Test
+    void trainsARecordWhoseActionIsNewerThanTheCachedTopology() {
+        staleTopology =
+                Optional.of(TOPOLOGY.toBuilder().removeActionLabels("like").build());
+
+        submitRecords(2, createRecord(0), createRecord(1, "{}"));
+
+        assertThat(sentBatches).containsExactly("0-2 [0]");
+        assertThat(producer.history()).hasSize(1);
     }
 
     @Test
@@ -280,12 +292,11 @@ class PartitionPipelineTest {
                 new OffsetAndMetadata(0),
                 stopOffset,
                 new BatchExecutor(
-                        (range, records) -> DecodedRecords.decodeRecords(
-                                topologies.isEmpty() ? TOPOLOGY : topologies.remove(),
-                                deletions,
-                                settings,
-                                range,
-                                records),
+                        (range, records) -> {
+                            Topology current = topologies.isEmpty() ? TOPOLOGY : topologies.remove();
+                            return DecodedRecords.decodeRecords(
+                                    staleTopology.orElse(current), () -> current, deletions, settings, range, records);
+                        },
                         _ -> deletions = clusterDeletions,
                         sink,
                         executor));
