@@ -4,11 +4,13 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Strings;
+import com.google.common.hash.HashCode;
 import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.dataset.EventSchema;
 import dev.tuvalu.dataset.FileReplayer;
 import dev.tuvalu.dataset.InputFiles;
 import dev.tuvalu.dataset.ReplayActions;
+import dev.tuvalu.dataset.ReplayOrder;
 import dev.tuvalu.dataset.ReplayProgress;
 import dev.tuvalu.dataset.SortedEvents;
 import dev.tuvalu.loadgen.audit.Visibility;
@@ -19,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -66,8 +69,19 @@ final class ReplayCommand extends Subcommand {
                     "%s: expected a regular file, because a repeated replay must read the same events",
                     file);
         }
-        try (GrpcConnection connection = cluster.resolveEndpoint().openConnection();
-                SortedEvents history = loadEvents(files, connection.getTopology())) {
+        try (GrpcConnection connection = cluster.resolveEndpoint().openConnection()) {
+            replayFiles(InputFiles.hashFiles(files), connection);
+        }
+        return ExitCode.OK;
+    }
+
+    private void replayFiles(Map<Path, HashCode> contentHashes, GrpcConnection connection) throws IOException {
+        ReplayProgress.Settings initialSettings = createProgressSettings(connection.getTopology());
+        var order = new ReplayOrder(initialSettings, replayId, contentHashes);
+        var actions = new ReplayActions(initialSettings, replayId, contentHashes.values());
+        EventSchema schema = actions.selectSchema(EventSchema.fromTopology(connection.getTopology()));
+        try (SortedEvents history = input.loadEvents(order.getFiles(), schema)) {
+            actions.recordActions(schema);
             checkArgument(
                     resumesLegacyReplay
                             || history.getSummary().timestampUnit() == null
@@ -76,7 +90,11 @@ final class ReplayCommand extends Subcommand {
             FileReplayer.Result result = new FileReplayer(
                             history, batch -> ReplaySender.sendBatch(listener -> connection.sendBatch(batch, listener)))
                     .replayEvents(
-                            replayId, resumesLegacyReplay, eventRate, createProgressSettings(connection.getTopology()));
+                            replayId,
+                            resumesLegacyReplay,
+                            eventRate,
+                            createProgressSettings(connection.getTopology()),
+                            order::recordOrder);
             new Visibility(connection).waitForAcknowledgedEvents(VISIBILITY_TIMEOUT);
             SortedEvents.Summary summary = history.getSummary();
             getOutput()
@@ -100,15 +118,6 @@ final class ReplayCommand extends Subcommand {
                 getOutput().printf("%d invalid rows were skipped.%n", summary.skippedCount());
             }
         }
-        return ExitCode.OK;
-    }
-
-    private SortedEvents loadEvents(List<Path> files, Topology topology) throws IOException {
-        var actions = new ReplayActions(createProgressSettings(topology), replayId, files);
-        EventSchema schema = actions.selectSchema(EventSchema.fromTopology(topology));
-        SortedEvents history = input.loadEvents(files, schema);
-        actions.recordActions(schema);
-        return history;
     }
 
     private ReplayProgress.Settings createProgressSettings(Topology topology) {

@@ -64,12 +64,14 @@ public final class FileReplayer {
      * @param replayId distinguishes deliberate repetitions of one input
      * @param resumesLegacyReplay uses the batch IDs of the legacy hash
      * @param eventsPerSecond limits the sending rate; may be infinite
+     * @param beforeSending runs after the checks that may refuse the replay
      */
     public Result replayEvents(
             String replayId,
             boolean resumesLegacyReplay,
             double eventsPerSecond,
-            ReplayProgress.Settings progressSettings)
+            ReplayProgress.Settings progressSettings,
+            Runnable beforeSending)
             throws IOException {
         HashedInput input = hashEvents(replayId);
         String hash = resumesLegacyReplay ? input.legacyHash() : input.hash();
@@ -82,6 +84,7 @@ public final class FileReplayer {
             } else if (supportsChecks && !progress.wasSentEarlier(0)) {
                 checkNoLegacyReplay(input, ReplayProgress.hasProgress(progressSettings, input.legacyHash()));
             }
+            beforeSending.run();
             var batcher = new Batcher(hash, RateLimiter.create(eventsPerSecond), progress, wasSavedByLegacyReplay);
             history.forEachEvent("Sending", batcher::addEvent);
             return batcher.finishBatches();

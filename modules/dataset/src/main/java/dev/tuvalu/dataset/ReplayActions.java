@@ -7,13 +7,10 @@ import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Maps;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
-import com.google.common.io.MoreFiles;
 import dev.tuvalu.api.v1.Topology;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -28,14 +25,10 @@ public final class ReplayActions {
     private final ReplayProgress.Settings settings;
     private final Path file;
 
-    /** Reads all of {@code inputFiles}, whose contents identify the replay together with {@code replayId}. */
-    public ReplayActions(ReplayProgress.Settings settings, String replayId, List<Path> inputFiles) throws IOException {
+    /** The input files' {@code contentHashes} identify the replay together with {@code replayId}. */
+    public ReplayActions(ReplayProgress.Settings settings, String replayId, Iterable<HashCode> contentHashes) {
         this.settings = settings;
-        List<HashCode> hashes = new ArrayList<>();
-        for (Path inputFile : inputFiles) {
-            hashes.add(MoreFiles.asByteSource(inputFile).hash(Hashing.murmur3_128()));
-        }
-        String key = Hashing.combineUnordered(hashes) + replayId;
+        String key = Hashing.combineUnordered(contentHashes) + replayId;
         file = settings.directory().resolve(Hashing.murmur3_128().hashUnencodedChars(key) + FILE_SUFFIX);
     }
 

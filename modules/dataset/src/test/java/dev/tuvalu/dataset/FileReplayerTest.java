@@ -490,7 +490,8 @@ class FileReplayerTest {
                                     trustsProgress,
                                     retryHorizon,
                                     () -> now,
-                                    Assertions::fail));
+                                    Assertions::fail),
+                            () -> {});
             return history.getSummary().eventCount();
         }
     }

@@ -4,20 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import com.google.common.collect.ImmutableSortedMap;
-import dev.tuvalu.api.Fingerprint;
-import dev.tuvalu.api.v1.SendEventsRequest;
-import dev.tuvalu.dataset.FileReplayer.Delivery;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,8 +25,7 @@ class ReplayActionsTest {
     private static final InputOptions SKIP_INVALID = new InputOptions(
             Map.of(), List.of(), true, true, InputOptions.Values.DEFAULTS, InputOptions.Events.DEFAULTS);
 
-    private final Set<Fingerprint> savedBatches = new HashSet<>();
-    private final List<Long> savedUsers = new ArrayList<>();
+    private final FakeIngest ingest = new FakeIngest();
     private final List<String> notes = new ArrayList<>();
 
     @TempDir
@@ -46,7 +39,7 @@ class ReplayActionsTest {
 
         replayRows(rows, "", LATER_ACTIONS);
 
-        assertThat(savedUsers).containsExactly(1L, 2L);
+        assertThat(ingest.savedUsers).containsExactly(1L, 2L);
         assertThat(notes).singleElement().asString().contains("[like, skip]", "--replay-id");
     }
 
@@ -57,7 +50,7 @@ class ReplayActionsTest {
         replayRows("1,like\n2,buy\n", "second", LATER_ACTIONS);
         replayRows("3,buy\n", "", LATER_ACTIONS);
 
-        assertThat(savedUsers).containsExactly(1L, 1L, 2L, 3L);
+        assertThat(ingest.savedUsers).containsExactly(1L, 1L, 2L, 3L);
     }
 
     @Test
@@ -67,7 +60,7 @@ class ReplayActionsTest {
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> replayRows("1,1\n", "", ImmutableSortedMap.of("buy", false, "like", true)))
                 .withMessageContaining("[buy]");
-        assertThat(savedUsers).containsExactly(1L);
+        assertThat(ingest.savedUsers).containsExactly(1L);
     }
 
     private void replayRows(String rows, String replayId, ImmutableSortedMap<String, Boolean> actionLabels)
@@ -75,25 +68,13 @@ class ReplayActionsTest {
         List<Path> files = List.of(Files.writeString(directory.resolve("events.csv"), "user,action\n" + rows));
         var settings = new ReplayProgress.Settings(
                 directory.resolve("progress"), "", false, Duration.ofHours(1), InstantSource.system(), notes::add);
-        var actions = new ReplayActions(settings, replayId, files);
+        var actions = new ReplayActions(
+                settings, replayId, InputFiles.hashFiles(files).values());
         EventSchema schema = actions.selectSchema(TestSchemas.createSchema(List.of("user"), actionLabels));
         try (SortedEvents history = SortedEvents.loadFiles(files, schema, SKIP_INVALID)) {
             actions.recordActions(schema);
-            new FileReplayer(history, this::saveBatch)
-                    .replayEvents(replayId, false, Double.POSITIVE_INFINITY, settings);
+            new FileReplayer(history, ingest::saveBatch)
+                    .replayEvents(replayId, false, Double.POSITIVE_INFINITY, settings, () -> {});
         }
-    }
-
-    private CompletableFuture<Delivery> saveBatch(SendEventsRequest batch) {
-        Fingerprint fingerprint = Fingerprint.compute(batch);
-        if (savedBatches.contains(fingerprint)) {
-            return CompletableFuture.completedFuture(Delivery.DUPLICATE);
-        }
-        if (batch.getCheckOnly()) {
-            return CompletableFuture.completedFuture(Delivery.ABSENT);
-        }
-        savedBatches.add(fingerprint);
-        savedUsers.addAll(batch.getColumns(0).getIdsList());
-        return CompletableFuture.completedFuture(Delivery.SAVED);
     }
 }

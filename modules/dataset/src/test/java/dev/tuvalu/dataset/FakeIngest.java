@@ -1,0 +1,29 @@
+package dev.tuvalu.dataset;
+
+import dev.tuvalu.api.Fingerprint;
+import dev.tuvalu.api.v1.SendEventsRequest;
+import dev.tuvalu.dataset.FileReplayer.Delivery;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** Saves each distinct batch once. No fingerprint expires. */
+final class FakeIngest {
+    final List<Long> savedUsers = new ArrayList<>();
+    private final Set<Fingerprint> savedBatches = new HashSet<>();
+
+    CompletableFuture<Delivery> saveBatch(SendEventsRequest batch) {
+        Fingerprint fingerprint = Fingerprint.compute(batch);
+        if (savedBatches.contains(fingerprint)) {
+            return CompletableFuture.completedFuture(Delivery.DUPLICATE);
+        }
+        if (batch.getCheckOnly()) {
+            return CompletableFuture.completedFuture(Delivery.ABSENT);
+        }
+        savedBatches.add(fingerprint);
+        savedUsers.addAll(batch.getColumns(0).getIdsList());
+        return CompletableFuture.completedFuture(Delivery.SAVED);
+    }
+}
