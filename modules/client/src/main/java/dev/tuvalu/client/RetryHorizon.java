@@ -9,8 +9,9 @@ import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 
 /**
@@ -18,21 +19,21 @@ import java.util.function.ToLongFunction;
  * who sends the same request object again after a failure. Thread-safe.
  */
 final class RetryHorizon {
-    private record FirstAttempt(long nanos, long wallClockMillis) {}
+    private record FirstAttempt(long nanos, long wallClockMillis, HorizonPeriod period) {}
 
     private final ClientRuntime runtime;
-    private final LongSupplier getHorizonMillis;
+    private final Supplier<HorizonPeriod> getPeriod;
     private final ToLongFunction<Endpoint> estimateUnixMillis;
 
     /** The requests whose outcome is unknown, by identity, for as long as their callers keep them. */
     private final Map<Message, FirstAttempt> failedRequests =
             new MapMaker().weakKeys().makeMap();
 
-    /** {@code getHorizonMillis} returns 0 for a cluster that does not publish its horizon. */
-    RetryHorizon(ClientRuntime runtime, LongSupplier getHorizonMillis, ToLongFunction<Endpoint> estimateUnixMillis) {
+    RetryHorizon(
+            ClientRuntime runtime, Supplier<HorizonPeriod> getPeriod, ToLongFunction<Endpoint> estimateUnixMillis) {
         this.estimateUnixMillis = estimateUnixMillis;
         this.runtime = runtime;
-        this.getHorizonMillis = getHorizonMillis;
+        this.getPeriod = getPeriod;
     }
 
     /**
@@ -42,24 +43,27 @@ final class RetryHorizon {
     <Q extends Message, R> CompletableFuture<R> startWrite(
             Q request, Function<Function<Endpoint, Q>, CompletableFuture<R>> startCall) {
         FirstAttempt first = failedRequests.getOrDefault(
-                request, new FirstAttempt(runtime.getNanos(), runtime.getWallClockMillis()));
+                request, new FirstAttempt(runtime.getNanos(), runtime.getWallClockMillis(), getPeriod.get()));
         FieldDescriptor deadlineField = request.getDescriptorForType().findFieldByName("deadline_unix_ms");
         long callerDeadline = (Long) request.getField(deadlineField);
         if (computeRemainingMillis(first, callerDeadline) < 0) {
-            return CompletableFuture.failedFuture(createError(ErrorCode.INVALID_ARGUMENT));
+            return CompletableFuture.failedFuture(createError(ErrorCode.INVALID_ARGUMENT, first));
         }
+        var attemptCount = new AtomicInteger();
         var result = new CompletableFuture<R>();
         var unused = startCall
                 .apply(endpoint -> {
                     long remainingMillis = computeRemainingMillis(first, callerDeadline);
                     if (remainingMillis < 0) {
-                        throw createError(ErrorCode.UNAVAILABLE);
+                        throw createError(ErrorCode.UNAVAILABLE, first);
                     }
+                    attemptCount.incrementAndGet();
                     // Half of the horizon tolerates the largest error of the estimate, in both directions.
                     long nodeMillis = estimateUnixMillis.applyAsLong(endpoint);
                     long deadline = nodeMillis == 0
                             ? 0
-                            : nodeMillis + Math.min(remainingMillis, getHorizonMillis.getAsLong() / 2);
+                            : nodeMillis
+                                    + Math.min(remainingMillis, first.period().findShortestMillis() / 2);
                     @SuppressWarnings("unchecked") // A builder builds its message's type.
                     Q attempt = (Q) request.toBuilder()
                             .setField(deadlineField, deadline)
@@ -72,9 +76,7 @@ final class RetryHorizon {
                         result.complete(response);
                         return;
                     }
-                    if (error instanceof TuvaluException failure
-                            && (failure.getCode() == ErrorCode.UNAVAILABLE
-                                    || failure.getCode() == ErrorCode.INTERNAL)) {
+                    if (error instanceof TuvaluException failure && mayBeSaved(failure.getCode(), attemptCount.get())) {
                         failedRequests.putIfAbsent(request, first);
                     }
                     result.completeExceptionally(error);
@@ -82,9 +84,18 @@ final class RetryHorizon {
         return result;
     }
 
+    /** A call fails with {@code OVERLOADED} only if every attempt was refused, but a permanent error is that of one attempt. */
+    private static boolean mayBeSaved(ErrorCode code, int attemptCount) {
+        return switch (code) {
+            case OVERLOADED -> false;
+            case UNAVAILABLE, INTERNAL, DATA_LOSS -> true;
+            case INVALID_ARGUMENT, UNAUTHENTICATED, PERMISSION_DENIED, TOO_LARGE, STALE -> attemptCount > 1;
+        };
+    }
+
     /** {@code callerDeadline} is an unsigned time of this process's wall clock, or 0. */
     private long computeRemainingMillis(FirstAttempt first, long callerDeadline) {
-        long horizonMillis = getHorizonMillis.getAsLong();
+        long horizonMillis = first.period().findShortestMillis();
         long nowMillis = runtime.getWallClockMillis();
         long ageMillis =
                 Math.max(NANOSECONDS.toMillis(runtime.getNanos() - first.nanos()), nowMillis - first.wallClockMillis());
@@ -93,10 +104,10 @@ final class RetryHorizon {
                 callerDeadline > 0 ? callerDeadline - nowMillis : Long.MAX_VALUE);
     }
 
-    private TuvaluException createError(ErrorCode code) {
+    private static TuvaluException createError(ErrorCode code, FirstAttempt first) {
         return new TuvaluException(
                 code,
                 "The request may have been saved. It is not sent again, because its first attempt is older than ingest.retry_horizon (%d ms), or its deadline_unix_ms has passed, and it could take effect twice"
-                        .formatted(getHorizonMillis.getAsLong()));
+                        .formatted(first.period().findShortestMillis()));
     }
 }

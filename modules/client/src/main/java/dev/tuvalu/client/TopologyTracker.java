@@ -22,6 +22,7 @@ final class TopologyTracker implements AutoCloseable {
     private final Map<String, Endpoint> endpointsByUrl = new HashMap<>();
     private final NodeClock anyNodeClock;
     private volatile ResolvedTopology resolved;
+    private volatile HorizonPeriod horizonPeriod = new HorizonPeriod(0);
     private boolean closed;
 
     TopologyTracker(List<String> seedUrls, ClientSettings settings, ClientRuntime runtime) {
@@ -46,6 +47,10 @@ final class TopologyTracker implements AutoCloseable {
 
     ResolvedTopology getResolvedTopology() {
         return resolved;
+    }
+
+    HorizonPeriod getHorizonPeriod() {
+        return horizonPeriod;
     }
 
     /** Returns the Unix time of the endpoint's node, or until its first response that of another one, or 0 if neither is known. */
@@ -87,6 +92,7 @@ final class TopologyTracker implements AutoCloseable {
         if (closed || topology.equals(resolved.topology())) {
             return;
         }
+        horizonPeriod = getHorizonPeriod().recordHorizon(topology.getRetryHorizonMs());
         resolved = ResolvedTopology.resolveTopology(runtime, topology, seedUrls, this::getOrCreateEndpoint);
         Set<Endpoint> members = Set.copyOf(resolved.topologySources().allEndpoints());
         endpointsByUrl.values().stream()

@@ -70,7 +70,7 @@ public final class TuvaluClient implements AutoCloseable {
         tracker = new TopologyTracker(seedUrls, settings, runtime);
         ingestBytes = new ByteBudget("maxInFlightBytes", settings.maxInFlightBytes());
         readBytes = new ByteBudget("maxInFlightBytes", settings.maxInFlightBytes());
-        retryHorizon = new RetryHorizon(runtime, () -> getTopology().getRetryHorizonMs(), tracker::estimateUnixMillis);
+        retryHorizon = new RetryHorizon(runtime, tracker::getHorizonPeriod, tracker::estimateUnixMillis);
         batcher = new ScoreBatcher(runtime);
         scoreRouter = new ReadRouter<>(
                 runtime, settings, () -> tracker.getResolvedTopology().replicas(), ScoreResponse::getAgeMs);

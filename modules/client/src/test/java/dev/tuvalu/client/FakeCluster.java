@@ -44,6 +44,7 @@ final class FakeCluster implements AutoCloseable {
     final List<Node> nodes = new CopyOnWriteArrayList<>();
     volatile List<String> partitionLeaders = List.of();
 
+    volatile Duration retryHorizon = RETRY_HORIZON;
     volatile long unixMillis;
     /** Batches with one of these are refused, whatever the topology lists. */
     volatile List<String> removedActions = List.of();
@@ -95,7 +96,7 @@ final class FakeCluster implements AutoCloseable {
     private Topology createTopology() {
         var topology = Topology.newBuilder()
                 .addAllPartitionLeaders(partitionLeaders)
-                .setRetryHorizonMs(RETRY_HORIZON.toMillis())
+                .setRetryHorizonMs(retryHorizon.toMillis())
                 .setUnixMs(unixMillis)
                 .setMaxEvents(Limits.MAX_EVENTS);
         actions.forEach(action -> topology.putActionLabels(action, true));

@@ -98,6 +98,55 @@ class TuvaluClientTest {
     }
 
     @Test
+    void doesNotRepeatAWriteBeyondTheHorizonIfAnUnknownOutcomePrecededItsPermanentError() {
+        var wallClockMillis = new AtomicLong();
+        setIngestErrors(ErrorCode.UNAVAILABLE);
+        try (var client = cluster.connectClientWithWallClock(wallClockMillis)) {
+            var call = client.sendEvents(BATCH, new CallListener() {
+                @Override
+                public void recordFailedAttempt(ErrorCode code) {
+                    setIngestErrors(ErrorCode.PERMISSION_DENIED);
+                }
+            });
+            assertThat(call).failsWithin(TIMEOUT);
+
+            wallClockMillis.set(FakeCluster.RETRY_HORIZON.toMillis() + 1);
+
+            assertRepetitionIsRefused(client);
+        }
+    }
+
+    @Test
+    void doesNotRepeatAWriteBeyondTheShortestHorizonSinceItsFirstAttempt() {
+        var wallClockMillis = new AtomicLong();
+        setIngestErrors(ErrorCode.INTERNAL);
+        try (var client = cluster.connectClientWithWallClock(wallClockMillis)) {
+            assertThat(client.sendEvents(BATCH)).failsWithin(TIMEOUT);
+
+            for (var horizon : List.of(FakeCluster.RETRY_HORIZON.dividedBy(2), FakeCluster.RETRY_HORIZON)) {
+                cluster.retryHorizon = horizon;
+                await().atMost(TIMEOUT).until(() -> client.getTopology().getRetryHorizonMs() == horizon.toMillis());
+            }
+            wallClockMillis.set(FakeCluster.RETRY_HORIZON.toMillis() / 2 + 1);
+
+            assertRepetitionIsRefused(client);
+        }
+    }
+
+    private void assertRepetitionIsRefused(TuvaluClient client) {
+        setIngestErrors(null);
+        assertThat(client.sendEvents(BATCH))
+                .failsWithin(TIMEOUT)
+                .withThrowableThat()
+                .withMessageContaining("ingest.retry_horizon");
+    }
+
+    private void setIngestErrors(ErrorCode code) {
+        firstIngest.errorCode = code;
+        secondIngest.errorCode = code;
+    }
+
+    @Test
     void givesEachAttemptADeadlineByTheClustersClock() {
         cluster.unixMillis = Duration.ofDays(1000).toMillis();
         long horizonMillis = FakeCluster.RETRY_HORIZON.toMillis();
