@@ -94,7 +94,13 @@ final class ReplayCommand extends Subcommand {
                             resumesLegacyReplay,
                             eventRate,
                             createProgressSettings(connection.getTopology()),
-                            order::recordOrder);
+                            acknowledgedEventCount -> {
+                                ReplayActions.checkRemainingEvents(
+                                        history,
+                                        acknowledgedEventCount,
+                                        EventSchema.fromTopology(connection.getTopology()));
+                                order.recordOrder();
+                            });
             new Visibility(connection).waitForAcknowledgedEvents(VISIBILITY_TIMEOUT);
             SortedEvents.Summary summary = history.getSummary();
             getOutput()

@@ -47,6 +47,12 @@ public final class FileReplayer {
     /** The numbers of events by {@link Delivery}. */
     public record Result(long duplicateCount, long resentCount) {}
 
+    /** Runs after the checks for a legacy replay, and before the first batch. An exception refuses the replay. */
+    @FunctionalInterface
+    public interface StartListener {
+        void prepareSending(long acknowledgedEventCount) throws IOException;
+    }
+
     private final SortedEvents history;
     private final EventSchema schema;
     private final Function<SendEventsRequest, CompletableFuture<Delivery>> sender;
@@ -64,14 +70,13 @@ public final class FileReplayer {
      * @param replayId distinguishes deliberate repetitions of one input
      * @param resumesLegacyReplay uses the batch IDs of the legacy hash
      * @param eventsPerSecond limits the sending rate; may be infinite
-     * @param beforeSending runs after the checks that may refuse the replay
      */
     public Result replayEvents(
             String replayId,
             boolean resumesLegacyReplay,
             double eventsPerSecond,
             ReplayProgress.Settings progressSettings,
-            Runnable beforeSending)
+            StartListener startListener)
             throws IOException {
         HashedInput input = hashEvents(replayId);
         String hash = resumesLegacyReplay ? input.legacyHash() : input.hash();
@@ -84,7 +89,7 @@ public final class FileReplayer {
             } else if (supportsChecks && !progress.wasSentEarlier(0)) {
                 checkNoLegacyReplay(input, ReplayProgress.hasProgress(progressSettings, input.legacyHash()));
             }
-            beforeSending.run();
+            startListener.prepareSending(progress.getEarlierAcknowledgedCount() * getBatchSize());
             var batcher = new Batcher(hash, RateLimiter.create(eventsPerSecond), progress, wasSavedByLegacyReplay);
             history.forEachEvent("Sending", batcher::addEvent);
             return batcher.finishBatches();

@@ -11,8 +11,11 @@ import dev.tuvalu.api.v1.Topology;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Records in a local file the actions with which a replay first read its input. They decide which rows are valid, and which action
@@ -56,6 +59,30 @@ public final class ReplayActions {
                                     .formatted(schema.getActionNames()));
         }
         return schema;
+    }
+
+    /** Ingest would refuse each batch with an action that {@code current} lacks, and save the batches between those. */
+    public static void checkRemainingEvents(SortedEvents history, long acknowledgedEventCount, EventSchema current)
+            throws IOException {
+        List<String> names = history.getSchema().getActionNames();
+        if (current.actionLabels().keySet().containsAll(names)) {
+            return;
+        }
+        Set<String> removedNames = new TreeSet<>();
+        var eventIndex = new AtomicLong();
+        history.forEachEvent("Checking", event -> {
+            if (eventIndex.getAndIncrement() >= acknowledgedEventCount
+                    && event.getOutcome().actionIndex() >= 0) {
+                removedNames.add(names.get(event.getOutcome().actionIndex()));
+            }
+        });
+        removedNames.removeAll(current.actionLabels().keySet());
+        if (!removedNames.isEmpty()) {
+            throw new IOException(
+                    ("Nothing was sent. An earlier replay of this input saved at least its first %d events in time order, and later ones have the"
+                                    + " actions %s, which the cluster no longer has. Add them to its configuration until this command has finished")
+                            .formatted(acknowledgedEventCount, removedNames));
+        }
     }
 
     /** Must precede the sending of the first batch. */

@@ -135,6 +135,10 @@ public final class ReplayProgress implements Closeable {
         this.wasNeverSaved = wasNeverSaved;
     }
 
+    long getEarlierAcknowledgedCount() {
+        return earlier.acknowledgedCount();
+    }
+
     boolean wasSentEarlier(long batchIndex) {
         return batchIndex < earlier.sentCount();
     }

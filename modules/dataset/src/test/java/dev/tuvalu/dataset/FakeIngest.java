@@ -3,6 +3,7 @@ package dev.tuvalu.dataset;
 import dev.tuvalu.api.Fingerprint;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.dataset.FileReplayer.Delivery;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 /** Saves each distinct batch once. No fingerprint expires. */
 final class FakeIngest {
     final List<Long> savedUsers = new ArrayList<>();
+    int batchLimit = Integer.MAX_VALUE;
     private final Set<Fingerprint> savedBatches = new HashSet<>();
 
     CompletableFuture<Delivery> saveBatch(SendEventsRequest batch) {
@@ -21,6 +23,9 @@ final class FakeIngest {
         }
         if (batch.getCheckOnly()) {
             return CompletableFuture.completedFuture(Delivery.ABSENT);
+        }
+        if (savedBatches.size() >= batchLimit) {
+            return CompletableFuture.failedFuture(new IOException("unreachable"));
         }
         savedBatches.add(fingerprint);
         savedUsers.addAll(batch.getColumns(0).getIdsList());

@@ -491,7 +491,7 @@ class FileReplayerTest {
                                     retryHorizon,
                                     () -> now,
                                     Assertions::fail),
-                            () -> {});
+                            _ -> {});
             return history.getSummary().eventCount();
         }
     }

@@ -1,7 +1,9 @@
 package dev.tuvalu.dataset;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ImmutableSortedMap;
 import java.io.IOException;
@@ -63,6 +65,22 @@ class ReplayActionsTest {
         assertThat(ingest.savedUsers).containsExactly(1L);
     }
 
+    @Test
+    void sendsNothingWhileTheActionOfARemainingEventIsRemoved() throws IOException {
+        String rows = "1,like\n".repeat(500) + "2,buy\n" + "1,like\n".repeat(999);
+        ingest.batchLimit = 1;
+        assertThatThrownBy(() -> replayRows(rows, "", LATER_ACTIONS)).hasRootCauseMessage("unreachable");
+        ingest.batchLimit = Integer.MAX_VALUE;
+
+        assertThatIOException()
+                .isThrownBy(() -> replayRows(rows, "", FIRST_ACTIONS))
+                .withMessageContainingAll("first 500 events", "[buy]");
+        assertThat(ingest.savedUsers).hasSize(500);
+        replayRows(rows, "", LATER_ACTIONS);
+        replayRows(rows, "", FIRST_ACTIONS);
+        assertThat(ingest.savedUsers).hasSize(1_500);
+    }
+
     private void replayRows(String rows, String replayId, ImmutableSortedMap<String, Boolean> actionLabels)
             throws IOException {
         List<Path> files = List.of(Files.writeString(directory.resolve("events.csv"), "user,action\n" + rows));
@@ -70,11 +88,17 @@ class ReplayActionsTest {
                 directory.resolve("progress"), "", false, Duration.ofHours(1), InstantSource.system(), notes::add);
         var actions = new ReplayActions(
                 settings, replayId, InputFiles.hashFiles(files).values());
-        EventSchema schema = actions.selectSchema(TestSchemas.createSchema(List.of("user"), actionLabels));
+        EventSchema current = TestSchemas.createSchema(List.of("user"), actionLabels);
+        EventSchema schema = actions.selectSchema(current);
         try (SortedEvents history = SortedEvents.loadFiles(files, schema, SKIP_INVALID)) {
             actions.recordActions(schema);
             new FileReplayer(history, ingest::saveBatch)
-                    .replayEvents(replayId, false, Double.POSITIVE_INFINITY, settings, () -> {});
+                    .replayEvents(
+                            replayId,
+                            false,
+                            Double.POSITIVE_INFINITY,
+                            settings,
+                            eventCount -> ReplayActions.checkRemainingEvents(history, eventCount, current));
         }
     }
 }

@@ -118,7 +118,7 @@ class ReplayOrderTest {
                             resumesLegacyReplay,
                             Double.POSITIVE_INFINITY,
                             createSettings(),
-                            order::recordOrder);
+                            _ -> order.recordOrder());
         }
     }
 }

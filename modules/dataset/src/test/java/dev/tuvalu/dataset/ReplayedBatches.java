@@ -28,7 +28,7 @@ final class ReplayedBatches {
                     batches.add(batch);
                     return CompletableFuture.completedFuture(FileReplayer.Delivery.SAVED);
                 })
-                .replayEvents("", false, Double.POSITIVE_INFINITY, settings, () -> {});
+                .replayEvents("", false, Double.POSITIVE_INFINITY, settings, _ -> {});
         return batches;
     }
 }

@@ -1,0 +1,13 @@
+# A resumed `replay` saved scattered batches after an action was removed
+
+**Found by** the clients tester, a model. A replay was interrupted, `share` was removed, and the same command failed with only `"share" is not one of`. It had saved some later batches and not others.
+
+**Cause.** The input was validated with its [recorded actions](replay-after-an-added-action.md), and ingest refused each batch with the removed one while others were in flight.
+
+**Fix.** If an unacknowledged event has a removed action, the command sends nothing. The error names the action, which must be added until the replay has finished.
+
+**Rejected.** Omitting those events would change the fingerprints of batches that may have been saved.
+
+**Cost.** One more pass over the events after a removal.
+
+**Test.** `ReplayActionsTest.sendsNothingWhileTheActionOfARemainingEventIsRemoved`.
