@@ -1,6 +1,6 @@
 # `consume` made dead letters of records with a new action
 
-**Found by** a tester, a model, as a lead, and shown on real processes. Six consumers were paused while an action was added. Records with it were produced once every ingest node accepted it, and became dead letters when the consumers continued.
+**Found by** a tester, a model, as a lead, and shown on real processes. Six consumers were paused while an action was added. Records with it were produced once every ingest node accepted it. The consumers continued while the trainers and replicas were paused, and three made dead letters of all of them.
 
 **Cause.** Records were judged by the client's cached topology, which is as old as its last contact with the cluster.
 

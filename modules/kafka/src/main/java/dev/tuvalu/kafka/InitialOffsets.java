@@ -114,7 +114,7 @@ record InitialOffsets(
         }
         if (committed.metadata().equals(commitMetadata)) {
             throw new KafkaException(
-                    "The cluster had consumed %s up to offset %d, but that offset was removed or lost; pass --skip-to with the offsets at which to continue, or with start"
+                    "The cluster had consumed %s up to offset %d, but that offset was removed or lost; pass --skip-to with the offsets at which to continue, or with start. If the cluster is a copy, the offset may be its original's; start then omits no record"
                             .formatted(partition, committed.offset()));
         }
         LOGGER.warn(
