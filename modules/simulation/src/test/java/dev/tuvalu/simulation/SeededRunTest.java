@@ -43,11 +43,15 @@ class SeededRunTest {
         }
     }
 
-    /** These seeds have disks, and shards of up to 485 KB. */
+    /** These seeds have disks, and shards of up to 485 KB. The timeout adds the time in which one donor sends six. */
     @ParameterizedTest
     @ValueSource(longs = {70, 144, 161})
     void clusterWithDisksConvergesAtTheLowestDonorRate(long seed) {
-        assertThat(SeededRun.runSeed(seed, "catch_up.donor_rate=16KiB").completedReadCount())
+        var recovery = new SeededRun.Recovery(
+                RecoveryMonitor.LOAD_PERIOD, Convergence.TIMEOUT.plusSeconds(6 * 485_000 / (16 << 10)));
+
+        assertThat(SeededRun.runSeed(seed, recovery, "catch_up.donor_rate=16KiB")
+                        .completedReadCount())
                 .isPositive();
     }
 
