@@ -140,6 +140,29 @@ class FreshnessGateTest {
     }
 
     @Test
+    void readOfALaggingCopyWaitsForItsTokenUntilMaxWait() {
+        var scenario = Scenario.startIdle(ClusterSpec.DEFAULT.withOverrides("serving.max_lag=2s"));
+        SimulatedNode replica = scenario.cluster.getNode("replica-0");
+        scenario.delayMessages(scenario.cluster.listNodes(), replica, DELAY);
+        scenario.simulator.runFor(ofSeconds(5));
+        var request = scenario.requests
+                .createFullRowsRequest("clip")
+                .setMinToken(scenario.sendBatch(7).encode())
+                .setMaxWaitMs(10_000)
+                .setAllowStale(true);
+        // This read marks the peers as failed, so that the next one does not wait for them.
+        scenario.readEveryShard(replica, true);
+
+        var read = scenario.cluster.getClient().getRows(replica, request.build());
+
+        scenario.simulator.runFor(ofMillis(9900));
+        assertThat(read).isNotDone();
+        RowsResponse response = scenario.cluster.awaitResult(read, ofMillis(200));
+        assertThat(response.getStale()).isTrue();
+        assertThat(response.getTokenReflected()).isFalse();
+    }
+
+    @Test
     void laggingShardIsReadFromAFreshPeer() {
         var scenario = Scenario.startWithTraffic(ClusterSpec.DEFAULT);
         SimulatedNode replica = scenario.cluster.getNode("replica-0");

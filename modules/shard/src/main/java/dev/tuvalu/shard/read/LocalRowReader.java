@@ -30,6 +30,9 @@ public final class LocalRowReader {
 
     private static final int MAX_WAITING_READS = 4096;
 
+    /** Such a read also holds one of the permits of {@link RowCollector}, so this leaves half of them to other reads. */
+    private static final int MAX_WAITING_FALLBACK_READS = RowCollector.MAX_WAITING_PEER_READS / 2;
+
     /** One thread's reusable buffers. */
     private static final class Scratch {
         final RowReader reader = new RowReader();
@@ -72,7 +75,7 @@ public final class LocalRowReader {
      * too many reads are waiting already, it fails {@code result} with {@code OVERLOADED} instead.
      */
     public void awaitCopies(RowRead read, EventLoop loop, CompletableFuture<?> result, Runnable continuation) {
-        CompletableFuture<Boolean> wait = findWait(read);
+        CompletableFuture<Boolean> wait = findWait(read, /* allowLag= */ false);
         if (wait == null) {
             continuation.run();
         } else if (waitingReadCount.incrementAndGet() > MAX_WAITING_READS) {
@@ -81,7 +84,22 @@ public final class LocalRowReader {
                     ErrorCode.OVERLOADED,
                     "More than %d requests are waiting for min_token".formatted(MAX_WAITING_READS)));
         } else {
-            continueAfter(wait, read, loop, continuation);
+            continueAfter(wait, read, /* allowLag= */ false, loop, continuation);
+        }
+    }
+
+    /**
+     * Like {@link #awaitCopies}, for a read that no fresh copy has supplied. With {@code allowLag}, it also waits for the token on
+     * lagging copies. It never fails a read: when too many are waiting, it does not wait.
+     */
+    void awaitFallbackCopies(RowRead read, boolean allowLag, EventLoop loop, Runnable continuation) {
+        CompletableFuture<Boolean> wait =
+                waitingReadCount.get() < MAX_WAITING_FALLBACK_READS ? findWait(read, allowLag) : null;
+        if (wait == null) {
+            continuation.run();
+        } else {
+            waitingReadCount.incrementAndGet();
+            continueAfter(wait, read, allowLag, loop, continuation);
         }
     }
 
@@ -216,20 +234,21 @@ public final class LocalRowReader {
     }
 
     /** Each hand-over between threads costs milliseconds on a busy machine, so only the continuation moves to {@code loop}. */
-    private void continueAfter(CompletableFuture<Boolean> wait, RowRead read, EventLoop loop, Runnable continuation) {
+    private void continueAfter(
+            CompletableFuture<Boolean> wait, RowRead read, boolean allowLag, EventLoop loop, Runnable continuation) {
         var _ = wait.thenRun(() -> {
-            CompletableFuture<Boolean> next = findWait(read);
+            CompletableFuture<Boolean> next = findWait(read, allowLag);
             if (next == null) {
                 waitingReadCount.decrementAndGet();
                 loop.execute(continuation);
             } else {
-                continueAfter(next, read, loop, continuation);
+                continueAfter(next, read, allowLag, loop, continuation);
             }
         });
     }
 
-    /** Starts waiting for the first fresh copy that is behind the read; returns null when no wait is left. */
-    private @Nullable CompletableFuture<Boolean> findWait(RowRead read) {
+    /** Starts waiting for the first copy that is behind the read and, unless {@code allowLag}, fresh; returns null when no wait is left. */
+    private @Nullable CompletableFuture<Boolean> findWait(RowRead read, boolean allowLag) {
         long nowNanos = context.getNanos();
         Token token = read.getOptions().minToken();
         BitSet pending = read.getPendingShards();
@@ -241,7 +260,9 @@ public final class LocalRowReader {
             }
             long minVersion = read.getMinVersion(shard);
             boolean reflectsToken = token.isCoveredBy(snapshot.watermarks());
-            if ((reflectsToken && snapshot.version() >= minVersion) || isLagging(proofs.apply(shard), nowNanos)) {
+            boolean hasMinVersion = snapshot.version() >= minVersion;
+            boolean isEligible = (allowLag && hasMinVersion) || !isLagging(proofs.apply(shard), nowNanos);
+            if ((reflectsToken && hasMinVersion) || !isEligible) {
                 continue;
             }
             Duration tokenWait = read.getRemainingWait(read.getOptions().maxWait(), nowNanos);
@@ -249,7 +270,7 @@ public final class LocalRowReader {
                 return copy.awaitSnapshot(next -> token.isCoveredBy(next.watermarks()), tokenWait);
             }
             Duration versionWait = read.getRemainingWait(MAX_VERSION_WAIT, nowNanos);
-            if (snapshot.version() < minVersion && versionWait.isPositive()) {
+            if (!hasMinVersion && versionWait.isPositive()) {
                 return copy.awaitSnapshot(next -> next.version() >= minVersion, versionWait);
             }
         }

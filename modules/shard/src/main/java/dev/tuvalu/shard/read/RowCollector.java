@@ -45,7 +45,7 @@ final class RowCollector {
     private static final int TARGET_PEER_READS_PER_LOOP = 24;
 
     /** Reads that may wait for a token are open for longer without using the loop. */
-    private static final int MAX_WAITING_PEER_READS = 1024;
+    static final int MAX_WAITING_PEER_READS = 1024;
 
     /** Added to the hedge delay of the local disk for each key, so that a large read is not taken for a slow one. */
     private static final Duration DISK_DELAY_PER_KEY = Duration.ofNanos(200_000);
@@ -217,14 +217,18 @@ final class RowCollector {
             Runnable continuation = allowStale
                     ? () -> callPeers(peers, read, Mode.ANY, finishRead, finishRead)
                     : () -> finishRead.accept(cause);
-            DiskReads diskReads = localReader.readShards(read, allowStale);
-            if (diskReads != null && diskReads.tryStartReads(() -> diskReads.finishOnce(continuation))) {
-                peers.loop()
-                        .schedule(computeTimeout(diskReads.getKeyCount()), () -> diskReads.abandonOnce(continuation));
-            } else {
-                continuation.run();
-            }
+            localReader.awaitFallbackCopies(
+                    read, allowStale, peers.loop(), () -> readFallbackCopies(read, peers.loop(), continuation));
         });
+    }
+
+    private void readFallbackCopies(RowRead read, EventLoop loop, Runnable continuation) {
+        DiskReads diskReads = localReader.readShards(read, read.getOptions().allowStale());
+        if (diskReads != null && diskReads.tryStartReads(() -> diskReads.finishOnce(continuation))) {
+            loop.schedule(computeTimeout(diskReads.getKeyCount()), () -> diskReads.abandonOnce(continuation));
+        } else {
+            continuation.run();
+        }
     }
 
     /** Passes the peers' error, on the peer loop, to {@code finishRead} if the read is complete or its dormant keys were refused, and otherwise to {@code fallback}. */

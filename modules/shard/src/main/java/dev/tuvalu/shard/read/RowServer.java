@@ -53,7 +53,7 @@ public final class RowServer {
                     .build());
             pool.releaseRead(read);
         };
-        reader.awaitCopies(read, loop, result, () -> {
+        Runnable readShards = () -> {
             DiskReads diskReads = reader.readShards(read, request.getAllowStale());
             if (diskReads == null) {
                 respond.run();
@@ -63,7 +63,14 @@ public final class RowServer {
             })) {
                 result.completeExceptionally(DiskReads.createRefusal(context.name()));
             }
-        });
+        };
+        reader.awaitCopies(
+                read,
+                loop,
+                result,
+                request.getAllowStale()
+                        ? () -> reader.awaitFallbackCopies(read, /* allowLag= */ true, loop, readShards)
+                        : readShards);
         return result;
     }
 }
