@@ -38,6 +38,7 @@ public final class StepEncoder {
     private final KeyLookup lookup = new KeyLookup();
     private final StepWriter writer;
     private final IntList updatedPositions = new IntList();
+    private final IntList insertedSegments = new IntList();
     private final int dimension;
     private final short[][] blockWeights;
     private final float[][] blockUpdates;
@@ -127,6 +128,7 @@ public final class StepEncoder {
         int keyCount = updates.getKeys().getSize();
         writer.startStep(keyCount, random.nextInt());
         updatedPositions.clear();
+        insertedSegments.clear();
         activationSelector.startStep(activeRowLimit, table.getLayout().segmentCount(), clockMillis);
         RowStore[] singleStore = {store};
         var edit = new DormantEdit(dormantInput, table.getLayout().segmentCount());
@@ -159,7 +161,13 @@ public final class StepEncoder {
         int insertedCount = keyCount - updatedCount - omittedCount;
         tombstoneSelector.startStep(store, updatedPositions);
         int expiredCount = expireRows(store, updates.getKeys(), edit, version, clockMillis);
-        int evictedCount = evictionSelector.selectRows(store, edit, insertedCount, limit, random);
+        long excessCount = limit.countExcessRows(insertedCount, updatedCount, expiredCount);
+        // With disks, a segment's excess becomes dormant.
+        int evictedCount = excessCount > 0 && memoryCapacity == Long.MAX_VALUE
+                ? new SegmentEvictor(store, tombstoneSelector, rowCapacity)
+                        .selectSampledRows(insertedSegments, excessCount, random)
+                : 0;
+        evictedCount += evictionSelector.selectRows(store, edit, insertedCount, limit, random);
         demotionSelector.selectRows(table, tombstoneSelector, edit, clockMillis);
         DormantChanges dormant = edit.buildChanges(store.getFormat().rowBytes(), random);
         if (keyCount + expiredCount + evictedCount + dormant.getRewrittenSegmentsCount() == 0) {
@@ -273,6 +281,7 @@ public final class StepEncoder {
             return false;
         }
         if (fitsInMemory && demotionSelector.tryInsertRow(keys.getHash(index))) {
+            insertedSegments.addValue(table.getStore().getPages().getSegment(keys.getHash(index)));
             writer.writeKeyedRow(
                     index,
                     keys.getFeature(index),

@@ -167,23 +167,8 @@ class RowOperationTest {
         shard.commitStep(TestShard.createKeys(1, 0, 4000));
         shard.clockMillis += 1000;
         int endId = 4000 + importedCount;
-        List<Integer> ids = IntStream.range(4000, endId)
-                .boxed()
-                .sorted(Comparator.comparingInt(
-                        id -> shard.owner.getStore().getPages().getSegment(KeyBatch.hashKey(1, id))))
-                .toList();
 
-        for (List<Integer> part : Lists.partition(ids, rowsPerOperation)) {
-            var rows = new RowValuesBuilder(ROW_LENGTH);
-            part.forEach(id -> rows.addRow(1, id, createWeights(1), 0, 0, 0));
-            applyOperation(
-                    shard,
-                    RowOperation.newBuilder()
-                            .setWrittenRows(rows.takeRows())
-                            .setAllowEviction(true)
-                            .build(),
-                    4000);
-        }
+        importInSegmentOrder(endId, rowsPerOperation, /* intervalMillis= */ 0);
 
         assertThat(shard.replica.getStore().getMaxRowIndexLimit())
                 .isLessThanOrEqualTo(new MemoryShare(4000, 4).getPeakCount());
@@ -191,6 +176,27 @@ class RowOperationTest {
         assertThat(Booleans.countTrue(TestShard.readRows(shard.replica, TestShard.createKeys(1, 4000, endId))
                         .getPresence()))
                 .isEqualTo(Math.min(importedCount, 4000));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {5, 400})
+    void trainingAfterAnImportInTheOrderOfTheSegmentsKeepsEachWithinItsPartOfTheCapacity(int rowsPerStep) {
+        importInSegmentOrder(7800, 300, /* intervalMillis= */ 10);
+        shard.getEncoder().setRowCapacity(4000);
+        List<Key> keys = TestShard.createKeys(1, 10_000, 12_800);
+
+        int evictedCount = 0;
+        for (List<Key> part : Lists.partition(keys, rowsPerStep)) {
+            shard.clockMillis++;
+            evictedCount += shard.commitStep(part).columns().evictedCount();
+        }
+
+        assertThat(shard.replica.getStore().getMaxRowIndexLimit())
+                .isLessThanOrEqualTo(new MemoryShare(4000, 4).getPeakCount());
+        assertThat(shard.owner.getRowCount()).isEqualTo(4000);
+        assertThat(evictedCount).isEqualTo(2600);
+        assertThat(Booleans.countTrue(TestShard.readRows(shard.replica, keys).getPresence()))
+                .isEqualTo(keys.size());
     }
 
     @ParameterizedTest
@@ -248,6 +254,28 @@ class RowOperationTest {
             if (result.isLast()) {
                 return stepCount;
             }
+        }
+    }
+
+    /** Imports the IDs from 4000 into a table with a capacity of 4000 rows. */
+    private void importInSegmentOrder(int endId, int rowsPerOperation, int intervalMillis) {
+        List<Integer> ids = IntStream.range(4000, endId)
+                .boxed()
+                .sorted(Comparator.comparingInt(
+                        id -> shard.owner.getStore().getPages().getSegment(KeyBatch.hashKey(1, id))))
+                .toList();
+
+        for (List<Integer> part : Lists.partition(ids, rowsPerOperation)) {
+            var rows = new RowValuesBuilder(ROW_LENGTH);
+            part.forEach(id -> rows.addRow(1, id, createWeights(1), 0, 0, 0));
+            applyOperation(
+                    shard,
+                    RowOperation.newBuilder()
+                            .setWrittenRows(rows.takeRows())
+                            .setAllowEviction(true)
+                            .build(),
+                    4000);
+            shard.clockMillis += intervalMillis;
         }
     }
 
