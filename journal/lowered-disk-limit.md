@@ -11,5 +11,5 @@ The owner rewrites a segment whose dormant rows are all removed, which deletes i
 
 **Tests.** `LocalDiskTest.refusesALoweredLimitWithoutSpaceForRewritesButNotAnUnchangedOne` and `TieredTableTest.segmentWhoseDormantRowsAreAllRemovedHasNoFile`.
 
-**Open.** With the files gone, 0 is accepted. But a shard whose checkpoint or later steps have dormant rows still needs a disk to load, and waits with that error. Nothing is lost.
+**Open.** With the files gone, 0 is accepted [after a delay](disk-limit-below-a-checkpoint.md), even if no checkpoint has succeeded meanwhile. But a shard whose checkpoint or later steps have dormant rows still needs a disk to load, and waits with that error. Nothing is lost.
 `DiskPlacementTest.modelThatHasJustShrunkIntoMemoryLoadsWithoutDisks` is expected to fail.

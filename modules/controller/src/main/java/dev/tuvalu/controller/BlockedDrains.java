@@ -31,7 +31,7 @@ final class BlockedDrains {
                 .noneMatch(other -> other.getRole() == Role.REPLICA || other.canWriteLogs(failureTimeout))) {
             return true;
         }
-        boolean hasRequiredCopy = false;
+        boolean hasIncompleteMove = false;
         for (int shard = 0; shard < placement.getShardsCount(); shard++) {
             ShardAssignment assignment = placement.getShards(shard);
             List<LiveNode> holders = listHolders(assignment, successors);
@@ -39,10 +39,14 @@ final class BlockedDrains {
             if (isLoading(shard, holders)) {
                 return false;
             }
-            hasRequiredCopy |=
-                    assignment.getLoadedList().contains(node.getName()) && node.hasRequiredCopy(shard, holders);
+            hasIncompleteMove |=
+                    assignment.getLoadedList().contains(node.getName()) && isMoveIncomplete(node, shard, holders);
         }
-        return hasRequiredCopy;
+        return hasIncompleteMove;
+    }
+
+    private static boolean isMoveIncomplete(LiveNode node, int shard, List<LiveNode> holders) {
+        return node.hasRequiredCopy(shard, holders) || holders.stream().anyMatch(holder -> !holder.hasLoaded(shard));
     }
 
     private static boolean isLoading(int shard, List<LiveNode> holders) {

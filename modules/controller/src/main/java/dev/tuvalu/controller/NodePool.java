@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,10 +16,15 @@ import org.jspecify.annotations.Nullable;
  * @param usable may keep their work for now
  * @param eligible may keep their work indefinitely: usable and not draining
  * @param targets receive work that has no node
+ * @param expectedTargets the targets, and the eligible nodes that are still within the stable delay
  * @param stable receive copies, and once they are current also work, for balance: eligible, not slow, alive for the stable delay, and proved to reach storage
  */
 record NodePool(
-        Map<String, LiveNode> usable, Map<String, LiveNode> eligible, List<LiveNode> targets, List<LiveNode> stable) {
+        Map<String, LiveNode> usable,
+        Map<String, LiveNode> eligible,
+        List<LiveNode> targets,
+        List<LiveNode> expectedTargets,
+        List<LiveNode> stable) {
     /**
      * Classifies {@code nodes}, of which the {@code assigned} ones have work. While none has, the pool is empty as long
      * as nodes are joining, so that the first node does not receive everything.
@@ -49,12 +55,18 @@ record NodePool(
                 .toList();
         boolean isJoining = eligible.stream().anyMatch(node -> !node.hasUptime(settings.failureTimeout()));
         if (!hasWork && isJoining && stable.isEmpty()) {
-            return new NodePool(Map.of(), Map.of(), List.of(), List.of());
+            return new NodePool(Map.of(), Map.of(), List.of(), List.of(), List.of());
         }
+        List<LiveNode> targets = hasWork && !stable.isEmpty() ? stable : preferNodes(eligible, node -> !node.isSlow());
         return new NodePool(
                 Maps.uniqueIndex(usable, LiveNode::getName),
                 Maps.uniqueIndex(eligible, LiveNode::getName),
-                hasWork && !stable.isEmpty() ? stable : preferNodes(eligible, node -> !node.isSlow()),
+                targets,
+                Stream.concat(
+                                targets.stream(),
+                                eligible.stream().filter(node -> !node.hasUptime(settings.stableDelay())))
+                        .distinct()
+                        .toList(),
                 stable);
     }
 

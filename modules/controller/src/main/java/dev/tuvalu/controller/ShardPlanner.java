@@ -5,6 +5,7 @@ import com.google.common.collect.Multiset;
 import dev.tuvalu.controller.LiveNode.Health;
 import dev.tuvalu.core.proto.ShardAssignment;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -97,6 +98,9 @@ final class ShardPlanner {
             } else if (pool.isEligible(name) || trainer.hasLoaded(holders.shard)) {
                 addTrainer(holders, trainer);
             }
+        }
+        if (!holders.trainers.isEmpty() && !holders.getOwner().getName().equals(assignment.getOwner())) {
+            promoteStandby(holders, Collections.max(holders.trainers, compareByCopyState(holders)));
         }
     }
 
@@ -242,7 +246,7 @@ final class ShardPlanner {
 
     private void finishMove(ShardHolders holders) {
         List<LiveNode> staying = holders.listStaying();
-        boolean awaitsStandby = staying.size() < COPY_COUNT && hasStandbyCandidate(holders);
+        boolean awaitsStandby = staying.size() < COPY_COUNT && hasStandbyCandidate(holders, pool.expectedTargets());
         if (staying.isEmpty() || awaitsStandby || !holders.isLoadedBy(staying)) {
             return;
         }
@@ -250,9 +254,10 @@ final class ShardPlanner {
             return;
         }
         if (holders.leaving.contains(holders.getOwner())) {
-            Comparator<LiveNode> byCopyState = Comparator.comparing(trainer -> trainer.getCopyState(holders.shard));
             promoteStandby(
-                    holders, Collections.min(staying, byCopyState.reversed().thenComparing(compareByOwned())));
+                    holders,
+                    Collections.min(
+                            staying, compareByCopyState(holders).reversed().thenComparing(compareByOwned())));
         }
         holders.trainers.removeAll(holders.leaving);
         holders.leaving.clear();
@@ -342,15 +347,16 @@ final class ShardPlanner {
 
     private String findStandbyError() {
         long shardCount = shards.stream()
-                .filter(holders -> holders.trainers.size() == 1 && !hasStandbyCandidate(holders))
+                .filter(holders -> holders.trainers.size() == 1
+                        && !hasStandbyCandidate(holders, pool.eligible().values()))
                 .count();
         return shardCount > 0 && pool.eligible().size() > 1
                 ? memory.describeShortage(List.copyOf(pool.eligible().values()), shardCount)
                 : "";
     }
 
-    private boolean hasStandbyCandidate(ShardHolders holders) {
-        return pool.eligible().values().stream()
+    private boolean hasStandbyCandidate(ShardHolders holders, Collection<LiveNode> trainers) {
+        return trainers.stream()
                 .anyMatch(trainer -> !holders.trainers.contains(trainer) && canAddStandby(holders, trainer));
     }
 
@@ -364,6 +370,10 @@ final class ShardPlanner {
 
     private boolean canLoad(LiveNode trainer) {
         return loadingCounts.count(trainer.getName()) < MAX_LOADS_PER_TRAINER;
+    }
+
+    private static Comparator<LiveNode> compareByCopyState(ShardHolders holders) {
+        return Comparator.comparing(trainer -> trainer.getCopyState(holders.shard));
     }
 
     private Comparator<LiveNode> compareByOwned() {

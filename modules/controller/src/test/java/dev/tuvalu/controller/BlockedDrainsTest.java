@@ -21,6 +21,18 @@ final class BlockedDrainsTest {
     }
 
     @Test
+    void drainIsBlockedWhileANewStandbyCannotLoadOnItsFailingDisk() {
+        fixture.addNodes("trainer", 2);
+        fixture.converge();
+
+        fixture.addNode("trainer-2").isDiskFailing = true;
+        fixture.addNode("trainer-0").member.setDraining(true);
+        fixture.planOnce();
+
+        assertThat(listBlockedDrains()).containsExactly("trainer-0");
+    }
+
+    @Test
     void scorerIsNoSuccessorOfAHolder() {
         fixture.addNodes("trainer", 2);
         fixture.addNodes("replica", 2);

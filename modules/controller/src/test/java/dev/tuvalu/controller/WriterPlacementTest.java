@@ -270,6 +270,29 @@ final class WriterPlacementTest {
     }
 
     @Test
+    void drainDoesNotWaitForASlowTrainerToBecomeAStandby() {
+        createCluster(3);
+        fixture.addNode("trainer-2").health = Health.SLOW;
+        fixture.addNode("trainer-0").member.setDraining(true);
+
+        fixture.converge();
+
+        assertThat(listAssignedShards(fixture.getPlacement(), "trainer-0")).isEmpty();
+    }
+
+    @Test
+    void stopPromotesTheStandbyWhoseDiskWorks() {
+        List<String> previousOwners = listOwners(createCluster(3));
+        fixture.addNode("trainer-1").isDiskFailing = true;
+        fixture.addNode("trainer-0").member.setDraining(true).setStopping(true);
+
+        fixture.converge(() -> assertThat(Collections.frequency(listOwners(fixture.getPlacement()), "trainer-1"))
+                .isLessThanOrEqualTo(Collections.frequency(previousOwners, "trainer-1")));
+
+        assertThat(listOwners(fixture.getPlacement())).doesNotContain("trainer-0");
+    }
+
+    @Test
     void drainFinishesAlthoughTheStandbysLag() {
         fixture.addNode("trainer-1").laggingShards = listAssignedShards(createCluster(2), "trainer-1");
         fixture.addNode("trainer-0").member.setDraining(true);
