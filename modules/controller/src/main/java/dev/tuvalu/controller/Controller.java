@@ -125,12 +125,35 @@ public final class Controller {
         });
     }
 
-    /** Returns the latest stored placement, for a command that runs beside the cluster. */
-    public static CompletableFuture<ClusterView> readStoredView(MetadataStore store) {
-        return store.readLinearizable(PLACEMENT_PATH)
-                .thenApply(stored -> stored.value().isEmpty()
-                        ? ClusterView.EMPTY
-                        : new ClusterView(PlanCodec.decodePlan(stored.value()).placement()));
+    /**
+     * Returns the latest stored placement, for a command that runs beside the cluster. After a rollback it has the members
+     * and settings of the backup, so this waits for a controller's first plan, as long as a startup grace can delay that.
+     */
+    public static CompletableFuture<ClusterView> readStoredView(NodeContext context, MetadataStore store) {
+        var settings = ControllerSettings.fromConfig(context.config());
+        Duration timeout =
+                settings.startupGrace().plus(settings.replicaTimeout()).multipliedBy(2);
+        var result = new CompletableFuture<ClusterView>();
+        pollStoredView(context.controlLoop(), store, context.getNanos() + timeout.toNanos(), result);
+        return result;
+    }
+
+    private static void pollStoredView(
+            EventLoop loop, MetadataStore store, long deadlineNanos, CompletableFuture<ClusterView> result) {
+        loop.onComplete(
+                store.readLinearizable(PLACEMENT_PATH).thenApply(Controller::decodeStoredPlan),
+                plan -> {
+                    if (plan.isSuperseding() && deadlineNanos - loop.getNanos() > 0) {
+                        loop.schedule(REPLAN_INTERVAL, () -> pollStoredView(loop, store, deadlineNanos, result));
+                    } else {
+                        result.complete(new ClusterView(plan.placement()));
+                    }
+                },
+                result::completeExceptionally);
+    }
+
+    private static Plan decodeStoredPlan(VersionedValue stored) {
+        return stored.value().isEmpty() ? Plan.EMPTY : PlanCodec.decodePlan(stored.value());
     }
 
     public void start(String clusterId) {
@@ -188,7 +211,7 @@ public final class Controller {
 
     /** {@code knownVersion} was committed before the read of {@code stored} began. */
     private void verifyStoredValue(VersionedValue stored, long knownVersion) {
-        Plan plan = stored.value().isEmpty() ? Plan.EMPTY : PlanCodec.decodePlan(stored.value());
+        Plan plan = decodeStoredPlan(stored);
         if (plan.getVersion() >= knownVersion) {
             applyStoredValue(stored);
             return;

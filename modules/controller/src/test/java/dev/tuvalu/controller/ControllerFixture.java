@@ -112,7 +112,7 @@ final class ControllerFixture {
         }
     }
 
-    private void startNode(String name) {
+    void startNode(String name) {
         simulator.startProcess(name, config, 0, process -> nodes.put(name, new Node(process)));
     }
 

@@ -106,6 +106,25 @@ final class ControllerTest {
     }
 
     @Test
+    void storedViewAfterARollbackHasTheNodesThatJoinedSinceTheBackup() {
+        var backup = simulator.getMetadataStore().getValue(Controller.PLACEMENT_PATH);
+        fixture.getProcess("trainer-0").crash();
+        fixture.startNode("trainer-3");
+        simulator.runFor(Duration.ofSeconds(5));
+        ControllerFixture.COORDINATORS.forEach(name -> fixture.getProcess(name).crash());
+        simulator.getMetadataStore().restoreValue(Controller.PLACEMENT_PATH, backup);
+        ControllerFixture.COORDINATORS.forEach(name -> fixture.getProcess(name).restart());
+        simulator.runFor(Duration.ofSeconds(1));
+
+        SimulatedProcess reader = fixture.getProcess("ingest-0");
+        var view = Controller.readStoredView(
+                reader.getContext(), reader.getStorage().metadata());
+        fixture.runUntil(view::isDone);
+
+        assertThat(view.resultNow().findMember("trainer-3")).isNotNull();
+    }
+
+    @Test
     void dropsNobodyWhenEveryControllerWasPaused() {
         ControllerFixture.COORDINATORS.forEach(name -> fixture.getProcess(name).pause());
         simulator.runFor(Duration.ofSeconds(10));

@@ -40,8 +40,8 @@ final class ClusterRepair {
             LogEditor log = context.openLog(StoredNames.getEventLogName(partition));
             eventStartOffsets.add(context.runOnLoop(log::readMetadata).getStartOffset());
         }
-        ClusterView view = context.runOnLoop(
-                () -> Controller.readStoredView(context.storage().metadata()));
+        ClusterView view = context.runOnLoop(() ->
+                Controller.readStoredView(context.node(), context.storage().metadata()));
         List<Member> trainers = view.listMembers(Role.TRAINER);
         for (int shard = 0; shard <= context.node().schema().getDenseShard(); shard++) {
             shards.add(new ShardDiagnosis(context, shard, trainers));
