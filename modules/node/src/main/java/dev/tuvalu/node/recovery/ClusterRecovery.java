@@ -113,7 +113,7 @@ public final class ClusterRecovery {
      * The epochs of the missing disks are unknown, but a cluster has fewer elections than seconds. An epoch that is derived
      * from the clock therefore exceeds them, even if an earlier repair has raised them.
      */
-    private static long computeClockEpoch() {
+    static long computeClockEpoch() {
         return Math.min(Duration.between(EPOCH_ORIGIN, Instant.now()).toSeconds(), MAX_CLOCK_EPOCH);
     }
 
@@ -130,11 +130,7 @@ public final class ClusterRecovery {
 
     private boolean recoverStorage(RecoveryContext context, RecoveryPeers peers, boolean lackedQuorum)
             throws Exception {
-        List<LogEditor> logs = listLogs(context);
-        boolean wasInterrupted = false;
-        for (LogEditor log : logs) {
-            wasInterrupted |= context.runOnLoop(log::readMetadata).getLocked();
-        }
+        boolean wasInterrupted = hasLockedLog(context);
         if (wasInterrupted) {
             output.accept("An earlier repair was interrupted, and has left the logs locked.");
         }
@@ -168,6 +164,16 @@ public final class ClusterRecovery {
                     "Nothing was changed: a repair needs %d writable storage nodes. Start those without a disk on an empty directory"
                             .formatted(LedgerStore.COPY_COUNT));
         }
+        repairStorage(context.beginRepair(), peers, lackedQuorum, isRolledBack);
+        return false;
+    }
+
+    private void repairStorage(RecoveryContext context, RecoveryPeers peers, boolean lackedQuorum, boolean isRolledBack)
+            throws Exception {
+        // Another repair may have begun during the inspection, and is fenced now.
+        boolean wasInterrupted = hasLockedLog(context);
+        var rollbacks = new MetadataRollbacks(context.storage().metadata());
+        List<LogEditor> logs = listLogs(context);
         setLocked(context, logs, true);
         if (isRolledBack && !lackedQuorum) {
             supersedeMissingDisks(peers);
@@ -182,6 +188,14 @@ public final class ClusterRecovery {
         rollbacks.recordRepair(computeClockEpoch());
         setLocked(context, logs, false);
         output.accept("The logs are repaired. Trainers and replicas now load the shards that were stored again.");
+    }
+
+    private static boolean hasLockedLog(RecoveryContext context) throws Exception {
+        for (LogEditor log : listLogs(context)) {
+            if (context.runOnLoop(log::readMetadata).getLocked()) {
+                return true;
+            }
+        }
         return false;
     }
 

@@ -12,6 +12,12 @@ import java.util.function.Supplier;
 
 /** The connections of one recovery, and its bridge to the classes that are confined to a loop. */
 record RecoveryContext(NodeContext node, Storage storage, LedgerSalvage salvage) {
+    /** Returns a context with a {@link FencedMetadataStore}. */
+    RecoveryContext beginRepair() throws Exception {
+        var metadata = runOnLoop(() -> FencedMetadataStore.beginRepair(storage.metadata()));
+        return new RecoveryContext(node, new Storage(metadata, storage.ledgers()), salvage);
+    }
+
     LogEditor openLog(String name) {
         return new LogEditor(name, storage, node.controlLoop());
     }

@@ -38,6 +38,9 @@ final class ShardRepair {
     /** Over 100 days of steps at 100 a second. */
     private static final long VERSION_GAP = 1_000_000_000;
 
+    /** Far above any rate of steps, and low enough for versions to stay below 2^53. */
+    private static final long VERSIONS_PER_SECOND = 1_000_000;
+
     private final RecoveryContext context;
     private final ShardDiagnosis diagnosis;
     private final ShardCopy copy;
@@ -61,7 +64,7 @@ final class ShardRepair {
                 diagnosis.getCheckpoint().getNewestVersion());
         Step.Builder builder = Step.newBuilder()
                 .setFormatVersion(ShardFormat.VERSION)
-                .setVersion(highestVersion + VERSION_GAP)
+                .setVersion(computeVersion(highestVersion, ClusterRecovery.computeClockEpoch()))
                 .setClockMillis(clockMillis)
                 .setOperationState(diagnosis
                         .getBaseStep()
@@ -94,6 +97,12 @@ final class ShardRepair {
         return copy.getState() instanceof DenseState
                 ? "Stored the dense network at version %d.".formatted(step.getVersion())
                 : "Stored %d rows at version %d.".formatted(copy.getState().getRowCount(), step.getVersion());
+    }
+
+    /** Restored metadata can lack earlier repairs, so the result derives from the clock unless that is behind {@code highestVersion}. */
+    static long computeVersion(long highestVersion, long clockEpoch) {
+        long clockVersion = clockEpoch * VERSIONS_PER_SECOND;
+        return clockVersion > highestVersion ? clockVersion : highestVersion + VERSION_GAP;
     }
 
     private void replaceLog(LogEditor log, Step step) throws Exception {
