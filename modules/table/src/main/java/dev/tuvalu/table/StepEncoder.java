@@ -47,6 +47,7 @@ public final class StepEncoder {
     private long rowCapacity = Long.MAX_VALUE;
     private long memoryCapacity = Long.MAX_VALUE;
     private int activeRowLimit = ShardTable.ALL_ROWS;
+    private boolean isRestoreIncomplete;
 
     private long expiryDelayMillis;
     private ExpiryScan committedScan = ExpiryScan.getDefaultInstance();
@@ -84,6 +85,11 @@ public final class StepEncoder {
     /** Sets the number of rows per segment that scorers store, into which later steps move the trained rows. */
     public void setActiveRowLimit(int activeRowLimit) {
         this.activeRowLimit = activeRowLimit;
+    }
+
+    /** While set, a full segment evicts even below the row capacity, because the restore has yet to fill the others. */
+    public void setRestoreIncomplete(boolean isRestoreIncomplete) {
+        this.isRestoreIncomplete = isRestoreIncomplete;
     }
 
     /** Makes the next step continue {@code scan}, and expire only rows that are over {@code delayMillis} past their TTL. */
@@ -161,11 +167,12 @@ public final class StepEncoder {
         int insertedCount = keyCount - updatedCount - omittedCount;
         tombstoneSelector.startStep(store, updatedPositions);
         int expiredCount = expireRows(store, updates.getKeys(), edit, version, clockMillis);
-        long excessCount = limit.countExcessRows(insertedCount, updatedCount, expiredCount);
+        long maxEvictedCount =
+                isRestoreIncomplete ? insertedCount : limit.countExcessRows(insertedCount, updatedCount, expiredCount);
         // With disks, a segment's excess becomes dormant.
-        int evictedCount = excessCount > 0 && memoryCapacity == Long.MAX_VALUE
+        int evictedCount = maxEvictedCount > 0 && memoryCapacity == Long.MAX_VALUE
                 ? new SegmentEvictor(store, tombstoneSelector, rowCapacity)
-                        .selectSampledRows(insertedSegments, excessCount, random)
+                        .selectSampledRows(insertedSegments, maxEvictedCount, random)
                 : 0;
         evictedCount += evictionSelector.selectRows(store, edit, insertedCount, limit, random);
         demotionSelector.selectRows(table, tombstoneSelector, edit, clockMillis);

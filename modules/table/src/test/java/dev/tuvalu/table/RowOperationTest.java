@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RowOperationTest {
     private static final int ROW_LENGTH = 17;
@@ -202,10 +203,7 @@ class RowOperationTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void onlyARestoreThatExceedsTheCapacityLimitsASegmentToItsMostRecentRows(boolean exceedsCapacity) {
-        List<Integer> ids = IntStream.range(0, 12_000)
-                .filter(id -> shard.owner.getStore().getPages().getSegment(KeyBatch.hashKey(1, id)) == 0)
-                .boxed()
-                .toList();
+        List<Integer> ids = listIdsOfFirstSegment(12_000);
 
         for (List<Integer> part : Lists.partition(ids, 300)) {
             var rows = new RowValuesBuilder(ROW_LENGTH);
@@ -222,6 +220,41 @@ class RowOperationTest {
         assertThat(Booleans.countTrue(TestShard.readRows(shard.replica, TestShard.createKeys(1, 4000, 8000))
                         .getPresence()))
                 .isEqualTo(ids.stream().filter(id -> id >= 4000 && id < 8000).count());
+    }
+
+    @Test
+    void trainingDuringAnIncompleteRestoreKeepsARestoredSegmentWithinItsPartOfTheCapacity() {
+        shard.getEncoder().setRestoreIncomplete(true);
+
+        verifyTrainingBesideOneFullSegment();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Below the capacity, training adds rows to a full segment",
+            withExceptions = AssertionError.class)
+    void trainingAfterAPartialImportKeepsEachSegmentWithinItsPartOfTheCapacity() {
+        verifyTrainingBesideOneFullSegment();
+    }
+
+    private void verifyTrainingBesideOneFullSegment() {
+        var rows = new RowValuesBuilder(ROW_LENGTH);
+        listIdsOfFirstSegment(4000).forEach(id -> rows.addRow(1, id, createWeights(1), 0, 0, 0));
+        applyOperation(
+                shard, RowOperation.newBuilder().setWrittenRows(rows.takeRows()).build(), 4000);
+        shard.getEncoder().setRowCapacity(4000);
+
+        Lists.partition(TestShard.createKeys(1, 4000, 6000), 100).forEach(shard::commitStep);
+
+        assertThat(shard.replica.getStore().getMaxRowIndexLimit())
+                .isLessThanOrEqualTo(new MemoryShare(4000, 4).getPeakCount());
+    }
+
+    private List<Integer> listIdsOfFirstSegment(int endId) {
+        return IntStream.range(0, endId)
+                .filter(id -> shard.owner.getStore().getPages().getSegment(KeyBatch.hashKey(1, id)) == 0)
+                .boxed()
+                .toList();
     }
 
     @Test
