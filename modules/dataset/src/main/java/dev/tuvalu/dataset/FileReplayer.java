@@ -1,12 +1,15 @@
 package dev.tuvalu.dataset;
 
+import com.google.common.collect.Comparators;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.common.util.concurrent.RateLimiter;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tuvalu.api.EventOutcomes;
 import dev.tuvalu.api.v1.Column;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -15,6 +18,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 
@@ -32,6 +36,9 @@ import java.util.function.LongPredicate;
 public final class FileReplayer {
     private static final int BATCH_SIZE = 500;
     private static final int MAX_PENDING_BATCHES = 64;
+
+    /** Each takeover sets a partition's clock back to its checkpoint, so fingerprints of equal age expire at different times. */
+    private static final Duration MAX_EXPIRY_SKEW = Duration.ofSeconds(30);
 
     /** What the acknowledgement of a batch proves. */
     public enum Delivery {
@@ -56,9 +63,18 @@ public final class FileReplayer {
     private final SortedEvents history;
     private final EventSchema schema;
     private final Function<SendEventsRequest, CompletableFuture<Delivery>> sender;
+    private final Consumer<Duration> sleep;
 
     /** The sender's future completes when the batch is acknowledged, or fails when the sender stops retrying. */
     public FileReplayer(SortedEvents history, Function<SendEventsRequest, CompletableFuture<Delivery>> sender) {
+        this(history, sender, Uninterruptibles::sleepUninterruptibly);
+    }
+
+    FileReplayer(
+            SortedEvents history,
+            Function<SendEventsRequest, CompletableFuture<Delivery>> sender,
+            Consumer<Duration> sleep) {
+        this.sleep = sleep;
         this.history = history;
         this.schema = history.getSchema();
         this.sender = sender;
@@ -85,7 +101,8 @@ public final class FileReplayer {
             // A cluster that publishes no horizon would save the batches of the check.
             boolean supportsChecks = !progressSettings.retryHorizon().isZero();
             if (supportsChecks && resumesLegacyReplay) {
-                wasSavedByLegacyReplay = findSavedLegacyBatches(input.legacyHash(), progress);
+                wasSavedByLegacyReplay =
+                        findSavedLegacyBatches(input.legacyHash(), progress, progressSettings.retryHorizon());
             } else if (supportsChecks && !progress.wasSentEarlier(0)) {
                 checkNoLegacyReplay(input, ReplayProgress.hasProgress(progressSettings, input.legacyHash()));
             }
@@ -115,9 +132,11 @@ public final class FileReplayer {
 
     /**
      * An absent batch was never saved, or its fingerprint has expired. Batch {@code i} was sent only after all batches up to
-     * {@code i - MAX_PENDING_BATCHES} were acknowledged. So those were saved if it is known, and it has not expired if the last of them is known.
+     * {@code i - MAX_PENDING_BATCHES} were acknowledged. So those were saved if it is known, and it has not expired if the last of them is
+     * still known after {@link #MAX_EXPIRY_SKEW}. The last known batch shows the same for all later ones.
      */
-    private LongPredicate findSavedLegacyBatches(String legacyHash, ReplayProgress progress) throws IOException {
+    private LongPredicate findSavedLegacyBatches(String legacyHash, ReplayProgress progress, Duration retryHorizon)
+            throws IOException {
         BitSet known = new BatchChecker(legacyHash, _ -> true).findKnownBatches();
         if (known.isEmpty() && !progress.wasSentEarlier(0)) {
             throw new IOException(
@@ -125,9 +144,22 @@ public final class FileReplayer {
                             + " Omit the option to train all events, or replay a file with the remaining ones");
         }
         int acknowledgedCount = Math.max(0, known.length() - MAX_PENDING_BATCHES);
-        LongPredicate isUnexpired = index -> known.get(Math.toIntExact(Math.max(0, index - MAX_PENDING_BATCHES)));
-        for (int index = acknowledgedCount; index < known.length(); index++) {
-            if (!known.get(index) && !isUnexpired.test(index) && !progress.wasAcknowledgedEarlier(index)) {
+        long batchCount = Math.ceilDiv(history.getSummary().eventCount(), getBatchSize());
+        int firstAbsentIndex = known.nextClearBit(
+                Math.max(acknowledgedCount, Math.toIntExact(progress.getEarlierAcknowledgedCount())));
+        var retained = new BitSet();
+        if (firstAbsentIndex < batchCount && !known.isEmpty()) {
+            sleep.accept(Comparators.min(MAX_EXPIRY_SKEW, retryHorizon.dividedBy(3)));
+            LongPredicate isChecked =
+                    index -> index >= acknowledgedCount - MAX_PENDING_BATCHES && known.get(Math.toIntExact(index));
+            retained.or(new BatchChecker(legacyHash, isChecked).findKnownBatches());
+        }
+        LongPredicate isUnexpired = index -> retained.get(Math.toIntExact(Math.max(0, index - MAX_PENDING_BATCHES)));
+        boolean isTailUnexpired = retained.length() == known.length() || progress.wasSentEarlier(0);
+        for (int index = firstAbsentIndex;
+                index <= known.length() && index < batchCount;
+                index = known.nextClearBit(index + 1)) {
+            if (!(index < known.length() ? isUnexpired.test(index) : isTailUnexpired)) {
                 throw new IOException(
                         ("Nothing was sent. The earlier replay sent at least its first %d events in time order, and --resume-legacy cannot"
                                         + " tell whether some after the first %d were never saved, or were saved over ingest.retry_horizon ago."

@@ -27,6 +27,8 @@ import java.util.stream.LongStream;
 import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FileReplayerTest {
     /** Every full batch of this file has the same events. */
@@ -37,6 +39,7 @@ class FileReplayerTest {
     private Instant now = Instant.EPOCH;
     private Duration retryHorizon = RETRY_HORIZON;
     private Runnable beforeBatch = () -> {};
+    private Runnable duringSleep = () -> {};
     private String incarnation = "original";
     private boolean trustsProgress;
     private boolean losesResponses;
@@ -394,6 +397,18 @@ class FileReplayerTest {
         assertThat(savedEventCount).isEqualTo(2_000);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void refusesALegacyReplayWhoseFingerprintsExpireUnevenly(int expiredIndex) throws IOException {
+        saveLegacyReplay(3, index -> index == expiredIndex, 3);
+        String text = saveLegacyReplay(3, index -> index != expiredIndex, 0);
+        resumesLegacyReplay = true;
+        duringSleep = savedBatches::clear;
+
+        assertThatIOException().isThrownBy(() -> replayText(text, "")).withMessageContaining("or were saved over");
+        assertThat(savedEventCount).isEqualTo(1_500);
+    }
+
     @Test
     void repeatsAReplayWithoutEvents() throws IOException {
         replayText("user,action\n", "");
@@ -479,7 +494,7 @@ class FileReplayerTest {
 
     private long replayText(String text, String replayId) throws IOException {
         try (SortedEvents history = loadText(text)) {
-            result = new FileReplayer(history, this::saveBatch)
+            result = new FileReplayer(history, this::saveBatch, _ -> duringSleep.run())
                     .replayEvents(
                             replayId,
                             resumesLegacyReplay,
