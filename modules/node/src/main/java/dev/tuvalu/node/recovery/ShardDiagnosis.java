@@ -113,7 +113,9 @@ final class ShardDiagnosis {
         return switch (source) {
             case TRAINER ->
                 new Finding("It continues from version %d, in the memory of %s."
-                        .formatted(version, trainerCopy.orElseThrow().trainer().getName()));
+                        .formatted(
+                                version,
+                                trainerCopy.orElseThrow().trainers().getFirst().getName()));
             case CHECKPOINT, DELTA_LOG -> new Finding("It continues from version %d.".formatted(version));
             case REMAINS ->
                 new Finding(

@@ -14,10 +14,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
-/** A complete copy of a shard in a running trainer's memory, which may have what the storage nodes have lost. */
-record TrainerCopy(RecoveryContext context, Member trainer, int shard, Step lastStep) {
+/** One version of a shard in the memory of the running {@code trainers}, which may have what the storage nodes have lost. */
+record TrainerCopy(RecoveryContext context, List<Member> trainers, int shard, Step lastStep) {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration OVERLOAD_DELAY = Duration.ofMillis(100);
+
+    interface ChunkFetcher {
+        SegmentChunk fetchChunk(Member trainer) throws Exception;
+    }
 
     /** Returns the copy with the highest version among the trainers that respond. */
     static Optional<TrainerCopy> findNewestCopy(RecoveryContext context, List<Member> trainers, int shard)
@@ -28,12 +32,20 @@ record TrainerCopy(RecoveryContext context, Member trainer, int shard, Step last
                 Step lastStep = context.runOnLoop(() -> context.node()
                         .transport()
                         .call(trainer.getAddress(), ShardMethods.GET_LAST_STEP, Int32Value.of(shard), CALL_TIMEOUT));
-                copies.add(new TrainerCopy(context, trainer, shard, lastStep));
+                copies.add(new TrainerCopy(context, List.of(trainer), shard, lastStep));
             } catch (TuvaluException _) {
                 // The trainer is down, or its copy is incomplete.
             }
         }
-        return copies.stream().max(Comparator.comparingLong(TrainerCopy::getVersion));
+        return copies.stream()
+                .max(Comparator.comparingLong(TrainerCopy::getVersion))
+                .map(newest -> {
+                    List<Member> holders = copies.stream()
+                            .filter(copy -> copy.getVersion() == newest.getVersion())
+                            .flatMap(copy -> copy.trainers().stream())
+                            .toList();
+                    return new TrainerCopy(context, holders, shard, newest.lastStep());
+                });
     }
 
     long getVersion() {
@@ -50,6 +62,23 @@ record TrainerCopy(RecoveryContext context, Member trainer, int shard, Step last
                 .setWithOptimizer(true)
                 .setReceiver(context.node().name())
                 .build();
+        return fetchFromAnyTrainer(trainers, trainer -> fetchChunk(trainer, request));
+    }
+
+    /** Tries {@code trainers} in order, because each can have corrupt dormant files. */
+    static SegmentChunk fetchFromAnyTrainer(List<Member> trainers, ChunkFetcher fetcher) throws Exception {
+        List<String> errors = new ArrayList<>();
+        for (Member trainer : trainers) {
+            try {
+                return fetcher.fetchChunk(trainer);
+            } catch (TuvaluException e) {
+                errors.add(trainer.getName() + ": " + e.getMessage());
+            }
+        }
+        throw new TuvaluException(ErrorCode.UNAVAILABLE, String.join("; ", errors));
+    }
+
+    private SegmentChunk fetchChunk(Member trainer, FetchSegmentsRequest request) throws Exception {
         while (true) {
             try {
                 return context.runOnLoop(() -> context.node()
