@@ -38,3 +38,5 @@ On real processes, the trainers needed [6.1 cores instead of 3.9](../docs/perfor
 Further fixes concern [several objectives](skips-with-several-objectives.md), [the dense network](skips-and-the-dense-network.md) and [longer runs](skips-far-apart.md).
 
 **Tests.** `SkipRunsTest.detectsARunAmongSkipsOfOtherCategories` and `undoesTheChangeForARunAmongOtherSkipsAfterLaterEvents`; `ThreeSkipsTest.threeSkipsLowerRankForNearlyAllUsers`.
+
+With another workload, the clients tester, a model, saw the rank among six candidates stay for 14, 7 and 15 of 400 users, at dimensions 8, 16 and 64, in one run each.

@@ -83,6 +83,12 @@ public final class ReplayProgress implements Closeable {
         var bytes = ByteBuffer.allocate(FILE_BYTES);
         int byteCount = file == null ? 0 : file.read(bytes, 0);
         long version = bytes.rewind().getLong();
+        if (file != null && version > FORMAT_VERSION) {
+            file.close();
+            throw new IOException(
+                    "Nothing was sent, because this input's progress file in %s has format version %d; expected at most %d. Use the release that wrote it"
+                            .formatted(settings.directory(), version, FORMAT_VERSION));
+        }
         earlier = (version == FORMAT_VERSION && byteCount == FILE_BYTES)
                         || (version == 1 && byteCount == VERSION_1_FILE_BYTES)
                 ? new State(

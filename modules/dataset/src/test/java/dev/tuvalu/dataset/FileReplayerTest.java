@@ -351,6 +351,23 @@ class FileReplayerTest {
     }
 
     @Test
+    void refusesAProgressFileOfANewerVersion() throws IOException {
+        replayText(REPEATED_EVENTS, "");
+        try (var files = Files.list(directory.resolve("progress"))) {
+            Path file = files.findFirst().orElseThrow();
+            byte[] content =
+                    ByteBuffer.wrap(Files.readAllBytes(file)).putLong(3).array();
+            Files.write(file, content);
+            passRetryHorizon();
+
+            assertThatThrownBy(() -> replayText(REPEATED_EVENTS, "")).hasMessageContaining("format version 3");
+
+            assertThat(file).hasBinaryContent(content);
+        }
+        assertThat(savedEventCount).isEqualTo(2_200);
+    }
+
+    @Test
     void readsAProgressFileOfVersion1() throws IOException {
         replayText(REPEATED_EVENTS, "");
         try (var files = Files.list(directory.resolve("progress"))) {
