@@ -128,6 +128,25 @@ class DiskPlacementTest {
     }
 
     @Test
+    void drainFinishesWhileWritesOnlyWaitForTheDeletionOfReplacedFiles() {
+        var scenario = Scenario.startIdle(TWO_TRAINERS
+                .withReplicas(1)
+                .withOverrides("table.segments=8", "table.max_memory=220KiB", "table.max_disk=1300KiB"));
+        fillRowCapacity(scenario);
+        var admin = scenario.cluster.getNode("trainer-1").getAdmin();
+
+        boolean isDrained = false;
+        for (long second = 0; second < 80 && !isDrained; second++) {
+            long firstId = 1_000_000 + second * BATCH_SIZE;
+            trainIds(scenario, firstId, firstId + BATCH_SIZE);
+            scenario.simulator.runFor(ofSeconds(1));
+            isDrained = second >= 40 && admin.drainNode().getDrained();
+        }
+
+        assertThat(isDrained).isTrue();
+    }
+
+    @Test
     void onlyHolderGivesUpItsShardsWhileItsDiskIsFull() {
         var scenario = Scenario.startIdle(TWO_TRAINERS.withReplicas(2).withOverrides("serving.copies=1"));
         trainIds(scenario, 0, 1200);

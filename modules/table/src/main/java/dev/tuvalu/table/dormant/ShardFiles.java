@@ -199,7 +199,10 @@ final class ShardFiles {
             writeError = "";
             return pages;
         } catch (IOException error) {
-            disk.recordFailedWrite();
+            // At table.max_disk, a write that waits for the deletion of replaced files shows no fault of the disk.
+            if (name != null || isLoading || disk.getRetiredSummaryBytes() == 0) {
+                disk.recordFailedWrite();
+            }
             if (writeError.isEmpty()) {
                 LOGGER.error("Cannot write the dormant rows of shard {}; retrying: {}", shard, error.getMessage());
             }
