@@ -38,6 +38,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Compares an owner and a replica whose rows are mostly on slow disks with a table that has all of them in memory. */
 class TieredTableTest {
@@ -284,9 +285,7 @@ class TieredTableTest {
     @ValueSource(ints = {50, 500, 3000})
     void operationsKeepTheMostRecentRowsInAnyOrderOfArrival(int rowsPerOperation) {
         rowCapacity = 1100;
-        List<Key> keys = TestShard.createKeys(1, 0, ID_COUNT).stream()
-                .sorted(Comparator.comparingLong(key -> KeyBatch.hashKey(key.feature(), key.id()) & 3))
-                .toList();
+        List<Key> keys = listKeysInSegmentOrder();
 
         Lists.partition(keys, rowsPerOperation).forEach(part -> commitOperation(createWrite(part, Key::id)));
 
@@ -314,6 +313,23 @@ class TieredTableTest {
 
         assertThat(ownerFiles.getContents().values())
                 .noneMatch(content -> com.google.common.primitives.Bytes.indexOf(content, idBytes) >= 0);
+    }
+
+    @Test
+    @ExpectedToFail(value = "No dormant row replaces an evicted one in memory", withExceptions = AssertionError.class)
+    void oversizedRestoreKeepsThePlannedRowsInMemory() {
+        rowCapacity = 1100;
+
+        Lists.partition(listKeysInSegmentOrder(), 250)
+                .forEach(part -> commitOperation(createWrite(part, key -> ID_COUNT - key.id())));
+
+        assertThat(owner.getRowCount() - owner.getDormantRowCount()).isGreaterThanOrEqualTo(MEMORY_CAPACITY / 4 * 3);
+    }
+
+    private static List<Key> listKeysInSegmentOrder() {
+        return TestShard.createKeys(1, 0, ID_COUNT).stream()
+                .sorted(Comparator.comparingLong(key -> KeyBatch.hashKey(key.feature(), key.id()) & 3))
+                .toList();
     }
 
     private TableMemory createMemory(SimulatedRowFiles files) throws IOException {
