@@ -27,6 +27,8 @@
     </Logger>
     <!-- ZooKeeper warns, with a stack trace, about every attempt to reach a stopped peer. -->
     <Logger name="org.apache.zookeeper" level="${env:TUVALU_LIBRARY_LOG_LEVEL:-error}"/>
+    <!-- It warns on a machine with only a loopback interface, and its random replacement serves as well. -->
+    <Logger name="io.netty.util.internal.MacAddressUtil" level="${env:TUVALU_LIBRARY_LOG_LEVEL:-error}"/>
     <!-- Logs a stack trace whenever two handles of one ledger close, because the second finds no watch to remove. -->
     <Logger name="org.apache.bookkeeper.meta.AbstractZkLedgerManager" level="${env:TUVALU_LIBRARY_LOG_LEVEL:-off}"/>
     <Root level="${env:TUVALU_LIBRARY_LOG_LEVEL:-warn}">
