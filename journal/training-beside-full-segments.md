@@ -6,3 +6,4 @@
 - **Cost:** Events during a restore that nearly fills the table can displace restored rows slightly before the shard is full. The command reports those evictions.
 - **Test:** `RowOperationTest.trainingDuringAnIncompleteRestoreKeepsARestoredSegmentWithinItsPartOfTheCapacity`.
 - **Open:** After an import, the same rule would lose rows far below the capacity, so I left it out. A fix must free and move a segment's pages, which I did not try. `RowOperationTest.trainingAfterAPartialImportKeepsEachSegmentWithinItsPartOfTheCapacity` is expected to fail.
+- **Another trigger (open):** A tester, a model, imported a whole export, lowered `table.max_rows` to a fifth, and raised it again. The evictions had emptied the first segments, and new IDs then exhausted the memory of both replicas.
