@@ -151,10 +151,13 @@ class MonitoringIT {
         }
     }
 
-    /** Compares two measurements of the same delay, so it holds on a machine of any speed. */
+    /**
+     * The benchmark's freshness includes the benchmark's own waits for a CPU, so it bounds the page's figure only from
+     * above. FreshnessStagesTest checks both bounds in virtual time.
+     */
     @Test
     @Order(Integer.MAX_VALUE)
-    void pageAgreesWithTheBenchmarkAtALowRateAndShowsNoDelayWhenIdle(@TempDir Path directory) throws Exception {
+    void pageStaysWithinTheBenchmarkAtALowRateAndShowsNoDelayWhenIdle(@TempDir Path directory) throws Exception {
         traffic.close();
         Path report = directory.resolve("report.json");
         try (var browser = new Browser();
@@ -180,11 +183,11 @@ class MonitoringIT {
             double maxMillis = measured.at("/freshness_ms/max").asDouble()
                     + measured.at("/ack_ms/max").asDouble();
             assertThat(Quantiles.quartiles().indexes(1, 3).compute(shownMillis).values())
-                    .allSatisfy(millis -> assertThat(millis)
-                            .isBetween(measured.at("/freshness_ms/p50").asDouble() / 4, maxMillis));
+                    .allSatisfy(millis -> assertThat(millis).isPositive().isLessThanOrEqualTo(maxMillis));
             await().atMost(Duration.ofMinutes(1))
                     .until(() -> readFreshnessMillis(browser).isEmpty());
             await().during(Duration.ofSeconds(8))
+                    .atMost(Duration.ofMinutes(1))
                     .failFast(() -> readFreshnessMillis(browser).isPresent())
                     .until(() -> true);
         }

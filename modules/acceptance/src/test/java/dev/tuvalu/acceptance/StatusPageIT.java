@@ -6,6 +6,7 @@ import com.google.common.io.Resources;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.tuvalu.api.v1.ClusterHealth;
+import dev.tuvalu.core.runtime.FreshnessStage;
 import dev.tuvalu.monitoring.HealthCause;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -14,6 +15,7 @@ import java.net.URLConnection;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.assertj.core.api.ListAssert;
@@ -91,6 +93,22 @@ class StatusPageIT {
                     "#verdict.%s :is(#verdict-title, li)".formatted(reason.getSeverity()),
                     texts -> texts.containsExactly("The cluster is " + reason.getSeverity(), reason.getMessage()));
         }
+    }
+
+    @Test
+    void freshnessIsTheSumOfTheStagesAfterTheAcknowledgement() {
+        String latencies = Stream.of(FreshnessStage.values())
+                .map(stage -> "\"%s\": {\"mean_ms\": %d, \"p50_ms\": 1, \"p99_ms\": 900}"
+                        .formatted(
+                                stage.getLabel(),
+                                1 << List.of(FreshnessStage.values()).indexOf(stage)))
+                .collect(Collectors.joining(", ", "\"latencies\": {", "}"));
+        overview = formatOverview("replica-0", 1, List.of(formatReplica("replica-0", "serving", 1)))
+                .replace("\"latencies\": {}", latencies)
+                .replace("\"backlog_bytes\"", "\"training_delay_ms\": 0, \"backlog_bytes\"");
+
+        // The means are the powers of two from 1 to 256, and the log stage has the first.
+        browser.awaitTexts("#freshness .legend b", texts -> texts.containsExactly("510 ms"));
     }
 
     @Test

@@ -208,7 +208,7 @@ final class Scenario {
                         error -> assertThat(error.getCode()).isEqualTo(code));
     }
 
-    private CompletableFuture<?> awaitVisibility(SimulatedNode replica, Token token) {
+    CompletableFuture<?> awaitVisibility(SimulatedNode replica, Token token) {
         ScoreRequest request = requests.createFullScoreRequest()
                 .setMinToken(token.encode())
                 .setMaxWaitMs(500)

@@ -34,6 +34,7 @@ public final class SimulatedProcess {
     private final Consumer<SimulatedProcess> main;
     private @Nullable Incarnation incarnation;
     private boolean paused;
+    private boolean hasTimers;
 
     SimulatedProcess(
             Simulator simulator, String name, Config config, int dataLoopCount, Consumer<SimulatedProcess> main) {
@@ -144,12 +145,17 @@ public final class SimulatedProcess {
         return Objects.requireNonNull(incarnation, () -> "Process has crashed: name=" + name);
     }
 
-    /** Keeps counters and gauges. Histograms are expensive to allocate, so timers and summaries record nothing. */
-    private static MeterRegistry createMetrics() {
+    /** From the next start on, timers record. Their histograms are too expensive to allocate in every run. */
+    public void enableTimers() {
+        hasTimers = true;
+    }
+
+    /** Keeps counters and gauges, and timers if they are enabled. */
+    private MeterRegistry createMetrics() {
         var metrics = new SimpleMeterRegistry();
         metrics.config()
-                .meterFilter(MeterFilter.deny(
-                        id -> id.getType() == Meter.Type.TIMER || id.getType() == Meter.Type.DISTRIBUTION_SUMMARY));
+                .meterFilter(MeterFilter.deny(id -> (id.getType() == Meter.Type.TIMER && !hasTimers)
+                        || id.getType() == Meter.Type.DISTRIBUTION_SUMMARY));
         return metrics;
     }
 }
