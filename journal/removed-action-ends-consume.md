@@ -4,8 +4,8 @@
 
 **Cause.** A batch was decoded with the earlier actions. An ingest node refused it, and `RecordSink` decoded a batch again only after a fence.
 
-**Fix.** After `INVALID_ARGUMENT`, it decodes the records again for up to 5 s, because the client learns of the change later than the node. Once further records are invalid, they become dead letters, and the rest is sent.
+**Fix.** It [decodes and sends the records again](added-action-ends-consume.md) until the client has learned of the change. The records that are then invalid become dead letters, and the rest is saved.
 
-**Cost.** Any other `INVALID_ARGUMENT` ends the command 5 s later. If an earlier attempt was saved before the removal, a record can be both trained and a dead letter.
+**Cost.** None.
 
 **Test.** `PartitionPipelineTest.recordWhoseActionIsRemovedDuringItsCallBecomesADeadLetter`.

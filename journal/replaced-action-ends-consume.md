@@ -6,6 +6,6 @@
 
 **Fix.** A repeated decoding omits the batch's dead letters, so any invalid record in it is a new one.
 
-**Cost.** None. A consumer that reads the records again after a kill or a rebalance does not know those dead letters.
+**Cost.** None. A consumer that reads the records again after a kill or a rebalance learns those dead letters [from the cluster](dead-letter-also-trained.md).
 
 **Test.** `PartitionPipelineTest.deadLetterIsNotTrainedWhenItsActionReplacesARemovedOne`.

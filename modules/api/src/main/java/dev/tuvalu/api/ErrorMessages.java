@@ -1,8 +1,12 @@
 package dev.tuvalu.api;
 
+import java.util.regex.Pattern;
+
 /** Builds the errors that refuse a request, in the form "field: problem". */
 public final class ErrorMessages {
     private static final int MAX_QUOTED_LENGTH = 64;
+    private static final Pattern UNKNOWN_ACTION_MESSAGE =
+            Pattern.compile("(events\\[\\d+]\\.action|action_names\\[\\d+]): \".*\" is not one of ");
 
     private ErrorMessages() {}
 
@@ -22,6 +26,14 @@ public final class ErrorMessages {
         return createInvalidArgument(
                 "events[" + eventIndex + "].action",
                 "%d is not an index into the %d action_names".formatted(nameIndex, nameCount));
+    }
+
+    /** Returns whether a node has refused a batch for an action that it does not have. */
+    public static boolean isUnknownActionError(TuvaluException error) {
+        return error.getCode() == ErrorCode.INVALID_ARGUMENT
+                && UNKNOWN_ACTION_MESSAGE
+                        .matcher(String.valueOf(error.getMessage()))
+                        .find();
     }
 
     /** Quotes a caller's value, truncated so that the error stays small and on one line. */

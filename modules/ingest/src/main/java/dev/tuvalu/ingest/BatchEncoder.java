@@ -44,6 +44,7 @@ public final class BatchEncoder {
                 .setSourceName(request.getSource().getName())
                 .setSourceStartOffset(request.getSource().getStartOffset())
                 .setSourceEndOffset(request.getSource().getEndOffset())
+                .addAllSourceExcludedOffsets(request.getSource().getExcludedOffsetsList())
                 .setIds(encodeIds(columns))
                 .setIdCounts(encodeIdCounts(schema, columns, EventOutcomes.countEvents(request)))
                 .setWeights(encodeWeights(request));

@@ -243,7 +243,9 @@ public final class IngestNode implements IngestService {
         return routeBatch(routed).thenCompose(appended -> {
             if (appended.getFenced()) {
                 return actionError == null
-                        ? CompletableFuture.completedFuture(FENCED_RESPONSE)
+                        ? CompletableFuture.completedFuture(FENCED_RESPONSE.toBuilder()
+                                .addAllExcludedOffsets(appended.getExcludedOffsetsList())
+                                .build())
                         : CompletableFuture.failedFuture(actionError);
             }
             refuseGap(batch, appended);

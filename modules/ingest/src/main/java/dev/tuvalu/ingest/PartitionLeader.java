@@ -38,6 +38,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>A batch is accepted only before its {@link RequestDeadlines deadline}.
  *   <li>A batch of a source is appended only if it starts at that source's committed offset, which no pending batch changes.
  *   <li>An update of sources is appended only if its expected offsets are the committed ones, which no pending batch changes.
+ *   <li>A batch with events is appended only if it lists the {@link ExcludedOffsets} of its range.
  *   <li>No batch of a source is appended during a {@link SourceHolds hold}.
  *   <li>A batch with an observed offset is appended only if that offset covers every fence that applies to it.
  *   <li>A batch and its duplicates are acknowledged only after its commit.
@@ -77,6 +78,7 @@ final class PartitionLeader {
 
     private CompletableFuture<?> latestSourceUpdate = CompletableFuture.completedFuture(null);
     private long uncommittedBytes;
+    private long uncommittedExcludedOffsetCount;
     private int appendsInFlight;
     private long lastAppendNanos;
     /** The start of the latest committed append, or of this leadership. */
@@ -143,6 +145,13 @@ final class PartitionLeader {
             return CompletableFuture.completedFuture(
                     AppendBatchResponse.newBuilder().setFenced(true).build());
         }
+        List<Long> unlistedOffsets = state.sources().getExcludedOffsets().findUnlistedOffsets(fingerprint, batch);
+        if (!unlistedOffsets.isEmpty()) {
+            return CompletableFuture.completedFuture(AppendBatchResponse.newBuilder()
+                    .setFenced(true)
+                    .addAllExcludedOffsets(unlistedOffsets)
+                    .build());
+        }
         List<Source> expectedSources = batch.getSourceUpdate().getExpectedSourcesList();
         for (Source source : expectedSources) {
             CompletableFuture<?> change = getOffsetChange(SourceNames.getFingerprint(source.getName()));
@@ -164,6 +173,10 @@ final class PartitionLeader {
         if (batch.hasSourceUpdate()) {
             builder.getSourceUpdateBuilder().clearExpectedSources();
         }
+        if (batch.getSourceExcludedOffsetsCount() > 0) {
+            builder.clearSourceExcludedOffsets()
+                    .addAllSourceExcludedOffsets(ExcludedOffsets.selectLoggedOffsets(batch));
+        }
         state.deletions().applyAnnouncement(fingerprint, builder);
         StoredBatch logged = builder.build();
         var response = new CompletableFuture<AppendBatchResponse>();
@@ -177,6 +190,7 @@ final class PartitionLeader {
                     batch.getSourceFence(), response.thenApply(AppendBatchResponse::getOffset), scope.getNanos());
         }
         uncommittedBytes += logged.getSerializedSize();
+        uncommittedExcludedOffsetCount += logged.getSourceExcludedOffsetsCount();
         queuedBatches.add(logged);
         scheduleFlush();
         return response;
@@ -250,6 +264,12 @@ final class PartitionLeader {
                         ErrorCode.OVERLOADED,
                         "Batch refused because a snapshot holds the sources: partition=" + context.partition());
             }
+            if (exceedsExcludedOffsetLimit(batch)) {
+                return new TuvaluException(
+                        ErrorCode.OVERLOADED,
+                        "The sources of partition=%d have reached their limit of %d excluded offsets; remove unused sources if this persists"
+                                .formatted(context.partition(), ExcludedOffsets.MAX_OFFSET_COUNT));
+            }
             if (!state.sources().tryRegisterSource(BatchEncoder.getFingerprint(batch))) {
                 return ErrorMessages.createTooLarge(
                         "source.name",
@@ -270,6 +290,13 @@ final class PartitionLeader {
                             .formatted(context.partition(), SourceOffsets.MAX_SOURCE_COUNT));
         }
         return null;
+    }
+
+    private boolean exceedsExcludedOffsetLimit(StoredBatch batch) {
+        ExcludedOffsets excluded = state.sources().getExcludedOffsets();
+        long addedCount = excluded.countAddedOffsets(BatchEncoder.getFingerprint(batch), batch);
+        return addedCount > 0
+                && excluded.getSize() + uncommittedExcludedOffsetCount + addedCount > ExcludedOffsets.MAX_OFFSET_COUNT;
     }
 
     private void removeExpiredHolds() {
@@ -374,6 +401,7 @@ final class PartitionLeader {
             UncommittedBatch committed =
                     Objects.requireNonNull(uncommittedBatches.remove(BatchEncoder.getFingerprint(batch)));
             uncommittedBytes -= batch.getSerializedSize();
+            uncommittedExcludedOffsetCount -= batch.getSourceExcludedOffsetsCount();
             committed.response().complete(createResponse(offset + 1, batch.getSourceEndOffset()));
             context.metrics().recordCommit(batch.getLabels().size(), nowNanos - committed.acceptedAtNanos());
         }

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The committed offset of each source of one partition. An offset never expires. */
@@ -25,14 +26,13 @@ final class SourceOffsets {
 
     private final Map<Fingerprint, Source> sources = new LinkedHashMap<>();
     private final Set<Fingerprint> uncommittedSources = new HashSet<>();
+    private final ExcludedOffsets excludedOffsets = new ExcludedOffsets();
 
     SourceOffsets(PartitionHeader header) {
         for (SourceOffset source : header.getSourceOffsetsList()) {
-            putSource(
-                    new Fingerprint(source.getFingerprintHigh(), source.getFingerprintLow()),
-                    source.getName(),
-                    source.getOffset(),
-                    source.hasEpoch() ? source.getEpoch() : null);
+            var fingerprint = new Fingerprint(source.getFingerprintHigh(), source.getFingerprintLow());
+            excludedOffsets.addOffsets(fingerprint, source.getExcludedOffsetsList(), source.getOffset());
+            putSource(fingerprint, source.getName(), source.getOffset(), source.hasEpoch() ? source.getEpoch() : null);
         }
     }
 
@@ -43,6 +43,10 @@ final class SourceOffsets {
     /** Returns 0 for an unknown source. */
     long getOffset(Fingerprint source) {
         return sources.getOrDefault(source, Source.getDefaultInstance()).getOffset();
+    }
+
+    ExcludedOffsets getExcludedOffsets() {
+        return excludedOffsets;
     }
 
     SourceList listSources() {
@@ -114,8 +118,11 @@ final class SourceOffsets {
     void addBatches(List<StoredBatch> batches) {
         for (StoredBatch batch : batches) {
             if (hasSource(batch)) {
+                Fingerprint fingerprint = BatchEncoder.getFingerprint(batch);
+                excludedOffsets.addOffsets(
+                        fingerprint, batch.getSourceExcludedOffsetsList(), batch.getSourceEndOffset());
                 putSource(
-                        BatchEncoder.getFingerprint(batch),
+                        fingerprint,
                         batch.getSourceName(),
                         batch.getSourceEndOffset(),
                         batch.hasSourceEpoch() ? batch.getSourceEpoch() : null);
@@ -125,6 +132,12 @@ final class SourceOffsets {
                         .forEach(source -> sources.put(SourceNames.getFingerprint(source.getName()), source));
                 uncommittedSources.removeIf(sources::containsKey);
                 update.getRemovedNamesList().forEach(name -> sources.remove(SourceNames.getFingerprint(name)));
+                // An update may follow a truncation of the source's log, after which the offsets have other records.
+                Stream.concat(
+                                update.getSourcesList().stream().map(Source::getName),
+                                update.getRemovedNamesList().stream())
+                        .map(SourceNames::getFingerprint)
+                        .forEach(excludedOffsets::removeSource);
             }
         }
     }
@@ -135,7 +148,8 @@ final class SourceOffsets {
                     .setFingerprintHigh(fingerprint.high())
                     .setFingerprintLow(fingerprint.low())
                     .setName(source.getName())
-                    .setOffset(source.getOffset());
+                    .setOffset(source.getOffset())
+                    .addAllExcludedOffsets(excludedOffsets.listOffsets(fingerprint));
             if (source.hasEpoch()) {
                 stored.setEpoch(source.getEpoch());
             }

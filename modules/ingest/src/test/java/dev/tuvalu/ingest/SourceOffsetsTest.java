@@ -1,19 +1,23 @@
 package dev.tuvalu.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import com.google.protobuf.ByteString;
 import com.typesafe.config.ConfigFactory;
 import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.ErrorMessages;
 import dev.tuvalu.api.Fingerprint;
 import dev.tuvalu.api.RoutingHash;
 import dev.tuvalu.api.SourceNames;
+import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.Source;
 import dev.tuvalu.api.v1.SourceRange;
 import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.api.v1.UpdateSourcesRequest;
 import dev.tuvalu.core.data.Schema;
+import dev.tuvalu.core.request.RequestValidator;
 import dev.tuvalu.core.runtime.LoopFutures;
 import dev.tuvalu.core.storage.EventEntryCodec;
 import dev.tuvalu.ingest.IngestCluster.Node;
@@ -75,6 +79,80 @@ final class SourceOffsetsTest {
 
         assertThat(cluster.awaitValue(node.ingest.listSources()).getSourcesList())
                 .containsExactly(createSource("kept", 3).setEpoch(0).build(), rewound);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 30_000})
+    void fencesABatchWithAnExcludedOffsetAfterFailoverFromLogOrCheckpoint(int delayMillis) {
+        startCluster(1);
+        Node node = cluster.nodes.getLast();
+        cluster.awaitValue(node.ingest.sendEvents(createExclusion("a", List.of(3L, 7L))));
+        cluster.runForMillis(delayMillis);
+        cluster.failOver(node);
+
+        assertThat(sendRange(node, "a", 0, 3)).isEqualTo(3);
+        SendEventsRequest.Builder batch = createBatch("a", 3, 7).toBuilder();
+        assertThat(cluster.awaitValue(node.ingest.sendEvents(batch.build())))
+                .isEqualTo(TokenResponse.newBuilder()
+                        .setFenced(true)
+                        .addExcludedOffsets(3)
+                        .build());
+        batch.getSourceBuilder().addExcludedOffsets(3);
+        assertThat(cluster.awaitValue(node.ingest.sendEvents(batch.build())).getSourceOffset())
+                .isEqualTo(7);
+        assertThat(cluster.awaitValue(node.ingest.sendEvents(createBatch("a", 7, 9)))
+                        .getExcludedOffsetsList())
+                .containsExactly(7L);
+    }
+
+    @Test
+    void uncommittedExclusionFencesALaterBatchUntilTheSourceIsUpdated() {
+        startCluster(1);
+        Node leader = cluster.nodes.getFirst();
+
+        var _ = leader.ingest.sendEvents(createExclusion("a", List.of(0L)));
+
+        assertThat(cluster.awaitValue(leader.ingest.sendEvents(createBatch("a", 0, 1)))
+                        .getFenced())
+                .isTrue();
+        cluster.awaitValue(leader.ingest.updateSources(
+                createUpdate(createSource("a", 0).build()).build()));
+        assertThat(sendRange(leader, "a", 0, 1)).isEqualTo(1);
+    }
+
+    @Test
+    void refusesOnlyNewExcludedOffsetsAtTheLimit() {
+        startCluster(1);
+        Node leader = cluster.nodes.getFirst();
+        List<Long> offsets = LongStream.range(1, 1 + ExcludedOffsets.MAX_OFFSET_COUNT / 8)
+                .boxed()
+                .toList();
+        var accepted = LoopFutures.collectValues(IntStream.range(0, 8)
+                .mapToObj(index -> leader.ingest.sendEvents(createExclusion("source-" + index, offsets)))
+                .toList());
+        SendEventsRequest further = createExclusion("new", List.of(0L));
+
+        assertThat(cluster.awaitFailure(leader.ingest.sendEvents(further))).hasMessageContaining("excluded offsets");
+        cluster.awaitValue(accepted);
+        cluster.awaitValue(leader.ingest.sendEvents(createExclusion("source-0", offsets)));
+        SendEventsRequest.Builder skip = createExclusion("source-0", List.of()).toBuilder();
+        skip.getSourceBuilder().setEndOffset(2);
+        cluster.awaitValue(leader.ingest.sendEvents(skip.build()));
+        cluster.awaitValue(leader.ingest.sendEvents(further));
+    }
+
+    @Test
+    void refusesAnUnknownActionWithTheErrorThatConsumersRetry() {
+        startCluster(1);
+        SendEventsRequest batch =
+                createBatch("a", 0, 1).toBuilder().setActionNames(0, "buy").build();
+        Schema schema = Schema.fromConfig(ConfigFactory.load());
+
+        assertThat(cluster.awaitFailure(cluster.nodes.getFirst().ingest.sendEvents(batch)))
+                .matches(ErrorMessages::isUnknownActionError);
+        assertThatExceptionOfType(TuvaluException.class)
+                .isThrownBy(() -> new RequestValidator(schema, schema.actionLabels()::keySet).validateEvents(batch))
+                .matches(ErrorMessages::isUnknownActionError);
     }
 
     @Test
@@ -237,6 +315,12 @@ final class SourceOffsetsTest {
     private long sendRange(Node node, String source, long startOffset, long endOffset) {
         return cluster.awaitValue(node.ingest.sendEvents(createBatch(source, startOffset, endOffset)))
                 .getSourceOffset();
+    }
+
+    private static SendEventsRequest createExclusion(String source, List<Long> offsets) {
+        return TestBatches.createBatch(0, 0).toBuilder()
+                .setSource(SourceRange.newBuilder().setName(source).addAllExcludedOffsets(offsets))
+                .build();
     }
 
     /** Each batch has one event of its own. */

@@ -2,12 +2,10 @@ package dev.tuvalu.kafka;
 
 import dev.tuvalu.api.v1.SourceRange;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Headers;
 
@@ -59,16 +57,11 @@ final class BatchExecutor {
             SourceRange range, List<ConsumerRecord<byte[], byte[]>> records, CompletableFuture<Boolean> predecessor) {
         int sizeBytes = Math.clamp(estimateBytes(records), MIN_BATCH_BYTES, MAX_PENDING_BYTES);
         freeBytes.acquireUninterruptibly(sizeBytes);
-        Function<Set<Long>, DecodedRecords> decodeWithout = offsets -> decoder.decodeRecords(
-                range,
-                records.stream()
-                        .filter(record -> !offsets.contains(record.offset()))
-                        .toList());
         return CompletableFuture.supplyAsync(() -> decoder.decodeRecords(range, records), executor)
                 .thenCombineAsync(
                         predecessor,
                         (decoded, isPredecessorSaved) ->
-                                isPredecessorSaved && sink.saveRecords(decoded, decodeWithout, onFenced),
+                                isPredecessorSaved && sink.saveRecords(records, decoded, decoder, onFenced),
                         executor)
                 .whenComplete((_, _) -> freeBytes.release(sizeBytes));
     }

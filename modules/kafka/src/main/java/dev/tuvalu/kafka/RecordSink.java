@@ -3,6 +3,7 @@ package dev.tuvalu.kafka;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.ErrorMessages;
 import dev.tuvalu.api.EventOutcomes;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.SendEventsRequest;
@@ -10,14 +11,15 @@ import dev.tuvalu.api.v1.SourceRange;
 import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.kafka.DeadLetterWriter.InvalidRecord;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,8 +33,6 @@ final class RecordSink {
     private static final Logger LOGGER = LoggerFactory.getLogger(RecordSink.class);
     private static final double WARNINGS_PER_SECOND = 0.1;
 
-    // Together, several refreshes of the client's topology.
-    private static final int MAX_DECODE_ATTEMPTS = 20;
     private static final Duration DECODE_INTERVAL = Duration.ofMillis(250);
 
     private final Function<SendEventsRequest, CompletableFuture<TokenResponse>> sendEvents;
@@ -59,56 +59,97 @@ final class RecordSink {
     /**
      * Returns whether the source's offset is now the end of the range. If not, it has moved by another cause.
      *
-     * @param decodeWithout decodes the same records, except those at the given offsets, with the latest actions and record of deletions
-     * @param onFenced gets the observed token of a fenced batch, and returns once {@code decodeWithout} uses a later one
+     * <p>The cluster excludes an offset before its dead letter is written, and the dead letter is written before the source passes it.
+     * So no consumer trains that record, whichever actions it knows, and none omits its dead letter.
+     *
+     * @param decoded the first result of {@code decoder} for {@code records}
+     * @param onFenced gets the observed token of a fenced batch, and returns once {@code decoder} uses a later one
      */
     boolean saveRecords(
-            DecodedRecords records, Function<Set<Long>, DecodedRecords> decodeWithout, Consumer<String> onFenced) {
-        var writtenOffsets = new HashSet<Long>();
-        // A change of the actions must not train a record that is already a dead letter.
-        Supplier<DecodedRecords> decodeAgain = () -> decodeWithout.apply(writtenOffsets);
+            List<ConsumerRecord<byte[], byte[]>> records,
+            DecodedRecords decoded,
+            DecodedRecords.Decoder decoder,
+            Consumer<String> onFenced) {
+        var excludedOffsets = new TreeSet<Long>();
         while (true) {
-            int eventCount = EventOutcomes.countEvents(records.request());
-            List<InvalidRecord> invalidRecords = records.invalidRecords();
-            invalidRecords.forEach(
-                    invalid -> writtenOffsets.add(invalid.original().offset()));
+            SourceRange range = decoded.request().getSource();
+            int eventCount = EventOutcomes.countEvents(decoded.request());
+            List<InvalidRecord> invalidRecords = decoded.invalidRecords();
             checkInvalidRecords(invalidRecords, eventCount);
-            // This comes first, because no consumer reads a record again once the source's offset has passed it.
-            deadLetters.writeRecords(invalidRecords);
-            metrics.invalidRecords.increment(invalidRecords.size());
-            SourceRange range = records.request().getSource();
-            TokenResponse response;
-            try {
-                response = sendBatch(records.request());
-            } catch (TuvaluException error) {
-                records = awaitRemovedAction(decodeAgain, error);
-                continue;
-            }
-            if (response == null || !response.getFenced()) {
-                boolean isSaved = response != null && response.getSourceOffset() == range.getEndOffset();
-                if (isSaved) {
-                    metrics.savedEvents.increment(eventCount);
-                    metrics.droppedRecords.increment(records.droppedCount());
+            if (!invalidRecords.isEmpty()) {
+                invalidRecords.forEach(
+                        invalid -> excludedOffsets.add(invalid.original().offset()));
+                if (!tryExcludeOffsets(range, excludedOffsets, decoder)) {
+                    return false;
                 }
-                return isSaved;
+                writeDeadLetters(invalidRecords);
             }
-            onFenced.accept(range.getObservedToken());
-            records = decodeAgain.get();
+            SendEventsRequest request = decoded.request().toBuilder()
+                    .setSource(range.toBuilder().addAllExcludedOffsets(excludedOffsets))
+                    .build();
+            try {
+                TokenResponse response = sendBatch(request);
+                if (response == null || !response.getFenced()) {
+                    boolean isSaved = response != null && response.getSourceOffset() == range.getEndOffset();
+                    if (isSaved) {
+                        metrics.savedEvents.increment(eventCount);
+                        metrics.droppedRecords.increment(decoded.droppedCount());
+                    }
+                    return isSaved;
+                }
+                if (excludedOffsets.addAll(response.getExcludedOffsetsList())) {
+                    // The consumer that excluded them may have ended before it wrote their dead letters.
+                    writeDeadLetters(selectExcludedRecords(records, Set.copyOf(response.getExcludedOffsetsList())));
+                } else {
+                    onFenced.accept(range.getObservedToken());
+                }
+            } catch (TuvaluException error) {
+                awaitActionChange(error);
+            }
+            decoded = decoder.decodeRecords(
+                    range,
+                    records.stream()
+                            .filter(record -> !excludedOffsets.contains(record.offset()))
+                            .toList());
         }
     }
 
-    /** An ingest node refuses a removed action before the client knows of it. Throws {@code error} if no further record becomes invalid. */
-    private static DecodedRecords awaitRemovedAction(Supplier<DecodedRecords> decodeAgain, TuvaluException error) {
-        for (int attempt = 0;
-                error.getCode() == ErrorCode.INVALID_ARGUMENT && attempt < MAX_DECODE_ATTEMPTS;
-                attempt++) {
-            Uninterruptibles.sleepUninterruptibly(DECODE_INTERVAL);
-            DecodedRecords decoded = decodeAgain.get();
-            if (!decoded.invalidRecords().isEmpty()) {
-                return decoded;
-            }
+    /** Returns false if the source's offset is no longer the start of {@code range}. */
+    private boolean tryExcludeOffsets(SourceRange range, Set<Long> offsets, DecodedRecords.Decoder decoder) {
+        TokenResponse response = sendBatch(decoder.decodeRecords(range, List.of()).request().toBuilder()
+                .setSource(range.toBuilder()
+                        .setEndOffset(range.getStartOffset())
+                        .clearObservedToken()
+                        .addAllExcludedOffsets(offsets))
+                .build());
+        return response != null && response.getSourceOffset() == range.getStartOffset();
+    }
+
+    private static List<InvalidRecord> selectExcludedRecords(
+            List<ConsumerRecord<byte[], byte[]>> records, Set<Long> offsets) {
+        return records.stream()
+                .filter(record -> offsets.contains(record.offset()))
+                .map(record -> new InvalidRecord(
+                        record, "was invalid at an earlier read, such as before its action was added"))
+                .toList();
+    }
+
+    private void writeDeadLetters(List<InvalidRecord> records) {
+        deadLetters.writeRecords(records);
+        metrics.invalidRecords.increment(records.size());
+    }
+
+    /** The client and the ingest nodes learn of an added or removed action at different times. Throws any other {@code error}. */
+    private void awaitActionChange(TuvaluException error) {
+        if (!ErrorMessages.isUnknownActionError(error)) {
+            throw error;
         }
-        throw error;
+        if (warnings.tryAcquire()) {
+            LOGGER.warn(
+                    "Retrying a batch until the ingest nodes and this consumer have the same actions: {}",
+                    error.getMessage());
+        }
+        Uninterruptibles.sleepUninterruptibly(DECODE_INTERVAL);
     }
 
     private void checkInvalidRecords(List<InvalidRecord> records, int eventCount) {

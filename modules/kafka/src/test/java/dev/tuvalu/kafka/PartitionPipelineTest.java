@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.ImmutableMap;
 import com.typesafe.config.ConfigFactory;
 import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.ErrorMessages;
 import dev.tuvalu.api.SourceNames;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.DeleteRowsRequest;
@@ -40,7 +41,6 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each valid record's user is its offset. Unless a response is queued, the cluster saves every batch. */
 class PartitionPipelineTest {
@@ -62,6 +62,7 @@ class PartitionPipelineTest {
     private PartitionPipeline pipeline = createPipeline(Long.MAX_VALUE, false, Runnable::run);
     private final Queue<Topology> topologies = new ArrayDeque<>();
     private Optional<Topology> staleTopology = Optional.empty();
+    private final List<Long> excludedOffsets = new ArrayList<>();
     private long clusterOffset;
     private int expiredWriteCount;
     private DeletionSet deletions = DeletionSet.EMPTY;
@@ -128,12 +129,13 @@ class PartitionPipelineTest {
                 .build();
         // The client learns of the removal only some time after the refusal.
         topologies.addAll(List.of(TOPOLOGY, TOPOLOGY, withoutLike));
-        addFailure(ErrorCode.INVALID_ARGUMENT);
+        addUnknownActionFailure();
+        addUnknownActionFailure();
         String skip = new String(createRecord(1).value(), UTF_8).replace("like", "skip");
 
         submitRecords(2, createRecord(0), createRecord(1, skip));
 
-        assertThat(sentBatches).containsExactly("0-2 [0, 1]", "0-2 [1]");
+        assertThat(sentBatches).containsExactly("0-2 [0, 1]", "0-2 [0, 1]", "0-2 [1]");
         assertThat(producer.history()).hasSize(1);
         assertThat(metrics.getCounts()).isEqualTo(new RecordCounts(1, 1, 0));
     }
@@ -156,7 +158,7 @@ class PartitionPipelineTest {
                 .putActionLabels("buy", true)
                 .build();
         topologies.addAll(List.of(TOPOLOGY, replaced));
-        addFailure(ErrorCode.INVALID_ARGUMENT);
+        addUnknownActionFailure();
         String buy = new String(createRecord(1).value(), UTF_8).replace("like", "buy");
 
         submitRecords(2, createRecord(0), createRecord(1, buy));
@@ -166,7 +168,6 @@ class PartitionPipelineTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Kafka and the cluster share no transaction", withExceptions = AssertionError.class)
     void deadLetterIsNotTrainedWhenItsRecordIsReadAgain() {
         topologies.add(TOPOLOGY.toBuilder().removeActionLabels("like").build());
         addFailure(ErrorCode.UNAUTHENTICATED);
@@ -175,7 +176,46 @@ class PartitionPipelineTest {
 
         submitRecords(1, createRecord(0));
 
-        assertThat(producer.history().size() + metrics.getCounts().eventCount()).isEqualTo(1);
+        assertThat(producer.history()).isNotEmpty();
+        assertThat(metrics.getCounts().eventCount()).isZero();
+        assertThat(clusterOffset).isEqualTo(1);
+    }
+
+    @Test
+    void successorWritesTheDeadLetterOfAnExcludedOffset() {
+        topologies.add(TOPOLOGY.toBuilder().removeActionLabels("like").build());
+        producer.sendException = new KafkaException("refused");
+        assertThatThrownBy(() -> submitRecords(1, createRecord(0))).hasRootCauseMessage("refused");
+        producer.sendException = null;
+        pipeline = createPipeline(Long.MAX_VALUE, false, Runnable::run);
+
+        submitRecords(2, createRecord(0), createRecord(1));
+
+        assertThat(sentBatches).containsExactly("0-2 [0, 1]", "0-2 [1]");
+        assertThat(producer.history())
+                .singleElement()
+                .extracting(ProducerRecord::value)
+                .isEqualTo(createRecord(0).value());
+    }
+
+    @Test
+    void writesNoDeadLetterForARecordThatASuccessorHasTrained() {
+        topologies.add(TOPOLOGY.toBuilder().removeActionLabels("like").build());
+        clusterOffset = 1;
+
+        submitRecords(1, createRecord(0));
+
+        assertThat(producer.history()).isEmpty();
+        assertThat(pipeline.isRefused()).isTrue();
+    }
+
+    @Test
+    void retriesABatchUntilTheIngestNodesHaveItsAddedAction() {
+        addUnknownActionFailure();
+
+        submitRecords(1, createRecord(0));
+
+        assertThat(metrics.getCounts()).isEqualTo(new RecordCounts(1, 0, 0));
     }
 
     @Test
@@ -293,7 +333,8 @@ class PartitionPipelineTest {
                 stopOffset,
                 new BatchExecutor(
                         (range, records) -> {
-                            Topology current = topologies.isEmpty() ? TOPOLOGY : topologies.remove();
+                            Topology current =
+                                    topologies.isEmpty() || records.isEmpty() ? TOPOLOGY : topologies.remove();
                             return DecodedRecords.decodeRecords(
                                     staleTopology.orElse(current), () -> current, deletions, settings, range, records);
                         },
@@ -319,6 +360,11 @@ class PartitionPipelineTest {
         responses.add(CompletableFuture.failedFuture(new TuvaluException(code, code.name())));
     }
 
+    private void addUnknownActionFailure() {
+        responses.add(CompletableFuture.failedFuture(
+                ErrorMessages.createInvalidArgument("events[0].action", "\"like\" is not one of [skip]")));
+    }
+
     private ClusterOffsets fetchOffsets() {
         return new ClusterOffsets(SourceNames.indexSources(List.of(
                 Source.newBuilder().setName("source").setOffset(clusterOffset).build())));
@@ -326,6 +372,12 @@ class PartitionPipelineTest {
 
     private CompletableFuture<TokenResponse> sendEvents(SendEventsRequest request) {
         SourceRange range = request.getSource();
+        if (range.getStartOffset() == range.getEndOffset() && range.getExcludedOffsetsCount() > 0) {
+            if (range.getStartOffset() == clusterOffset) {
+                excludedOffsets.addAll(range.getExcludedOffsetsList());
+            }
+            return createResponse(clusterOffset);
+        }
         sentBatches.add("%d-%d %s"
                 .formatted(
                         range.getStartOffset(),
@@ -334,6 +386,13 @@ class PartitionPipelineTest {
         if (!responses.isEmpty()) {
             return responses.remove();
         }
+        if (!request.getActions().isEmpty() && !range.getExcludedOffsetsList().containsAll(excludedOffsets)) {
+            return CompletableFuture.completedFuture(TokenResponse.newBuilder()
+                    .setFenced(true)
+                    .addAllExcludedOffsets(excludedOffsets)
+                    .build());
+        }
+        excludedOffsets.clear();
         clusterOffset = range.getEndOffset();
         return createResponse(clusterOffset);
     }

@@ -152,6 +152,11 @@ public final class RequestValidator {
     }
 
     private static void validateSource(SourceRange source, int eventCount) {
+        if (source.getExcludedOffsetsCount() > 0) {
+            validateCount("source.excluded_offsets", source.getExcludedOffsetsCount(), Limits.MAX_EVENTS);
+            source.getExcludedOffsetsList()
+                    .forEach(offset -> validateRange("source.excluded_offsets", offset, Long.MAX_VALUE));
+        }
         validateLength("source.name", source.getName(), Limits.MAX_SOURCE_NAME_LENGTH);
         if (SourceNames.isPlaceholder(source.getName())) {
             throw createInvalidArgument("source.name", "is \"#\" and 32 hexadecimal digits, which is reserved");
