@@ -6,8 +6,9 @@
 
 **Fix.** If an unacknowledged event has a removed action, the command sends nothing. The error names the action, which must be added until the replay has finished.
 
-**Rejected.** Omitting those events would change the fingerprints of batches that may have been saved.
+**Open.** The replay cannot finish without the action. Omitting those events, or sending another action with the same label, would change the fingerprints of batches that may have been saved.
+Checking the original batch first does not suffice: after the action's return, a repetition would not find the changed batch, and would train its events twice.
 
 **Cost.** One more pass over the events after a removal.
 
-**Test.** `ReplayActionsTest.sendsNothingWhileTheActionOfARemainingEventIsRemoved`.
+**Test.** `ReplayActionsTest.sendsNothingWhileTheActionOfARemainingEventIsRemoved`. `resumedReplaySkipsTheEventsOfARemovedAction` is expected to fail.

@@ -81,7 +81,6 @@ final class ReplayCommand extends Subcommand {
         var actions = new ReplayActions(initialSettings, replayId, contentHashes.values());
         EventSchema schema = actions.selectSchema(EventSchema.fromTopology(connection.getTopology()));
         try (SortedEvents history = input.loadEvents(order.getFiles(), schema)) {
-            actions.recordActions(schema);
             checkArgument(
                     resumesLegacyReplay
                             || history.getSummary().timestampUnit() == null
@@ -95,7 +94,7 @@ final class ReplayCommand extends Subcommand {
                             eventRate,
                             createProgressSettings(connection.getTopology()),
                             acknowledgedEventCount -> {
-                                ReplayActions.checkRemainingEvents(
+                                actions.prepareSending(
                                         history,
                                         acknowledgedEventCount,
                                         EventSchema.fromTopology(connection.getTopology()));

@@ -40,8 +40,7 @@ public final class ReplayActions {
         if (!Files.exists(file)) {
             return current;
         }
-        Map<String, Boolean> recorded =
-                Topology.parseFrom(Files.readAllBytes(file)).getActionLabelsMap();
+        Map<String, Boolean> recorded = readActions();
         Set<String> invertedNames = Maps.difference(recorded, current.actionLabels())
                 .entriesDiffering()
                 .keySet();
@@ -61,8 +60,17 @@ public final class ReplayActions {
         return schema;
     }
 
+    /** Must directly precede the first batch, so that a run which sends nothing does not decide the actions of later ones. */
+    public void prepareSending(SortedEvents history, long acknowledgedEventCount, EventSchema current)
+            throws IOException {
+        checkRemainingEvents(history, acknowledgedEventCount, current);
+        if (history.getSummary().eventCount() > 0) {
+            recordActions(history.getSchema());
+        }
+    }
+
     /** Ingest would refuse each batch with an action that {@code current} lacks, and save the batches between those. */
-    public static void checkRemainingEvents(SortedEvents history, long acknowledgedEventCount, EventSchema current)
+    private static void checkRemainingEvents(SortedEvents history, long acknowledgedEventCount, EventSchema current)
             throws IOException {
         List<String> names = history.getSchema().getActionNames();
         if (current.actionLabels().keySet().containsAll(names)) {
@@ -85,9 +93,15 @@ public final class ReplayActions {
         }
     }
 
-    /** Must precede the sending of the first batch. */
-    public void recordActions(EventSchema schema) {
+    private Map<String, Boolean> readActions() throws IOException {
+        return Topology.parseFrom(Files.readAllBytes(file)).getActionLabelsMap();
+    }
+
+    private void recordActions(EventSchema schema) {
         try {
+            checkArgument(
+                    !Files.exists(file) || readActions().equals(schema.actionLabels()),
+                    "Nothing was sent, because a concurrent replay reads the same files with other actions. Run the command again");
             Path temporaryFile = Files.createTempFile(Files.createDirectories(settings.directory()), null, null);
             Topology actions = Topology.newBuilder()
                     .putAllActionLabels(schema.actionLabels())

@@ -3,9 +3,11 @@ package dev.tuvalu.dataset;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ImmutableSortedMap;
+import dev.tuvalu.api.v1.SendEventsRequest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,10 +16,13 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReplayActionsTest {
     private static final ImmutableSortedMap<String, Boolean> FIRST_ACTIONS =
@@ -29,6 +34,7 @@ class ReplayActionsTest {
 
     private final FakeIngest ingest = new FakeIngest();
     private final List<String> notes = new ArrayList<>();
+    private Function<SendEventsRequest, CompletableFuture<FileReplayer.Delivery>> sender = ingest::saveBatch;
 
     @TempDir
     Path directory;
@@ -81,6 +87,47 @@ class ReplayActionsTest {
         assertThat(ingest.savedUsers).hasSize(1_500);
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "A batch without the events of a removed action would have another fingerprint",
+            withExceptions = IOException.class)
+    void resumedReplaySkipsTheEventsOfARemovedAction() throws IOException {
+        String rows = "1,like\n".repeat(500) + "2,buy\n" + "1,like\n".repeat(499);
+        ingest.batchLimit = 1;
+        assertThatThrownBy(() -> replayRows(rows, "", LATER_ACTIONS)).hasRootCauseMessage("unreachable");
+        ingest.batchLimit = Integer.MAX_VALUE;
+
+        replayRows(rows, "", FIRST_ACTIONS);
+
+        assertThat(ingest.savedUsers).hasSize(999);
+    }
+
+    @Test
+    void runThatFailsBeforeItsFirstBatchRecordsNoActions() throws IOException {
+        sender = _ -> CompletableFuture.failedFuture(new IOException("unreachable"));
+        assertThatThrownBy(() -> replayRows("1,like\n2,buy\n", "", FIRST_ACTIONS))
+                .hasRootCauseMessage("unreachable");
+        sender = ingest::saveBatch;
+
+        replayRows("1,like\n2,buy\n", "", LATER_ACTIONS);
+
+        assertThat(ingest.savedUsers).containsExactly(1L, 2L);
+    }
+
+    @Test
+    void refusesARunAfterAConcurrentOneHasRecordedOtherActions() {
+        sender = check -> {
+            sender = ingest::saveBatch;
+            assertThatNoException().isThrownBy(() -> replayRows("1,like\n2,buy\n", "", LATER_ACTIONS));
+            return ingest.saveBatch(check);
+        };
+
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> replayRows("1,like\n2,buy\n", "", FIRST_ACTIONS))
+                .withMessageContaining("concurrent replay");
+        assertThat(ingest.savedUsers).containsExactly(1L, 2L);
+    }
+
     private void replayRows(String rows, String replayId, ImmutableSortedMap<String, Boolean> actionLabels)
             throws IOException {
         List<Path> files = List.of(Files.writeString(directory.resolve("events.csv"), "user,action\n" + rows));
@@ -91,14 +138,13 @@ class ReplayActionsTest {
         EventSchema current = TestSchemas.createSchema(List.of("user"), actionLabels);
         EventSchema schema = actions.selectSchema(current);
         try (SortedEvents history = SortedEvents.loadFiles(files, schema, SKIP_INVALID)) {
-            actions.recordActions(schema);
-            new FileReplayer(history, ingest::saveBatch)
+            new FileReplayer(history, batch -> sender.apply(batch))
                     .replayEvents(
                             replayId,
                             false,
                             Double.POSITIVE_INFINITY,
                             settings,
-                            eventCount -> ReplayActions.checkRemainingEvents(history, eventCount, current));
+                            eventCount -> actions.prepareSending(history, eventCount, current));
         }
     }
 }
