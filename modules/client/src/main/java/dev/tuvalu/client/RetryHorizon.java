@@ -25,7 +25,7 @@ final class RetryHorizon {
     private final Supplier<HorizonPeriod> getPeriod;
     private final ToLongFunction<Endpoint> estimateUnixMillis;
 
-    /** The requests whose outcome is unknown, by identity, for as long as their callers keep them. */
+    /** The requests whose outcome was unknown, by identity. A successful retry removes none, because other callers may share it. */
     private final Map<Message, FirstAttempt> failedRequests =
             new MapMaker().weakKeys().makeMap();
 
@@ -72,7 +72,6 @@ final class RetryHorizon {
                 })
                 .whenComplete((response, error) -> {
                     if (error == null) {
-                        failedRequests.remove(request);
                         result.complete(response);
                         return;
                     }

@@ -117,6 +117,21 @@ class TuvaluClientTest {
     }
 
     @Test
+    void doesNotRepeatAWriteBeyondTheHorizonAfterASuccessfulRetry() {
+        var wallClockMillis = new AtomicLong();
+        setIngestErrors(ErrorCode.INTERNAL);
+        try (var client = cluster.connectClientWithWallClock(wallClockMillis)) {
+            assertThat(client.sendEvents(BATCH)).failsWithin(TIMEOUT);
+            setIngestErrors(null);
+            assertThat(client.sendEvents(BATCH)).succeedsWithin(TIMEOUT);
+
+            wallClockMillis.set(FakeCluster.RETRY_HORIZON.toMillis() + 1);
+
+            assertRepetitionIsRefused(client);
+        }
+    }
+
+    @Test
     void doesNotRepeatAWriteBeyondTheShortestHorizonSinceItsFirstAttempt() {
         var wallClockMillis = new AtomicLong();
         setIngestErrors(ErrorCode.INTERNAL);
