@@ -67,6 +67,9 @@ pq.write_table(
     pa.table({"user": ["ann"], "tags": [["surf", None, "jazz"]], "labels": [{"finish": 1, "unknown": 0}]}),
     Path(__file__).with_name("nested.parquet"),
 )
+for name, values in {"unused-struct": [{"user": 1}, None], "unused-structs": [[{"Clip": 1}], []]}.items():
+    table = pa.table({"unused": values} | COLUMNS)
+    pq.write_table(table, Path(__file__).with_name(f"{name}.parquet"), store_schema=False)
 
 LABELED_EVENT = {"user": ["ann"], "tags": [["surf", "jazz"]], "action": ["view"]}
 for name, labels in {

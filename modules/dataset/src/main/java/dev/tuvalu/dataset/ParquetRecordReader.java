@@ -85,13 +85,21 @@ final class ParquetRecordReader implements RecordReader {
                 .mapToObj(position -> position < rootNodes.size() ? columnNames.get(position) : labelsStructName)
                 .distinct()
                 .toArray(String[]::new);
-        // A projection takes a name with a dot for the path of a nested column.
-        boolean hasDottedName = Arrays.stream(usedNames).anyMatch(name -> name.contains("."));
+        // A projection takes a name with a dot for a path, and resolves any other name at every depth.
+        boolean hasAmbiguousName = Arrays.stream(usedNames)
+                .anyMatch(
+                        name -> name.contains(".") || rootNodes.stream().anyMatch(node -> hasNestedField(node, name)));
         // The library misreads the page offset of a list in an empty row group, and has no filter for such groups.
         file.getFileMetaData().rowGroups().removeIf(rowGroup -> rowGroup.numRows() == 0);
         rows = watchdog.runCall(() -> file.buildRowReader()
-                .projection(hasDottedName ? ColumnProjection.all() : ColumnProjection.columns(usedNames))
+                .projection(hasAmbiguousName ? ColumnProjection.all() : ColumnProjection.columns(usedNames))
                 .build());
+    }
+
+    private static boolean hasNestedField(SchemaNode node, String name) {
+        return node instanceof SchemaNode.GroupNode group
+                && group.children().stream()
+                        .anyMatch(child -> child.name().equals(name) || hasNestedField(child, name));
     }
 
     static ParquetRecordReader openFile(Path path, Columns columns, Duration stallTimeout) throws IOException {

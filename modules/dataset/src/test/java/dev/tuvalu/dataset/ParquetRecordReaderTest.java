@@ -71,6 +71,12 @@ class ParquetRecordReaderTest {
                 .isEqualTo(EXPECTED_EVENTS);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"unused-struct", "unused-structs"})
+    void ignoresANestedFieldWithTheNameOfAUsedColumn(String fixture) throws IOException {
+        assertThat(readEvents(FEATURES, locateFixture(fixture))).isEqualTo(EXPECTED_EVENTS);
+    }
+
     @Test
     void listsColumnsWhenOneIsMissing() {
         assertThatIOException()
