@@ -6,6 +6,9 @@
 
 **Fix.** After a duplicate that the file does not explain, the file records the acknowledged batches as older than the horizon, so later runs skip them.
 
-**Cost and limits.** In another incarnation of the cluster, such a repetition needs `--trust-progress` at once. A duplicate whose request was retried may be this run's own, and does not count.
+**Second fix.** The clients tester, a model, interrupted the second machine's run, whose resumption after the horizon trained the remaining events again.
+A run now looks up the batches that its file does not explain before it sends any, and skips them without regard to `--event-rate`.
 
-**Test.** `FileReplayerTest.skipsTheExpiredBatchesOfAReplayWithAnotherProgressFile`.
+**Cost and limits.** One more pass over the events, which checks a 64th of the batches, and a full check if one is known. In another incarnation of the cluster, such a repetition needs `--trust-progress` at once. A duplicate whose request was retried may be this run's own, and does not count.
+
+**Test.** `FileReplayerTest.skipsTheExpiredBatchesOfAReplayWithAnotherProgressFile` and `skipsTheBatchesOfAnotherMachineThatExpireDuringTheRun`.

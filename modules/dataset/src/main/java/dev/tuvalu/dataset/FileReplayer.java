@@ -97,17 +97,22 @@ public final class FileReplayer {
         HashedInput input = hashEvents(replayId);
         String hash = resumesLegacyReplay ? input.legacyHash() : input.hash();
         try (var progress = ReplayProgress.openFile(progressSettings, hash)) {
-            LongPredicate wasSavedByLegacyReplay = _ -> false;
+            LongPredicate wasSavedByOtherReplay = _ -> false;
             // A cluster that publishes no horizon would save the batches of the check.
             boolean supportsChecks = !progressSettings.retryHorizon().isZero();
             if (supportsChecks && resumesLegacyReplay) {
-                wasSavedByLegacyReplay =
+                wasSavedByOtherReplay =
                         findSavedLegacyBatches(input.legacyHash(), progress, progressSettings.retryHorizon());
             } else if (supportsChecks && !progress.wasSentEarlier(0)) {
                 checkNoLegacyReplay(input, ReplayProgress.hasProgress(progressSettings, input.legacyHash()));
+                wasSavedByOtherReplay = findUnrecordedBatches(hash, progress);
             }
             startListener.prepareSending(progress.getEarlierAcknowledgedCount() * getBatchSize());
-            var batcher = new Batcher(hash, RateLimiter.create(eventsPerSecond), progress, wasSavedByLegacyReplay);
+            if (supportsChecks && !resumesLegacyReplay && progress.wasSentEarlier(0)) {
+                // This follows the listener, which explains a removed action better than the refusal of a check.
+                wasSavedByOtherReplay = findUnrecordedBatches(hash, progress);
+            }
+            var batcher = new Batcher(hash, RateLimiter.create(eventsPerSecond), progress, wasSavedByOtherReplay);
             history.forEachEvent("Sending", batcher::addEvent);
             return batcher.finishBatches();
         }
@@ -128,6 +133,21 @@ public final class FileReplayer {
                     "Nothing was sent, because this input was replayed without a record of the progress, as by release 0.2.0, and its first"
                             + " batches may have left ingest.retry_horizon. Pass --resume-legacy to train each event once");
         }
+    }
+
+    /**
+     * Finds the batches that a replay with another progress file has saved, whose fingerprints may expire before this run or a later
+     * one sends them. It checks every batch only if the next window, or one batch of a later window, is known.
+     */
+    private LongPredicate findUnrecordedBatches(String hash, ReplayProgress progress) throws IOException {
+        LongPredicate isSampled = index -> !progress.wasSentEarlier(index)
+                && (progress.wasSentEarlier(index - MAX_PENDING_BATCHES) || index % MAX_PENDING_BATCHES == 0);
+        if (new BatchChecker(hash, isSampled).findKnownBatches().isEmpty()) {
+            return _ -> false;
+        }
+        BitSet known = new BatchChecker(hash, index -> !progress.wasAcknowledgedEarlier(index)).findKnownBatches();
+        progress.markUnrecordedBatches(known.length());
+        return index -> known.get(Math.toIntExact(index));
     }
 
     /**
@@ -318,18 +338,18 @@ public final class FileReplayer {
         private final String hash;
         private final RateLimiter rateLimiter;
         private final ReplayProgress progress;
-        private final LongPredicate wasSavedByLegacyReplay;
+        private final LongPredicate wasSavedByOtherReplay;
         private final List<Event> events = new ArrayList<>();
         private final Queue<PendingBatch> pendingBatches = new ArrayDeque<>();
         private long batchCount;
         private long duplicateCount;
         private long resentCount;
 
-        Batcher(String hash, RateLimiter rateLimiter, ReplayProgress progress, LongPredicate wasSavedByLegacyReplay) {
+        Batcher(String hash, RateLimiter rateLimiter, ReplayProgress progress, LongPredicate wasSavedByOtherReplay) {
             this.hash = hash;
             this.rateLimiter = rateLimiter;
             this.progress = progress;
-            this.wasSavedByLegacyReplay = wasSavedByLegacyReplay;
+            this.wasSavedByOtherReplay = wasSavedByOtherReplay;
         }
 
         void addEvent(Event event) throws IOException {
@@ -352,7 +372,7 @@ public final class FileReplayer {
         private void sendBatch() throws IOException {
             waitForBatches(MAX_PENDING_BATCHES - 1);
             long index = batchCount;
-            boolean isSaved = wasSavedByLegacyReplay.test(index);
+            boolean isSaved = wasSavedByOtherReplay.test(index);
             if (!isSaved && progress.isSafeToSend(index)) {
                 rateLimiter.acquire(events.size());
             }

@@ -460,6 +460,29 @@ class FileReplayerTest {
         assertThat(savedEventCount).isEqualTo(2_200);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void skipsTheBatchesOfAnotherMachineThatExpireDuringTheRun(boolean hasProgress) throws IOException {
+        Path progress = directory.resolve("progress");
+        batchLimit = 1;
+        assertThatThrownBy(() -> replayText(REPEATED_EVENTS, "")).isInstanceOf(CompletionException.class);
+        Path interruptedProgress = Files.move(progress, directory.resolve("interrupted-progress"));
+        batchLimit = Integer.MAX_VALUE;
+        replayText(REPEATED_EVENTS, "");
+        Files.move(progress, directory.resolve("other-progress"));
+        if (hasProgress) {
+            Files.move(interruptedProgress, progress);
+        }
+        beforeBatch = savedBatches::clear;
+        now = now.plus(RETRY_HORIZON).minusSeconds(1);
+
+        replayText(REPEATED_EVENTS, "");
+        savedBatches.clear();
+        replayText(REPEATED_EVENTS, "");
+
+        assertThat(savedEventCount).isEqualTo(2_200);
+    }
+
     /** Returns an input of {@code batchCount} batches. The fingerprints of the first {@code expiredCount} have expired. */
     private String saveLegacyReplay(int batchCount, IntPredicate isSaved, int expiredCount) throws IOException {
         String text =
