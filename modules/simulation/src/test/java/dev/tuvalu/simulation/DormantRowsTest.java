@@ -7,6 +7,7 @@ import com.google.common.collect.Sets;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Int32Value;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.ShardStatus;
@@ -72,6 +73,27 @@ class DormantRowsTest {
         scenario.traffic.start();
         scenario.trainRange(0, ID_COUNT);
 
+        scenario.verifyConvergence();
+    }
+
+    @Test
+    void ownerKeepsADamagedCopyWhileItsLogIsUnrecoverable() {
+        Scenario scenario = startScenario();
+        scenario.trainRange(0, 100);
+        String owner = scenario.cluster.getView().getShard(0).getOwner();
+        Cluster caller = scenario.cluster.getNode("replica-1").getCluster();
+        scenario.simulator.getLedgerStore().setUnrecoverableLog("deltas-0");
+        scenario.cluster.getNode(owner).getDisk().damageFiles(Damage.CORRUPT, scenario.simulator.getRandom());
+
+        scenario.traffic.start();
+        scenario.simulator.runFor(ofSeconds(5));
+
+        assertThat(scenario.cluster.getView().getPlacement().getRecord().getShardOutagesList())
+                .isNotEmpty();
+        var lastStep = caller.call(owner, ShardMethods.GET_LAST_STEP, Int32Value.of(0), ofSeconds(1));
+        assertThat(scenario.cluster.awaitResult(lastStep, Scenario.TIMEOUT).getVersion())
+                .isPositive();
+        scenario.simulator.getLedgerStore().setUnrecoverableLog("");
         scenario.verifyConvergence();
     }
 

@@ -1,7 +1,6 @@
 package dev.tuvalu.transport;
 
 import com.google.protobuf.MessageLite;
-import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.runtime.RpcMethod;
 import io.netty.channel.EventLoop;
@@ -67,8 +66,7 @@ final class PendingCall<R extends MessageLite> {
     }
 
     void failAsUnavailable(String reason) {
-        failCall(new TuvaluException(
-                ErrorCode.UNAVAILABLE, "%s to %s failed: %s".formatted(method.name(), address, reason)));
+        failCall(new NoResponseException("%s to %s failed: %s".formatted(method.name(), address, reason)));
     }
 
     private void cancelTimer() {

@@ -147,13 +147,13 @@ public final class ClusterRecovery {
             return true;
         }
         if (!acceptsLoss || !(isRolledBack || wasInterrupted)) {
-            List<Finding> damage = new ClusterRepair(context, false).describeDamage();
-            if (damage.isEmpty() && !wasInterrupted) {
+            var inspection = new ClusterRepair(context, false);
+            if (inspection.describeDamage().isEmpty() && !wasInterrupted) {
                 output.accept("Nothing is lost: every log and checkpoint is readable to its end.");
                 return false;
             }
             if (!acceptsLoss) {
-                describeDamage(context, damage, wasInterrupted);
+                describeDamage(context, inspection, wasInterrupted);
                 return true;
             }
         }
@@ -183,7 +183,7 @@ public final class ClusterRecovery {
         }
         fenceWriters(context, logs);
         var repair = new ClusterRepair(context, isRolledBack || wasInterrupted);
-        describeDamage(context, repair.describeDamage(), isRolledBack || wasInterrupted);
+        describeDamage(context, repair, isRolledBack || wasInterrupted);
         repair.repairDamage(output);
         rollbacks.recordRepair(computeClockEpoch());
         setLocked(context, logs, false);
@@ -233,7 +233,8 @@ public final class ClusterRecovery {
     }
 
     /** A rollback or an earlier repair can have removed the evidence of any loss, which {@code isIncomplete} expresses. */
-    private void describeDamage(RecoveryContext context, List<Finding> damage, boolean isIncomplete) {
+    private void describeDamage(RecoveryContext context, ClusterRepair repair, boolean isIncomplete) throws Exception {
+        List<Finding> damage = repair.describeDamage();
         damage.forEach(line -> output.accept(line.text()));
         describeConsequences(
                 isIncomplete ? Stream.of(Loss.values()) : damage.stream().flatMap(line -> line.losses().stream()));
@@ -241,6 +242,10 @@ public final class ClusterRecovery {
         if (!absentBookieIds.isEmpty()) {
             output.accept("These storage disks are not running, and may have what is missing: "
                     + String.join(", ", absentBookieIds));
+        }
+        if (!repair.listUnresponsiveNodes().isEmpty()) {
+            output.accept("These nodes do not respond, and may have what is missing in their memory: "
+                    + String.join(", ", repair.listUnresponsiveNodes()));
         }
     }
 

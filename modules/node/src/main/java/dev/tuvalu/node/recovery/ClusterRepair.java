@@ -2,7 +2,6 @@ package dev.tuvalu.node.recovery;
 
 import dev.tuvalu.controller.Controller;
 import dev.tuvalu.core.cluster.ClusterView;
-import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.log.LogEditor;
 import dev.tuvalu.log.StoredNames;
@@ -24,6 +23,8 @@ import java.util.stream.Stream;
 final class ClusterRepair {
     private final RecoveryContext context;
     private final boolean replacesEverything;
+    private final CopyHolders trainers;
+    private final CopyHolders ingestNodes;
     private final List<Long> eventStartOffsets = new ArrayList<>();
     private final List<ShardDiagnosis> shards = new ArrayList<>();
     private final List<PartitionRepair> partitions = new ArrayList<>();
@@ -42,7 +43,8 @@ final class ClusterRepair {
         }
         ClusterView view = context.runOnLoop(() ->
                 Controller.readStoredView(context.node(), context.storage().metadata()));
-        List<Member> trainers = view.listMembers(Role.TRAINER);
+        trainers = new CopyHolders(view.getPlacement(), Role.TRAINER);
+        ingestNodes = new CopyHolders(view.getPlacement(), Role.INGEST);
         for (int shard = 0; shard <= context.node().schema().getDenseShard(); shard++) {
             shards.add(new ShardDiagnosis(context, shard, trainers));
         }
@@ -54,7 +56,7 @@ final class ClusterRepair {
                     eventStartOffsets.get(partition),
                     highestWatermark,
                     shards.stream().anyMatch(ShardDiagnosis::hasRowsWithUnknownWatermarks),
-                    view.listMembers(Role.INGEST)));
+                    ingestNodes));
         }
     }
 
@@ -83,8 +85,15 @@ final class ClusterRepair {
         return lines;
     }
 
+    List<String> listUnresponsiveNodes() {
+        return Stream.of(trainers, ingestNodes)
+                .flatMap(holders -> holders.listUnresponsiveNames().stream())
+                .toList();
+    }
+
     /** Requires that every log was locked before the inspection. Event logs come first, because shards refer to them. */
     void repairDamage(Consumer<String> output) throws Exception {
+        checkLossIsUnavoidable();
         List<ShardDiagnosis> replacedShards = shards.stream()
                 .filter(shard -> replacesEverything
                         || !shard.getFindings().isEmpty()
@@ -119,6 +128,15 @@ final class ClusterRepair {
                 tier.ifPresent(DormantTier::deleteSpareFiles);
                 output.accept("Shard %d: %s".formatted(shard.getShard(), result));
             }
+        }
+    }
+
+    /** After a rollback, a loss may have left no evidence. */
+    private void checkLossIsUnavoidable() throws Exception {
+        if (replacesEverything
+                || describeDamage().stream().anyMatch(line -> !line.losses().isEmpty())) {
+            trainers.requireResponsesOfRunningNodes();
+            ingestNodes.requireResponsesOfRunningNodes();
         }
     }
 

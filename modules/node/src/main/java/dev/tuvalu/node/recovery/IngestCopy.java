@@ -10,7 +10,6 @@ import dev.tuvalu.ingest.proto.PartitionHeader;
 import dev.tuvalu.ingest.proto.ReadStateRequest;
 import dev.tuvalu.ingest.proto.ReadStateResponse;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -20,16 +19,10 @@ record IngestCopy(RecoveryContext context, Member node, int partition, ReadState
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
 
     /** Returns the copy with the highest offset among the nodes that respond. */
-    static Optional<IngestCopy> findNewestCopy(RecoveryContext context, List<Member> nodes, int partition)
+    static Optional<IngestCopy> findNewestCopy(RecoveryContext context, CopyHolders nodes, int partition)
             throws Exception {
-        List<IngestCopy> copies = new ArrayList<>();
-        for (Member node : nodes) {
-            try {
-                copies.add(new IngestCopy(context, node, partition, readChunk(context, node, partition, 0)));
-            } catch (TuvaluException _) {
-                // The node is down, or has no complete copy.
-            }
-        }
+        List<IngestCopy> copies = nodes.readCopies(
+                node -> new IngestCopy(context, node, partition, readChunk(context, node, partition, 0)));
         return copies.stream().max(Comparator.comparingLong(IngestCopy::getEndOffset));
     }
 

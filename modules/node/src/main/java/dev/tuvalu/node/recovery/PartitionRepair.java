@@ -6,7 +6,6 @@ import com.google.common.collect.RangeSet;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
-import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.storage.EventEntryCodec;
 import dev.tuvalu.log.CheckpointStore;
 import dev.tuvalu.log.Log;
@@ -48,7 +47,7 @@ final class PartitionRepair {
             long startOffset,
             LogPosition highestWatermark,
             boolean hasUnknownWatermarks,
-            List<Member> ingestNodes)
+            CopyHolders ingestNodes)
             throws Exception {
         this.context = context;
         this.startOffset = startOffset;

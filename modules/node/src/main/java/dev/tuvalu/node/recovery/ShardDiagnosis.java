@@ -3,7 +3,6 @@ package dev.tuvalu.node.recovery;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.protobuf.ByteString;
-import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.log.StoredNames;
 import dev.tuvalu.shard.ShardFormat;
 import dev.tuvalu.shard.proto.Step;
@@ -41,7 +40,7 @@ final class ShardDiagnosis {
     private Optional<Step> baseStep = Optional.empty();
 
     /** Reads the log's start before the checkpoint and its end last, so that a running owner causes no finding. */
-    ShardDiagnosis(RecoveryContext context, int shard, List<Member> trainers) throws Exception {
+    ShardDiagnosis(RecoveryContext context, int shard, CopyHolders trainers) throws Exception {
         this.context = context;
         this.shard = shard;
         var editor = context.openLog(StoredNames.getDeltaLogName(shard));

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntFunction;
 
 /** One version of a shard in the memory of the running {@code trainers}, which may have what the storage nodes have lost. */
 record TrainerCopy(RecoveryContext context, List<Member> trainers, int shard, Step lastStep) {
@@ -24,19 +25,14 @@ record TrainerCopy(RecoveryContext context, List<Member> trainers, int shard, St
     }
 
     /** Returns the copy with the highest version among the trainers that respond. */
-    static Optional<TrainerCopy> findNewestCopy(RecoveryContext context, List<Member> trainers, int shard)
+    static Optional<TrainerCopy> findNewestCopy(RecoveryContext context, CopyHolders trainers, int shard)
             throws Exception {
-        List<TrainerCopy> copies = new ArrayList<>();
-        for (Member trainer : trainers) {
-            try {
-                Step lastStep = context.runOnLoop(() -> context.node()
-                        .transport()
-                        .call(trainer.getAddress(), ShardMethods.GET_LAST_STEP, Int32Value.of(shard), CALL_TIMEOUT));
-                copies.add(new TrainerCopy(context, List.of(trainer), shard, lastStep));
-            } catch (TuvaluException _) {
-                // The trainer is down, or its copy is incomplete.
-            }
-        }
+        List<TrainerCopy> copies = trainers.readCopies(trainer -> {
+            Step lastStep = context.runOnLoop(() -> context.node()
+                    .transport()
+                    .call(trainer.getAddress(), ShardMethods.GET_LAST_STEP, Int32Value.of(shard), CALL_TIMEOUT));
+            return new TrainerCopy(context, List.of(trainer), shard, lastStep);
+        });
         return copies.stream()
                 .max(Comparator.comparingLong(TrainerCopy::getVersion))
                 .map(newest -> {
@@ -54,15 +50,29 @@ record TrainerCopy(RecoveryContext context, List<Member> trainers, int shard, St
 
     /** Returns a non-empty prefix of the segments in {@code [firstSegment, endSegment)}. */
     SegmentChunk fetchSegments(int firstSegment, int endSegment) throws Exception {
-        var request = FetchSegmentsRequest.newBuilder()
-                .setShard(shard)
-                .setFirstSegment(firstSegment)
-                .setEndSegment(endSegment)
-                .setMaxSegments(endSegment - firstSegment)
-                .setWithOptimizer(true)
-                .setReceiver(context.node().name())
-                .build();
-        return fetchFromAnyTrainer(trainers, trainer -> fetchChunk(trainer, request));
+        return fetchPrefix(
+                trainers,
+                endSegment - firstSegment,
+                segmentCount -> trainer -> fetchChunk(
+                        trainer,
+                        FetchSegmentsRequest.newBuilder()
+                                .setShard(shard)
+                                .setFirstSegment(firstSegment)
+                                .setEndSegment(firstSegment + segmentCount)
+                                .setMaxSegments(segmentCount)
+                                .setWithOptimizer(true)
+                                .setReceiver(context.node().name())
+                                .build()));
+    }
+
+    /** Requests one segment if no trainer can send several, because each may have another corrupt one among them. */
+    static SegmentChunk fetchPrefix(List<Member> trainers, int segmentCount, IntFunction<ChunkFetcher> createFetcher)
+            throws Exception {
+        try {
+            return fetchFromAnyTrainer(trainers, createFetcher.apply(segmentCount));
+        } catch (TuvaluException _) {
+            return fetchFromAnyTrainer(trainers, createFetcher.apply(1));
+        }
     }
 
     /** Tries {@code trainers} in order, because each can have corrupt dormant files. */

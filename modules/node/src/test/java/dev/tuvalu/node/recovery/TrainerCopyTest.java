@@ -26,6 +26,15 @@ final class TrainerCopyTest {
     }
 
     @Test
+    void fetchesOneSegmentIfEveryTrainerHasACorruptOneInTheRange() throws Exception {
+        assertThat(TrainerCopy.fetchPrefix(
+                        List.of(DAMAGED_TRAINER, INTACT_TRAINER),
+                        4,
+                        segmentCount -> trainer -> fetchChunk(segmentCount > 1 ? DAMAGED_TRAINER : trainer)))
+                .isEqualTo(CHUNK);
+    }
+
+    @Test
     void failureNamesTheTrainer() {
         assertThatThrownBy(() -> TrainerCopy.fetchFromAnyTrainer(List.of(DAMAGED_TRAINER), TrainerCopyTest::fetchChunk))
                 .hasMessage("trainer-0: Page 1 has a wrong checksum");

@@ -87,14 +87,14 @@ public final class Ownership {
     }
 
     void start() {
-        if (copy.isDamaged()) {
-            copy.discardState();
-        }
-
-        if (copy.isComplete()) {
+        if (copy.isComplete() && !copy.isDamaged()) {
             takeOverLog();
         } else {
             restorer.awaitResult(deltaLog.getLog().seal(epoch), head -> {
+                // While the log is lost or locked, a repair needs the intact segments of a damaged copy.
+                if (copy.isDamaged()) {
+                    copy.discardState();
+                }
                 failingSinceNanos = OptionalLong.empty();
                 restorer.restoreCopy(head, this::takeOverLog);
             });
