@@ -9,8 +9,8 @@ running writers created ledgers with IDs that it still held, and listed them in 
 **Fix.** Before a writer gets a new ledger, its bookies are asked for their last entry of that ID. If one has an entry, the creation fails and the next attempt has another ID.
 Locking the logs earlier is impossible, because the lock needs the quorum whose return starts the race.
 
-**Cost.** One more round trip to two of three bookies for each new ledger, so for each takeover, rollover and checkpoint. It waits at most 2 s.
+**Cost.** One more round trip to two of three bookies for each new ledger, so for each takeover, rollover and checkpoint.
 
-**Not covered.** With over three storage nodes, the old entries can be on the new ledger's slowest bookie alone, which the check does not wait for.
+**Not covered.** With over three storage nodes, the old entries can be on the new ledger's slowest bookie alone, for which the check [waits only briefly](ledger-id-check-without-responses.md).
 
 **Test.** `StoreContractIT.newLedgerNeverHasTheEntriesOfAForgottenOne`.

@@ -1,7 +1,6 @@
 package dev.tuvalu.storage;
 
 import static dev.tuvalu.storage.TestCluster.HOST;
-import static dev.tuvalu.storage.TestCluster.retryUntilSuccess;
 import static dev.tuvalu.storage.TestCluster.waitUntil;
 import static dev.tuvalu.storage.TestLedgers.LABEL;
 import static dev.tuvalu.storage.TestLedgers.appendEntries;
@@ -158,8 +157,10 @@ class ExternalServicesIT {
         // The client's SASL login is global, so it also admits the bookies to the coordinator.
         LedgerStore ledgers = cluster.connect().ledgers();
         startBookies(cluster, HOST + ":" + clientPort);
-        LedgerWriter writer = retryUntilSuccess(() -> ledgers.create(LABEL));
-        assertThatThrownBy(() -> writer.append(createEntry(0)).join()).hasMessageContaining("Cannot append");
+        TestCluster.waitUntil(
+                () -> assertThatThrownBy(() -> ledgers.create(LABEL).join())
+                        .hasMessageContaining("fewer than 2 of its storage nodes"));
+        assertThatThrownBy(() -> ledgers.create(LABEL).join()).hasMessageContaining("Cannot create");
     }
 
     @Test

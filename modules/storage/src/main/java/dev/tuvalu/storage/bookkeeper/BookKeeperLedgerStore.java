@@ -12,6 +12,7 @@ import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.StorageStatus;
 import dev.tuvalu.core.storage.LedgerStore;
+import dev.tuvalu.storage.bookkeeper.LedgerProbe.EntryState;
 import dev.tuvalu.storage.common.BlockingCalls;
 import dev.tuvalu.storage.zookeeper.ZooKeeperMetadataStore;
 import java.time.Duration;
@@ -97,14 +98,22 @@ public final class BookKeeperLedgerStore implements LedgerStore {
 
     /** Metadata that was rolled back repeats ledger IDs until the bookies have noticed, and the ledger would have another's entries. */
     private static void checkIdIsUnused(BookKeeperConnection bookKeeper, LedgerHandle handle) throws Exception {
-        // Without registered bookies, the probe has its short timeout.
-        if (new LedgerProbe(bookKeeper, handle.getLedgerMetadata(), Set.of(), /* fences= */ false).hasAnyEntry()) {
-            var _ = handle.closeAsync();
-            throw new TuvaluException(
-                    ErrorCode.UNAVAILABLE,
-                    "Cannot create ledger %d: a storage node has entries with that ID, so the coordinators' data is older than its disk"
-                            .formatted(handle.getId()));
+        LedgerMetadata metadata = handle.getLedgerMetadata();
+        // A registered bookie has the timeout of an append, so the probe refuses no ensemble that could store the
+        // ledger.
+        EntryState state = new LedgerProbe(
+                        bookKeeper, metadata, Set.copyOf(metadata.getEnsembleAt(0)), /* fences= */ false)
+                .findAnyEntry();
+        if (state == EntryState.ABSENT) {
+            return;
         }
+        var _ = handle.closeAsync();
+        String reason = state == EntryState.PRESENT
+                ? "a storage node has entries with that ID, so the coordinators' data is older than its disk"
+                : "fewer than %d of its storage nodes %s have responded"
+                        .formatted(ACK_QUORUM, metadata.getEnsembleAt(0));
+        throw new TuvaluException(
+                ErrorCode.UNAVAILABLE, "Cannot create ledger %d: %s".formatted(handle.getId(), reason));
     }
 
     @Override

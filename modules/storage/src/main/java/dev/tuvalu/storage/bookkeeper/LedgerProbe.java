@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -74,6 +75,9 @@ final class LedgerProbe {
     /** BookKeeper's recovery has already waited for such a bookie, and two whole timeouts would exceed the caller's. */
     private static final long UNREGISTERED_TIMEOUT_SECONDS = 2;
 
+    /** A bookie that has an entry reads its disk, so it tends to respond after those that have none. */
+    private static final long TIMEOUT_AFTER_QUORUM_MILLIS = 50;
+
     private static final Response NO_RESPONSE = new Response(EntryState.UNREACHABLE, Optional.empty());
 
     private final BookieClient client;
@@ -111,23 +115,34 @@ final class LedgerProbe {
                 metadata.getAllEnsembles().lastEntry().getValue());
     }
 
-    /** Returns whether a bookie of the first ensemble has any entry. It waits only until an ack quorum has none. */
-    boolean hasAnyEntry() throws Exception {
+    /** Returns {@link #combineStates} of the last entries in the first ensemble. */
+    EntryState findAnyEntry() throws InterruptedException {
         List<BookieId> bookies = metadata.getEnsembleAt(0);
         var states = new LinkedBlockingQueue<EntryState>();
         for (BookieId bookie : bookies) {
             var _ = sendRead(bookie, BookieProtocol.LAST_ADD_CONFIRMED)
                     .thenAccept(response -> states.add(response.state()));
         }
+        return combineStates(states, bookies.size(), metadata.getAckQuorumSize());
+    }
+
+    /**
+     * Returns {@code PRESENT} if a bookie has an entry, otherwise {@code ABSENT} if {@code quorumSize} bookies
+     * have none, and otherwise {@code UNREACHABLE}. After that quorum, it waits only briefly for the others.
+     */
+    static EntryState combineStates(BlockingQueue<EntryState> states, int bookieCount, int quorumSize)
+            throws InterruptedException {
         int absentCount = 0;
-        for (int index = 0; index < bookies.size() && absentCount < metadata.getAckQuorumSize(); index++) {
-            EntryState state = states.take();
+        for (int index = 0; index < bookieCount; index++) {
+            EntryState state = absentCount < quorumSize
+                    ? states.take()
+                    : states.poll(TIMEOUT_AFTER_QUORUM_MILLIS, TimeUnit.MILLISECONDS);
             if (state == EntryState.PRESENT) {
-                return true;
+                return EntryState.PRESENT;
             }
             absentCount += state == EntryState.ABSENT ? 1 : 0;
         }
-        return false;
+        return absentCount < quorumSize ? EntryState.UNREACHABLE : EntryState.ABSENT;
     }
 
     ProbeResult readEntry(long entryId) throws Exception {
