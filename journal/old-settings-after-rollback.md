@@ -6,6 +6,6 @@
 
 **Fix.** The first plan after a rollback agrees on the shared settings among the live nodes only.
 
-**Cost.** If all live nodes of a role are misconfigured alike at that moment, their value takes effect. If none is alive, the backup's value stays until the missing nodes return or are removed.
+**Cost.** If all live nodes of a role are misconfigured alike at that moment, their value takes effect. [Nodes that start later](old-settings-after-rollback-and-restart.md) needed a further fix.
 
 **Test.** `SettingsAgreementTest.rollbackOfThePlacementRestoresNoTtlThatOnlyARemovedTrainerHad`.

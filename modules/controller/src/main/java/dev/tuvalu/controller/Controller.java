@@ -4,7 +4,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
+import com.google.protobuf.BoolValue;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Int64Value;
 import dev.tuvalu.controller.PlacementPlanner.Observation;
 import dev.tuvalu.controller.proto.HeartbeatRequest;
 import dev.tuvalu.controller.proto.HeartbeatResponse;
@@ -18,6 +20,8 @@ import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.core.proto.ShardAssignment;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.NodeContext;
+import dev.tuvalu.core.runtime.RpcMethod;
+import dev.tuvalu.core.runtime.Transport;
 import dev.tuvalu.core.storage.MetadataStore;
 import dev.tuvalu.core.storage.MetadataStore.VersionedValue;
 import dev.tuvalu.table.TableSettings;
@@ -41,13 +45,18 @@ import org.slf4j.LoggerFactory;
  * <p>A placement is published only after its compare-and-set, and its version is the stored version plus one, so each
  * version has one content even when two controllers act at once. A node that knows a higher version than the
  * store therefore proves that the store was rolled back. The stored plan then {@linkplain Plan#supersedeVersion skips}
- * the lost versions, because nodes ignore a placement whose version is not above their own.
+ * the lost versions, because nodes ignore a placement whose version is not above their own. Restarted nodes know no
+ * version, so a repair also {@linkplain #reportRollback reports} the rollback.
  */
 public final class Controller {
     static final String PLACEMENT_PATH = "/placement";
 
     private static final Logger LOGGER = LoggerFactory.getLogger(Controller.class);
     private static final int TICKS_PER_TIMEOUT = 20;
+
+    private static final RpcMethod<Int64Value, BoolValue> REPORT_ROLLBACK =
+            new RpcMethod<>("ReportRollback", Int64Value.parser(), BoolValue.parser(), RpcMethod.TrafficClass.CONTROL);
+    private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(3);
 
     /** Delays such as the stable delay end without a heartbeat changing, so planning is also periodic. */
     private static final Duration REPLAN_INTERVAL = Duration.ofMillis(200);
@@ -150,6 +159,35 @@ public final class Controller {
                     }
                 },
                 result::completeExceptionally);
+    }
+
+    public static CompletableFuture<Long> readStoredVersion(MetadataStore store) {
+        return store.readLinearizable(PLACEMENT_PATH)
+                .thenApply(stored -> decodeStoredPlan(stored).getVersion());
+    }
+
+    /**
+     * Tells the controller at {@code address} that versions after {@code storedVersion} may be lost. Returns whether it has
+     * responded, and has a plan that supersedes them. Idempotent.
+     */
+    public static CompletableFuture<Boolean> reportRollback(Transport transport, String address, long storedVersion) {
+        long highestLostVersion = storedVersion | (ClusterView.VERSIONS_PER_GENERATION - 1);
+        return transport
+                .call(address, REPORT_ROLLBACK, Int64Value.of(highestLostVersion), REPORT_TIMEOUT)
+                .thenApply(BoolValue::getValue)
+                .exceptionally(_ -> false);
+    }
+
+    /** {@code transport} must be reachable from this cluster only. */
+    public void registerRollbackHandler(Transport transport) {
+        transport.register(
+                REPORT_ROLLBACK,
+                lostVersion -> CompletableFuture.supplyAsync(
+                        () -> {
+                            highestReportedVersion = Math.max(highestReportedVersion, lostVersion.getValue());
+                            return BoolValue.of(membership.getPlan().getVersion() > lostVersion.getValue());
+                        },
+                        loop));
     }
 
     private static Plan decodeStoredPlan(VersionedValue stored) {
@@ -294,11 +332,7 @@ public final class Controller {
                 .collect(Collectors.toSet());
         Plan next = planner.get().computePlan(plan, new Observation(name, nodes, reserved));
         next = capacityPlanner.addRowCapacity(plan, next, nodes, nowNanos);
-        next = recorder.addRecord(
-                plan.isSuperseding() ? SettingsAgreement.adoptLiveValues(plan.placement(), nodes) : plan.placement(),
-                next,
-                nodes,
-                nowNanos);
+        next = recorder.addRecord(plan.placement(), next, nodes, nowNanos);
         next = ChangeHistory.addChanges(plan.placement(), next, nodes, loop.getUnixMillis());
         next = next.withStartTime(
                 plan.getVersion() == initialVersion

@@ -2,8 +2,10 @@ package dev.tuvalu.controller;
 
 import static dev.tuvalu.core.cluster.ClusterView.VERSIONS_PER_GENERATION;
 
+import com.google.common.collect.Iterables;
 import dev.tuvalu.controller.proto.NodeMemory;
 import dev.tuvalu.controller.proto.StoredAssignment;
+import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.Placement;
 import java.util.List;
 
@@ -34,6 +36,15 @@ record Plan(Placement placement, List<StoredAssignment> assignments, List<NodeMe
                 placement.toBuilder().setFormatVersion(PlanCodec.FORMAT_VERSION).setVersion(version);
         next.getPartitionsBuilderList().forEach(partition -> partition.setEpoch(version));
         next.getShardsBuilderList().forEach(shard -> shard.setEpoch(version));
+        if (placement.hasRecord()) {
+            next.getRecordBuilder()
+                    .clearMembersWithUnknownSettings()
+                    .addAllMembersWithUnknownSettings(Iterables.transform(
+                            Iterables.concat(
+                                    placement.getMembersList(),
+                                    placement.getRecord().getMissingMembersList()),
+                            Member::getName));
+        }
         return new Plan(next.build(), assignments, nodeMemories);
     }
 

@@ -11,10 +11,13 @@ import dev.tuvalu.api.Limits;
 import dev.tuvalu.core.proto.ClusterRecord;
 import dev.tuvalu.core.proto.ClusterRecordOrBuilder;
 import dev.tuvalu.core.proto.Member;
-import dev.tuvalu.core.proto.Placement;
 import dev.tuvalu.core.proto.Role;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -22,6 +25,10 @@ import java.util.TreeSet;
  * Decides the values in effect of the shared settings. A value changes once every member that uses its key has the same
  * new one. A missing member counts with the value that it last reported, so that the failure of a correct node does not
  * put a misconfigured node's value into effect.
+ *
+ * <p>After a rollback of the metadata, the values that were in effect are unknown, and so are those of the missing members, which
+ * may have been removed since. Such members do not count. A limit on retention then takes the highest of the stored and the live
+ * values, and falls only once all members agree.
  */
 final class SettingsAgreement {
     private static final String ACTION_PREFIX = "actions.";
@@ -42,6 +49,18 @@ final class SettingsAgreement {
         }
         var keys = new TreeSet<>(Sets.union(previous.getSettingsMap().keySet(), rememberedValues.rowKeySet()));
         nodes.forEach(node -> keys.addAll(node.getReport().getSettingsMap().keySet()));
+        Set<String> unknownNames = Set.copyOf(previous.getMembersWithUnknownSettingsList());
+        Set<Role> incompleteRoles = EnumSet.noneOf(Role.class);
+        for (Member member : record.getMissingMembersList()) {
+            if (unknownNames.contains(member.getName())) {
+                record.addMembersWithUnknownSettings(member.getName());
+                incompleteRoles.add(member.getRole());
+            }
+        }
+        Set<Role> rolledBackRoles = EnumSet.copyOf(incompleteRoles);
+        nodes.stream()
+                .filter(node -> unknownNames.contains(node.getName()))
+                .forEach(node -> rolledBackRoles.add(node.getMember().getRole()));
         for (String key : keys) {
             String value = previous.getSettingsOrDefault(key, SharedSettings.UNSET);
             Set<Role> roles = SharedSettings.listRoles(key);
@@ -52,38 +71,24 @@ final class SettingsAgreement {
                 }
             }
             for (Member member : record.getMissingMembersList()) {
-                if (roles.contains(member.getRole())) {
+                if (roles.contains(member.getRole()) && !unknownNames.contains(member.getName())) {
                     nodesByValue.put(rememberedValues.row(key).getOrDefault(member.getName(), value), member.getName());
                 }
             }
-            addSetting(
-                    key,
-                    nodesByValue.keySet().size() == 1 ? nodesByValue.keySet().first() : value,
-                    nodesByValue,
-                    record);
+            Optional<Comparator<String>> retentionOrder = SharedSettings.findRetentionOrder(key);
+            if (nodesByValue.keySet().size() == 1
+                    && (retentionOrder.isEmpty() || Collections.disjoint(roles, incompleteRoles))) {
+                value = nodesByValue.keySet().first();
+            } else if (retentionOrder.isPresent() && !Collections.disjoint(roles, rolledBackRoles)) {
+                value = Collections.max(Sets.union(Set.of(value), nodesByValue.keySet()), retentionOrder.get());
+            }
+            addSetting(key, value, nodesByValue, record);
         }
         var removedActions = new LinkedHashSet<>(previous.getRemovedActionsList());
         removedActions.addAll(listActions(previous));
         removedActions.removeAll(listActions(record));
         record.addAllRemovedActions(
                 Iterables.skip(removedActions, Math.max(0, removedActions.size() - Limits.MAX_ACTION_NAMES)));
-    }
-
-    /**
-     * Returns a placement from before a rollback with the values on which the live nodes agree. Its other members may have
-     * been removed since, and would keep its old values in effect.
-     */
-    static Placement adoptLiveValues(Placement placement, List<LiveNode> nodes) {
-        ClusterRecord.Builder live = ClusterRecord.newBuilder();
-        updateSettings(placement.getRecord(), nodes, live);
-        Placement.Builder adopted = placement.toBuilder();
-        adopted.getRecordBuilder()
-                .clearSettings()
-                .putAllSettings(live.getSettingsMap())
-                .clearSettingDifferences()
-                .clearRemovedActions()
-                .addAllRemovedActions(live.getRemovedActionsList());
-        return adopted.build();
     }
 
     private static List<String> listActions(ClusterRecordOrBuilder record) {

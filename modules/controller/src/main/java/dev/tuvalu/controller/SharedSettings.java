@@ -1,6 +1,7 @@
 package dev.tuvalu.controller;
 
 import com.google.common.base.Predicate;
+import com.google.common.collect.Comparators;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.ImmutableSortedMap;
@@ -12,9 +13,11 @@ import com.typesafe.config.ConfigFactory;
 import com.typesafe.config.ConfigRenderOptions;
 import com.typesafe.config.ConfigUtil;
 import com.typesafe.config.ConfigValue;
+import com.typesafe.config.ConfigValueFactory;
 import dev.tuvalu.core.proto.Role;
 import java.math.BigDecimal;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -68,6 +71,22 @@ final class SharedSettings {
     /** Returns the roles whose nodes must agree on the key; none for a key that is not shared. */
     static Set<Role> listRoles(String key) {
         return findRule(key).map(Rule::roles).orElse(ImmutableSet.of());
+    }
+
+    /** For a key that limits which rows or fingerprints are retained, returns the order in which higher values retain more. */
+    static Optional<Comparator<String>> findRetentionOrder(String key) {
+        Comparator<String> order;
+        if (key.equals("table.max_rows")) {
+            order = Comparator.comparingDouble(
+                    value -> value.equals("0") ? Double.POSITIVE_INFINITY : Double.parseDouble(value));
+        } else if (key.equals("ingest.retry_horizon") || (key.startsWith("features.") && key.endsWith(".ttl"))) {
+            order = Comparator.comparing(
+                    value -> ConfigValueFactory.fromAnyRef(value).atPath(key).getDuration(key));
+        } else {
+            return Optional.empty();
+        }
+        return Optional.of(Comparator.comparing(
+                value -> Optional.of(value).filter(text -> !text.equals(UNSET)), Comparators.emptiesFirst(order)));
     }
 
     /** Returns the shared values of every role. Each feature has all keys of {@code feature_defaults} as its own. */

@@ -48,6 +48,7 @@ final class ControllerFixture {
                 controller = new Controller(
                         context, cluster, process.getStorage().metadata(), self, COORDINATORS, this::createReport);
                 controller.start(CLUSTER_ID);
+                controller.registerRollbackHandler(context.transport());
             } else {
                 membership = new MembershipClient(context, cluster, self, COORDINATORS, this::createReport);
                 membership.start(CLUSTER_ID);

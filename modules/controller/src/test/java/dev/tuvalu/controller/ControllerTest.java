@@ -6,6 +6,7 @@ import static dev.tuvalu.controller.PlacementQueries.listTrainerCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Sets;
+import dev.tuvalu.core.cluster.ClusterView;
 import dev.tuvalu.core.proto.PartitionAssignment;
 import dev.tuvalu.core.proto.Placement;
 import dev.tuvalu.core.proto.WriterState;
@@ -122,6 +123,20 @@ final class ControllerTest {
         fixture.runUntil(view::isDone);
 
         assertThat(view.resultNow().findMember("trainer-3")).isNotNull();
+    }
+
+    @Test
+    void reportedRollbackSupersedesThePlanOnceAlthoughNoNodeKnowsALaterVersion() {
+        var transport = fixture.getProcess("ingest-0").getContext().transport();
+
+        for (String coordinator : ControllerFixture.COORDINATORS) {
+            var isSuperseded = Controller.reportRollback(transport, coordinator, initial.getVersion());
+            simulator.runFor(Duration.ofSeconds(2));
+            assertThat(isSuperseded)
+                    .isCompletedWithValue(!coordinator.equals(ControllerFixture.COORDINATORS.getFirst()));
+        }
+
+        assertThat(new ClusterView(fixture.getPlacement()).getGeneration()).isOne();
     }
 
     @Test

@@ -103,6 +103,7 @@ public final class RoleAssembler {
         startAfter(FixedSettingsGuard.checkCoordinator(unboundContext, storage.metadata(), joinedQuorum), clusterId -> {
             sealer.start();
             controller.start(clusterId);
+            controller.registerRollbackHandler(context.transport());
             collector.start(controller::isActing);
             NodeSampler.registerHandler(context, status);
         });

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SettingsAgreementTest {
@@ -104,6 +105,52 @@ class SettingsAgreementTest {
         scenario.simulator.runFor(ofSeconds(15));
 
         assertThat(countRows(scenario)).isEqualTo(4 * 500);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"features.user.ttl, 2s, 10h, 2h", "table.max_rows, 40, 0, 90000", "table.max_rows, 40, 100000, 90000"})
+    void rollbackDuringARollingChangeKeepsTheHighestRetention(
+            String key, String backupValue, String highestValue, String otherValue) {
+        Scenario scenario =
+                Scenario.startIdle(ClusterSpec.DEFAULT.withOverrides(LONG_TTL + "," + key + "=" + backupValue));
+        var backup = scenario.simulator.getMetadataStore().getValue("/placement");
+        scenario.cluster
+                .listNodes(Role.TRAINER)
+                .forEach(trainer -> trainer.restartWithOverrides(key + "=" + highestValue));
+        scenario.awaitStableCluster();
+        restartNode(scenario, "trainer-0", key + "=" + otherValue);
+
+        scenario.crashNodes(Role.COORDINATOR);
+        scenario.simulator.getMetadataStore().restoreValue("/placement", backup);
+        scenario.restartNodes(Role.COORDINATOR);
+        scenario.simulator.runFor(ofSeconds(15));
+
+        assertThat(getRecord(scenario).getSettingsMap()).containsEntry(key, highestValue);
+        assertThat(getRecord(scenario).getMembersWithUnknownSettingsList()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2s, 30d", "30d, 2s"})
+    void rollbackKeepsTheLongerTtlForTrainersThatStartAfterIt(String backupTtl, String liveTtl) {
+        Scenario scenario = Scenario.startIdle(ClusterSpec.DEFAULT.withOverrides("features.user.ttl=" + backupTtl));
+        var backup = scenario.simulator.getMetadataStore().getValue("/placement");
+        scenario.crashNodes(Role.TRAINER);
+        scenario.simulator.runFor(ofSeconds(5));
+        scenario.crashNodes(Role.COORDINATOR);
+        scenario.simulator.getMetadataStore().restoreValue("/placement", backup);
+        scenario.restartNodes(Role.COORDINATOR);
+        scenario.simulator.runFor(ofSeconds(10));
+
+        for (String trainer : List.of("trainer-0", "trainer-1")) {
+            scenario.cluster.getNode(trainer).restartWithOverrides("features.user.ttl=" + liveTtl);
+        }
+        scenario.simulator.runFor(ofSeconds(10));
+
+        assertThat(getRecord(scenario).getSettingsMap()).containsEntry("features.user.ttl", "30d");
+        AdminService admin = scenario.cluster.getNode("replica-0").getAdmin();
+        scenario.cluster.runUntil("it is removed", () -> admin.removeNode("trainer-2"), ofSeconds(10));
+        scenario.simulator.runFor(ofSeconds(1));
+        assertThat(getRecord(scenario).getSettingsMap()).containsEntry("features.user.ttl", liveTtl);
     }
 
     @Test
