@@ -14,3 +14,4 @@ in place of a restoring owner.
 **Tests.** `DiskPlacementTest.restartedTrainerReplacesAnOwner...`.
 
 The original script later failed with "trainer-1 did not join". That trainer has no disk, so the planner now rightly gives it no sparse shard, and the script had waited for one in its status.
+It passes when it waits for readiness instead, and passes unchanged with a full disk.

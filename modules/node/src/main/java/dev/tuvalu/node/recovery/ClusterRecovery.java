@@ -1,12 +1,11 @@
 package dev.tuvalu.node.recovery;
 
-import com.google.common.base.Stopwatch;
 import com.google.common.collect.Maps;
 import com.typesafe.config.Config;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.controller.Controller;
 import dev.tuvalu.core.runtime.NodeContext;
-import dev.tuvalu.core.storage.LedgerStore;
 import dev.tuvalu.log.LogEditor;
 import dev.tuvalu.log.StoredNames;
 import dev.tuvalu.log.proto.LogLedger;
@@ -35,9 +34,6 @@ public final class ClusterRecovery {
     private static final Duration QUORUM_TIMEOUT = Duration.ofSeconds(10);
 
     private static final Duration START_TIMEOUT = Duration.ofMinutes(1);
-
-    /** Restored metadata lists the storage nodes of its time as registered, until their sessions expire. */
-    private static final Duration REGISTRATION_TIMEOUT = Duration.ofSeconds(7);
 
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
@@ -128,6 +124,23 @@ public final class ClusterRecovery {
         }
     }
 
+    /** Returns when the controllers no longer trust the stored placement's shared settings. */
+    private void supersedePlacement(RecoveryContext context) throws Exception {
+        long storedVersion = context.runOnLoop(
+                () -> Controller.readStoredVersion(context.storage().metadata()));
+        if (!waitUntil(
+                START_TIMEOUT,
+                () -> config.getStringList("cluster.coordinators").stream()
+                        .anyMatch(address -> Controller.reportRollback(
+                                        context.node().transport(), address, storedVersion)
+                                .join()))) {
+            throw new TuvaluException(
+                    ErrorCode.UNAVAILABLE,
+                    "No controller has superseded placement version %d; the coordinators must run this release and have a quorum"
+                            .formatted(storedVersion));
+        }
+    }
+
     private boolean recoverStorage(RecoveryContext context, RecoveryPeers peers, boolean lackedQuorum)
             throws Exception {
         boolean wasInterrupted = hasLockedLog(context);
@@ -157,12 +170,8 @@ public final class ClusterRecovery {
                 return true;
             }
         }
-        if (!isRolledBack
-                && !waitUntil(QUORUM_TIMEOUT, () -> countStorageNodes(context, "writable") >= LedgerStore.COPY_COUNT)) {
-            throw new TuvaluException(
-                    ErrorCode.UNAVAILABLE,
-                    "Nothing was changed: a repair needs %d writable storage nodes. Start those without a disk on an empty directory"
-                            .formatted(LedgerStore.COPY_COUNT));
+        if (!isRolledBack) {
+            createAdmission(context).requireNodes(QUORUM_TIMEOUT, "Nothing was changed");
         }
         repairStorage(context.beginRepair(), peers, lackedQuorum, isRolledBack);
         return false;
@@ -179,7 +188,8 @@ public final class ClusterRecovery {
             supersedeMissingDisks(peers);
         }
         if (isRolledBack) {
-            admitStorageNodes(context, rollbacks);
+            supersedePlacement(context);
+            createAdmission(context).admitNodes(storageStarter, this::describeRollbacks, START_TIMEOUT);
         }
         fenceWriters(context, logs);
         var repair = new ClusterRepair(context, isRolledBack || wasInterrupted);
@@ -199,27 +209,9 @@ public final class ClusterRecovery {
         return false;
     }
 
-    /** Returns when the storage nodes have had the time to start, or to refuse the metadata and start again. */
-    private void admitStorageNodes(RecoveryContext context, MetadataRollbacks rollbacks) throws Exception {
-        Stopwatch sinceLastMissing = Stopwatch.createStarted();
-        var _ = waitUntil(START_TIMEOUT, () -> {
-            Map<String, Duration> refusing = rollbacks.listRollbacks();
-            if (!refusing.isEmpty()) {
-                describeRollbacks(refusing);
-                rollbacks.acceptRollbacks();
-            }
-            storageStarter.startStorageNodes();
-            if (countStorageNodes(context, "missing") > 0) {
-                sinceLastMissing.reset().start();
-            }
-            return sinceLastMissing.elapsed().compareTo(REGISTRATION_TIMEOUT) > 0;
-        });
-    }
-
-    private static long countStorageNodes(RecoveryContext context, String state) {
-        return context.storage().ledgers().getStatus().getNodesList().stream()
-                .filter(node -> node.getState().equals(state))
-                .count();
+    private static StorageAdmission createAdmission(RecoveryContext context) {
+        return new StorageAdmission(
+                context.storage().metadata(), context.storage().ledgers()::getStatus);
     }
 
     private void describeRollbacks(Map<String, Duration> rollbacks) {
@@ -276,7 +268,7 @@ public final class ClusterRecovery {
         }
     }
 
-    private static boolean waitUntil(Duration timeout, Callable<Boolean> condition) throws Exception {
+    static boolean waitUntil(Duration timeout, Callable<Boolean> condition) throws Exception {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         while (!condition.call()) {
             if (System.nanoTime() - deadlineNanos > 0) {

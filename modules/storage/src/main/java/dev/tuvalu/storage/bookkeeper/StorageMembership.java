@@ -10,6 +10,7 @@ import dev.tuvalu.core.storage.MetadataStore;
 import dev.tuvalu.core.storage.MetadataStore.VersionedValue;
 import dev.tuvalu.core.storage.StoredMessages;
 import dev.tuvalu.storage.common.ServerSettings;
+import dev.tuvalu.storage.disk.MetadataRollbacks;
 import dev.tuvalu.storage.proto.StorageMember;
 import dev.tuvalu.storage.proto.StorageMembers;
 import java.util.ArrayList;
@@ -34,6 +35,18 @@ public record StorageMembership(MetadataStore metadata) {
 
     List<StorageMember> listMembers() throws Exception {
         return readMembers().getMembersList();
+    }
+
+    /** Returns the names of the members that have refused the metadata, and have not started since the operator's acceptance. */
+    public List<String> listAcceptedNames() throws Exception {
+        var rollbacks = new MetadataRollbacks(metadata);
+        List<String> names = new ArrayList<>();
+        for (StorageMember member : listMembers()) {
+            if (rollbacks.isAccepted(member.getBookieId())) {
+                names.add(member.getName());
+            }
+        }
+        return names;
     }
 
     Optional<StorageMember> findMember(HostAndPort address) throws Exception {
