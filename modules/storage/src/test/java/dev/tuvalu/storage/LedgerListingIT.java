@@ -29,6 +29,11 @@ class LedgerListingIT {
                 var proxy = new DelayingProxy(
                         0, cluster.getCoordinators().getFirst().getPort() + StorageSettings.CLIENT_PORT_OFFSET)) {
             LedgerStore ledgers = cluster.startAll().connect().ledgers();
+            // A creation needs responses of the storage nodes, whose first handshakes can be slow.
+            TestLedgers.createLedger(ledgers, 1);
+            ledgers.listLedgers()
+                    .join()
+                    .forEach(ledger -> ledgers.delete(ledger.ledgerId()).join());
             List<LabeledLedger> created = IntStream.range(0, LEDGER_COUNT)
                     .boxed()
                     .gather(Gatherers.mapConcurrent(
