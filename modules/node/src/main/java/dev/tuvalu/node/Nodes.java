@@ -110,8 +110,8 @@ public final class Nodes implements AutoCloseable {
         coordinator.ifPresent(server -> resources.addResource(
                 server.resignWhileSlow(() -> cluster.getView().isSlow(settings.name()))));
         if (settings.role() == Role.COORDINATOR) {
-            assembler.startCoordinator(
-                    connectStorage(cluster, metrics), coordinator.orElseThrow().getReadiness());
+            CoordinatorServer server = coordinator.orElseThrow();
+            assembler.startCoordinator(connectStorage(cluster, metrics), server.getReadiness(), server.getDiskStalls());
             return assembler.getStarted();
         }
         kernels.join();

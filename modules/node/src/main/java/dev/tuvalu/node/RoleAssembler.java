@@ -25,6 +25,7 @@ import dev.tuvalu.node.proto.FixedSettings;
 import dev.tuvalu.serving.ReplicaNode;
 import dev.tuvalu.serving.ScorerSettings;
 import dev.tuvalu.shard.CapacityReporter;
+import dev.tuvalu.storage.disk.DiskStalls;
 import dev.tuvalu.table.TableMemory;
 import dev.tuvalu.trainer.TrainerNode;
 import dev.tuvalu.trainer.owner.LogSealer;
@@ -79,15 +80,15 @@ public final class RoleAssembler {
     }
 
     public void startCoordinator(Storage storage) {
-        startCoordinator(storage, completedFuture(null));
+        startCoordinator(storage, completedFuture(null), new DiskStalls());
     }
 
     /** The node becomes a member only after {@code joinedQuorum}. */
-    void startCoordinator(Storage storage, CompletableFuture<?> joinedQuorum) {
+    void startCoordinator(Storage storage, CompletableFuture<?> joinedQuorum, DiskStalls diskStalls) {
         Supplier<StatusResponse> status = () -> StatusResponse.newBuilder()
                 .setRole(EnumNames.formatName(Role.COORDINATOR))
-                .setReady(true)
-                .setStorage(storage.ledgers().getStatus())
+                .setReady(!diskStalls.isOwnDiskStalled())
+                .setStorage(diskStalls.addReplicationError(storage.ledgers().getStatus()))
                 .build();
         var detector = new ProblemDetector(context, status);
         var controller = new Controller(
@@ -96,8 +97,9 @@ public final class RoleAssembler {
                 storage.metadata(),
                 self,
                 coordinators,
-                () -> detector.completeReport(
-                        NodeReport.newBuilder().setReady(true).build()));
+                () -> detector.completeReport(NodeReport.newBuilder()
+                        .setReady(!diskStalls.isOwnDiskStalled())
+                        .build()));
         var sealer = new LogSealer(context, cluster, storage);
         var collector = new LedgerCollector(storage, context.controlLoop(), LogSettings.fromConfig(context.config()));
         startAfter(FixedSettingsGuard.checkCoordinator(unboundContext, storage.metadata(), joinedQuorum), clusterId -> {

@@ -2,9 +2,11 @@ package dev.tuvalu.storage;
 
 import com.google.common.net.HostAndPort;
 import com.typesafe.config.Config;
+import dev.tuvalu.storage.bookkeeper.StorageMembership;
 import dev.tuvalu.storage.common.PeriodicTask;
 import dev.tuvalu.storage.common.ServerSettings;
 import dev.tuvalu.storage.common.StorageSettings;
+import dev.tuvalu.storage.disk.DiskStalls;
 import dev.tuvalu.storage.zookeeper.QuorumMember;
 import dev.tuvalu.storage.zookeeper.ZooKeeperSecurity;
 import java.io.IOException;
@@ -41,7 +43,10 @@ public final class CoordinatorServer implements AutoCloseable {
         }
         ZooKeeperSecurity.configureProcess(settings);
         try {
-            return new CoordinatorServer(Optional.of(QuorumMember.start(settings, ServerSettings.fromConfig(config))));
+            return new CoordinatorServer(Optional.of(QuorumMember.start(
+                    settings,
+                    ServerSettings.fromConfig(config),
+                    metadata -> new StorageMembership(metadata).readDiskCounters())));
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot start the coordinator: " + e.getMessage(), e);
         }
@@ -50,6 +55,11 @@ public final class CoordinatorServer implements AutoCloseable {
     /** Returns a future that completes when this server has first led a quorum or caught up with a leader. */
     public CompletableFuture<Void> getReadiness() {
         return member.map(QuorumMember::getReadiness).orElseGet(() -> CompletableFuture.completedFuture(null));
+    }
+
+    /** Reports nothing with external ZooKeeper servers. */
+    public DiskStalls getDiskStalls() {
+        return member.map(QuorumMember::getDiskStalls).orElseGet(DiskStalls::new);
     }
 
     /**

@@ -10,11 +10,14 @@ import dev.tuvalu.core.storage.MetadataStore;
 import dev.tuvalu.core.storage.MetadataStore.VersionedValue;
 import dev.tuvalu.core.storage.StoredMessages;
 import dev.tuvalu.storage.common.ServerSettings;
+import dev.tuvalu.storage.disk.DiskCounter;
 import dev.tuvalu.storage.disk.MetadataRollbacks;
 import dev.tuvalu.storage.proto.StorageMember;
 import dev.tuvalu.storage.proto.StorageMembers;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -47,6 +50,15 @@ public record StorageMembership(MetadataStore metadata) {
             }
         }
         return names;
+    }
+
+    /** Returns each member's recorded {@link DiskCounter} by name. The values may be stale. */
+    public Map<String, Long> readDiskCounters() throws Exception {
+        Map<String, Long> counters = new HashMap<>();
+        for (StorageMember member : listMembers()) {
+            counters.put(member.getName(), DiskCounter.readPossiblyStaleCounter(metadata, member.getBookieId()));
+        }
+        return counters;
     }
 
     Optional<StorageMember> findMember(HostAndPort address) throws Exception {

@@ -36,6 +36,10 @@ public final class DiskCounter {
         return await(metadata.readLinearizable(getMetadataPath(node))).version();
     }
 
+    public static long readPossiblyStaleCounter(MetadataStore metadata, String node) throws Exception {
+        return await(metadata.read(getMetadataPath(node))).version();
+    }
+
     /** Continues from ZooKeeper's value, so the caller must have classified the disk. */
     public synchronized void increment() throws Exception {
         incrementFrom(readOwnCounter());
@@ -67,8 +71,7 @@ public final class DiskCounter {
     private long readOwnCounter() throws Exception {
         boolean expectsOwnWrite = lastIncrementSucceeded;
         lastIncrementSucceeded = false;
-        return expectsOwnWrite
-                        && await(metadata.read(getMetadataPath(record.node()))).version() == record.counter()
+        return expectsOwnWrite && readPossiblyStaleCounter(metadata, record.node()) == record.counter()
                 ? record.counter()
                 : readRecordedCounter(metadata, record.node());
     }

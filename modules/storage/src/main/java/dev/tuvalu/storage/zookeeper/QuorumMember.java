@@ -3,11 +3,13 @@ package dev.tuvalu.storage.zookeeper;
 import com.google.common.base.Ticker;
 import com.google.common.net.HostAndPort;
 import com.typesafe.config.ConfigException;
+import dev.tuvalu.core.storage.MetadataStore;
 import dev.tuvalu.storage.common.PeriodicTask;
 import dev.tuvalu.storage.common.ServerSettings;
 import dev.tuvalu.storage.common.StorageSettings;
 import dev.tuvalu.storage.disk.DiskCounter;
 import dev.tuvalu.storage.disk.DiskRecord;
+import dev.tuvalu.storage.disk.DiskStalls;
 import dev.tuvalu.storage.disk.DurableFiles;
 import dev.tuvalu.storage.disk.MetadataRollbacks;
 import dev.tuvalu.storage.disk.ProcessRestart;
@@ -18,7 +20,9 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.apache.zookeeper.server.DatadirCleanupManager;
@@ -45,7 +49,13 @@ public final class QuorumMember {
     private static final int RETAINED_SNAPSHOT_COUNT = 3;
     private static final int PURGE_INTERVAL_HOURS = 1;
 
+    public interface CounterReader {
+        /** Returns each storage node's recorded {@link DiskCounter} by name. */
+        Map<String, Long> readCounters(MetadataStore metadata) throws Exception;
+    }
+
     private final StorageSettings storage;
+    private final CounterReader storageCounters;
     private final Path directory;
     private final FileChannel directoryLock;
     private final DiskRecord record;
@@ -53,13 +63,17 @@ public final class QuorumMember {
     private final VotingGuard guard;
     private final GuardedQuorumPeer peer;
     private final CompletableFuture<Void> ready = new CompletableFuture<>();
+    private final DiskStalls diskStalls = new DiskStalls();
     private volatile @Nullable PeriodicTask counterTask;
+    private volatile @Nullable PeriodicTask stallTask;
 
     private volatile boolean closed;
     /** The epoch of the repair that lets this server join a quorum, until the metadata records it; otherwise 0. */
     private volatile long acceptedLossEpoch;
 
-    private QuorumMember(StorageSettings storage, ServerSettings settings) throws IOException {
+    private QuorumMember(StorageSettings storage, ServerSettings settings, CounterReader storageCounters)
+            throws IOException {
+        this.storageCounters = storageCounters;
         this.storage = storage;
         int serverId = storage.coordinators().indexOf(settings.address());
         if (serverId < 0) {
@@ -96,8 +110,9 @@ public final class QuorumMember {
         peer = new GuardedQuorumPeer(guard, storage.metadataRoot(), this::handleSynchronization);
     }
 
-    public static QuorumMember start(StorageSettings storage, ServerSettings settings) throws IOException {
-        QuorumMember member = new QuorumMember(storage, settings);
+    public static QuorumMember start(StorageSettings storage, ServerSettings settings, CounterReader storageCounters)
+            throws IOException {
+        QuorumMember member = new QuorumMember(storage, settings, storageCounters);
         ServiceUtils.setSystemExitProcedure(status -> ProcessRestart.restartIfDiskIsFull(
                 member.directory, new IOException("ZooKeeper has stopped with status " + status)));
         member.startThread("zookeeper-server", member::runPeer);
@@ -107,6 +122,10 @@ public final class QuorumMember {
 
     public CompletableFuture<Void> getReadiness() {
         return ready.copy();
+    }
+
+    public DiskStalls getDiskStalls() {
+        return diskStalls;
     }
 
     /** See {@link GuardedQuorumPeer#describeDisk}. */
@@ -142,6 +161,7 @@ public final class QuorumMember {
     public void close() {
         closed = true;
         Optional.ofNullable(counterTask).ifPresent(PeriodicTask::close);
+        Optional.ofNullable(stallTask).ifPresent(PeriodicTask::close);
 
         if (peer.isAlive()) {
             peer.shutdown();
@@ -249,6 +269,11 @@ public final class QuorumMember {
                     acceptedLossEpoch = 0;
                 }
                 counter.increment();
+            });
+            stallTask = PeriodicTask.start("disk-stalls", DiskStalls.POLL_INTERVAL, () -> {
+                var counters = new HashMap<>(storageCounters.readCounters(metadata));
+                counters.put(DiskStalls.OWN_NAME, DiskCounter.readPossiblyStaleCounter(metadata, record.node()));
+                diskStalls.recordPoll(counters);
             });
         }
     }

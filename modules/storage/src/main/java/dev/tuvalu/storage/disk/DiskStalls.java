@@ -1,0 +1,55 @@
+package dev.tuvalu.storage.disk;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
+import dev.tuvalu.api.v1.StorageStatus;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Finds the servers whose {@link DiskCounter} has stopped, although they may respond to probes and send heartbeats. Only a poll
+ * in which another counter has advanced counts, so a loss of the quorum reports no server. Thread-safe.
+ */
+public final class DiskStalls {
+    public static final Duration POLL_INTERVAL = DiskCounter.INTERVAL.multipliedBy(2);
+
+    /** The key of the polling coordinator's own counter. No storage node has this name. */
+    public static final String OWN_NAME = "";
+
+    private static final int MIN_STALLED_POLLS = 10;
+
+    private Map<String, Long> previousCounters = Map.of();
+    private Map<String, Integer> stalledPollCounts = Map.of();
+
+    /** {@code counters} are the recorded values by node name. */
+    public synchronized void recordPoll(Map<String, Long> counters) {
+        var difference = Maps.difference(previousCounters, counters);
+        int increment = difference.entriesDiffering().isEmpty() ? 0 : 1;
+        stalledPollCounts = Maps.toMap(
+                difference.entriesInCommon().keySet(), name -> stalledPollCounts.getOrDefault(name, 0) + increment);
+        previousCounters = ImmutableMap.copyOf(counters);
+    }
+
+    public boolean isOwnDiskStalled() {
+        return isStalled(OWN_NAME);
+    }
+
+    /** Returns {@code status} with a replication error if a writable node is stalled, because its new copies are not durable. */
+    public StorageStatus addReplicationError(StorageStatus status) {
+        List<String> names = status.getNodesList().stream()
+                .filter(node -> node.getState().equals("writable"))
+                .map(StorageStatus.Node::getName)
+                .filter(this::isStalled)
+                .toList();
+        return names.isEmpty()
+                ? status
+                : status.toBuilder()
+                        .setReplicationError("Storage nodes whose disks complete no write: " + String.join(", ", names))
+                        .build();
+    }
+
+    private synchronized boolean isStalled(String name) {
+        return stalledPollCounts.getOrDefault(name, 0) >= MIN_STALLED_POLLS;
+    }
+}

@@ -1,0 +1,49 @@
+package dev.tuvalu.storage.disk;
+
+import static dev.tuvalu.storage.disk.DiskStalls.OWN_NAME;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tuvalu.api.v1.StorageStatus;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class DiskStallsTest {
+    private static final StorageStatus STATUS = StorageStatus.newBuilder()
+            .addNodes(StorageStatus.Node.newBuilder().setName("storage-0").setState("writable"))
+            .addNodes(StorageStatus.Node.newBuilder().setName("storage-1").setState("missing"))
+            .build();
+
+    private final DiskStalls stalls = new DiskStalls();
+
+    @Test
+    void reportsTheOwnDiskFromTheTenthStalledPollUntilItsCounterAdvances() {
+        for (long poll = 0; poll <= 10; poll++) {
+            stalls.recordPoll(Map.of(OWN_NAME, 0L, "storage-0", poll));
+            assertThat(stalls.isOwnDiskStalled()).isEqualTo(poll == 10);
+        }
+        assertThat(stalls.addReplicationError(STATUS)).isEqualTo(STATUS);
+
+        stalls.recordPoll(Map.of(OWN_NAME, 1L, "storage-0", 10L));
+
+        assertThat(stalls.isOwnDiskStalled()).isFalse();
+    }
+
+    @Test
+    void namesOnlyTheStalledStorageNodesThatAreWritable() {
+        for (long poll = 0; poll <= 10; poll++) {
+            stalls.recordPoll(Map.of(OWN_NAME, poll, "storage-0", 0L, "storage-1", 0L));
+        }
+
+        assertThat(stalls.addReplicationError(STATUS).getReplicationError()).endsWith(": storage-0");
+    }
+
+    @Test
+    void reportsNothingWhileNoCounterAdvances() {
+        for (int poll = 0; poll < 100; poll++) {
+            stalls.recordPoll(Map.of(OWN_NAME, 0L, "storage-0", 0L));
+        }
+
+        assertThat(stalls.isOwnDiskStalled()).isFalse();
+        assertThat(stalls.addReplicationError(STATUS)).isEqualTo(STATUS);
+    }
+}
