@@ -2,6 +2,7 @@ package dev.tuvalu.log;
 
 import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
+import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.storage.LedgerStore;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -56,6 +57,19 @@ final class AppendMonitor extends AppendInterceptor {
     /** Returns whether the append that completed last has failed. */
     synchronized boolean isFailing() {
         return failedAppend != null;
+    }
+
+    /** A process that is cut off from the storage nodes gets no ledger to append to, so that failure counts as an append's. */
+    @Override
+    public CompletableFuture<LedgerWriter> create(LedgerLabel label) {
+        var attempt = new Append();
+        CompletableFuture<LedgerWriter> result = super.create(label);
+        var _ = result.whenComplete((_, error) -> {
+            if (error != null && EventLoop.unwrapFailure(error) instanceof EnsembleUnreachableException) {
+                recordCompletion(attempt, /* succeeded= */ false);
+            }
+        });
+        return result;
     }
 
     @Override

@@ -1,6 +1,8 @@
 package dev.tuvalu.core.storage;
 
 import com.google.protobuf.ByteString;
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.StorageStatus;
 import dev.tuvalu.core.runtime.Timing;
 import java.time.Duration;
@@ -25,6 +27,15 @@ public interface LedgerStore {
     record LedgerLabel(String path, long pathVersion) {}
 
     record LabeledLedger(long ledgerId, LedgerLabel label) {}
+
+    /** A creation has failed because too few of the ledger's storage nodes responded, as its first append would have. */
+    final class EnsembleUnreachableException extends TuvaluException {
+        private static final long serialVersionUID = 1;
+
+        public EnsembleUnreachableException(String message) {
+            super(ErrorCode.UNAVAILABLE, message);
+        }
+    }
 
     /** The single writer of an open ledger. */
     interface LedgerWriter {

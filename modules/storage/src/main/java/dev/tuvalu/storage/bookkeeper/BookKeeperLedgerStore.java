@@ -108,12 +108,15 @@ public final class BookKeeperLedgerStore implements LedgerStore {
             return;
         }
         var _ = handle.closeAsync();
-        String reason = state == EntryState.PRESENT
-                ? "a storage node has entries with that ID, so the coordinators' data is older than its disk"
-                : "fewer than %d of its storage nodes %s have responded"
-                        .formatted(ACK_QUORUM, metadata.getEnsembleAt(0));
+        if (state == EntryState.UNREACHABLE) {
+            throw new EnsembleUnreachableException(
+                    "Cannot create ledger %d: fewer than %d of its storage nodes %s have responded"
+                            .formatted(handle.getId(), ACK_QUORUM, metadata.getEnsembleAt(0)));
+        }
         throw new TuvaluException(
-                ErrorCode.UNAVAILABLE, "Cannot create ledger %d: %s".formatted(handle.getId(), reason));
+                ErrorCode.UNAVAILABLE,
+                "Cannot create ledger %d: a storage node has entries with that ID, so the coordinators' data is older than its disk"
+                        .formatted(handle.getId()));
     }
 
     @Override
