@@ -17,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MembershipChangeTest {
     private static final ClusterSpec SPEC = ClusterSpec.DEFAULT.withReplicas(6).withOverrides("cluster.shards=8");
@@ -70,6 +71,27 @@ class MembershipChangeTest {
         conditions.heal();
         scenario.network.heal();
         scenario.cluster.runUntil("the drain finishes", () -> admin.drainNode().getDrained(), Scenario.TIMEOUT);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A node without logs probes the storage nodes only after a failed append",
+            withExceptions = AssertionError.class)
+    void drainWaitsWhileTheOnlySuccessorWasCutOffWhenIdle() {
+        var scenario = Scenario.startWithTraffic(ClusterSpec.DEFAULT.withOverrides("cluster.partitions=1"));
+        String leader =
+                scenario.cluster.getView().getPlacement().getPartitions(0).getLeader();
+        var successor = scenario.cluster
+                .getNode(leader.equals("ingest-0") ? "ingest-1" : "ingest-0")
+                .getProcess();
+        AdminService admin = scenario.cluster.getNode(leader).getAdmin();
+        scenario.simulator.getLedgerStore().getConditions().setDisconnected(successor, true);
+        scenario.simulator.runFor(ofSeconds(22));
+
+        var _ = admin.drainNode();
+        scenario.simulator.runFor(ofSeconds(1));
+
+        assertThat(admin.drainNode().getDrained()).as("the drain has finished").isFalse();
     }
 
     @Test
