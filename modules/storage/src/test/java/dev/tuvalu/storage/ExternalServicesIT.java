@@ -4,6 +4,7 @@ import static dev.tuvalu.storage.TestCluster.HOST;
 import static dev.tuvalu.storage.TestCluster.waitUntil;
 import static dev.tuvalu.storage.TestLedgers.LABEL;
 import static dev.tuvalu.storage.TestLedgers.appendEntries;
+import static dev.tuvalu.storage.TestLedgers.assertReadSize;
 import static dev.tuvalu.storage.TestLedgers.assertRecoversEntries;
 import static dev.tuvalu.storage.TestLedgers.createEntry;
 import static dev.tuvalu.storage.TestLedgers.createLedger;
@@ -99,7 +100,7 @@ class ExternalServicesIT {
         LedgerStore ledgers = cluster.connect().ledgers();
         LedgerWriter writer = createLedger(ledgers, 10);
 
-        assertThat(ledgers.read(writer.getLedgerId(), 0, 10, 1 << 20).join()).hasSize(10);
+        assertReadSize(() -> ledgers.read(writer.getLedgerId(), 0, 10, 1 << 20), 10);
     }
 
     @Test

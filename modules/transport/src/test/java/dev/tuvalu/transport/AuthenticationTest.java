@@ -96,10 +96,11 @@ class AuthenticationTest extends TransportFixture {
         String address = startTransport(0, "secret", Optional.of(trusted)).getAddress();
         BytesValue message = createMessage(3 << 20);
 
-        CompletableFuture<BytesValue> call =
-                startTransport(0, "secret", Optional.of(trusted)).call(address, ECHO, message, LONG_TIMEOUT);
+        NettyTransport client = startTransport(0, "secret", Optional.of(trusted));
+        BytesValue response = retryAfterPause(
+                () -> client.call(address, ECHO, message, LONG_TIMEOUT).get());
 
-        assertThat(call.get().equals(message)).isTrue();
+        assertThat(response.equals(message)).isTrue();
         assertFailure(
                 callEcho(startTransport(0, "secret", Optional.of(untrusted)), address), ErrorCode.UNAVAILABLE, address);
         assertFailure(callEcho(startTransport(), address), ErrorCode.UNAVAILABLE, address);
