@@ -83,7 +83,9 @@ class DormantRowsTest {
         String owner = scenario.cluster.getView().getShard(0).getOwner();
         Cluster caller = scenario.cluster.getNode("replica-1").getCluster();
         scenario.simulator.getLedgerStore().setUnrecoverableLog("deltas-0");
-        scenario.cluster.getNode(owner).getDisk().damageFiles(Damage.CORRUPT, scenario.simulator.getRandom());
+        for (SimulatedNode trainer : scenario.cluster.listNodes(Role.TRAINER)) {
+            trainer.getDisk().damageFiles(Damage.CORRUPT, scenario.simulator.getRandom());
+        }
 
         scenario.traffic.start();
         scenario.simulator.runFor(ofSeconds(5));
