@@ -5,3 +5,4 @@
 - **Fix:** In a full table without disks, a training step takes its evictions first from the segments that it would grow beyond their part of the memory. Their number is unchanged.
 - **Cost:** Those rows are the idlest of a sample of at least 256 rows of their segment, and need not be among the shard's oldest 3%. Random IDs rarely reach that limit, which is four standard deviations above the mean.
 - **Test:** `RowOperationTest.trainingAfterAnImportInTheOrderOfTheSegmentsKeepsEachWithinItsPartOfTheCapacity`.
+- **Open:** `RowOperationTest.trainingAfterAnImportInTheOrderOfTheSegmentsEvictsAmongTheOldestThreePercent` is expected to fail. No fix was tried. Freeing the emptied segments' pages would not suffice: on a replica, 32 segments share each page, so one crowded segment keeps the pages of all.

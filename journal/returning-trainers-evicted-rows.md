@@ -10,5 +10,4 @@ The core tester, a model, killed all three trainers of a model at 66% of its cap
 
 **Test.** `DiskCapacityTest.trainerThatOwnsEveryShardAfterAnOutageDemotesRowsButEvictsNone`.
 
-**Open.** Without disks, only eviction keeps such an owner within its memory. A fix must pause its training instead, which I had no time to try.
-`outageOfSeveralTrainersWithoutDisksKeepsTheRowCapacity` is expected to fail.
+Without disks, such an owner [pauses its training](trainer-outage-without-disks.md).

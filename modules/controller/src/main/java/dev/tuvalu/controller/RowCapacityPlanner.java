@@ -46,7 +46,7 @@ final class RowCapacityPlanner {
         Placement.Builder placement = next.placement().toBuilder();
         CapacityCalculator memory =
                 createCalculator("table.max_memory", ShardPlanner.COPY_COUNT, TableLayout::computeRowCapacity);
-        memory.computeCurrentCapacity(nodes, next.placement())
+        memory.computeCapacity(nodes)
                 .ifPresent(capacity -> placement
                         .setShardRowCapacity(capacity.shardRowCount())
                         .setRowCapacityReason(capacity.reason()));
@@ -63,6 +63,11 @@ final class RowCapacityPlanner {
                     .shardRowCount();
             computeDormantCapacity(diskNodes, liveNodes)
                     .ifPresent(dormant -> addDisks(placement, resident.get(), dormant, memoryRowCount));
+        }
+        if (placement.getShardMemoryCapacity() == 0) {
+            memory.computeCurrentCapacity(nodes, next.placement())
+                    .filter(current -> current.shardRowCount() < placement.getShardRowCapacity())
+                    .ifPresent(current -> placement.setShardGrowthLimit(current.shardRowCount()));
         }
         return new Plan(placement.build(), next.assignments(), nodes);
     }

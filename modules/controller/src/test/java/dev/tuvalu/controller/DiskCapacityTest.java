@@ -6,7 +6,6 @@ import dev.tuvalu.core.proto.Placement;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DiskCapacityTest {
     private static final int SHARD_COUNT = 4;
@@ -126,7 +125,6 @@ class DiskCapacityTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Only eviction stops an owner's growth", withExceptions = AssertionError.class)
     void outageOfSeveralTrainersWithoutDisksKeepsTheRowCapacity() {
         PlannerFixture large = createFourTrainers(0);
         long capacity = large.getPlacement().getShardRowCapacity();

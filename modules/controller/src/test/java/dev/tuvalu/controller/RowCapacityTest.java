@@ -106,14 +106,16 @@ class RowCapacityTest {
     }
 
     @Test
-    void followsTheOwnersMemoryAfterTheLossOfSeveralTrainers() {
+    void growthLimitFollowsTheOwnersMemoryAfterTheLossOfSeveralTrainers() {
         addNodes("trainer", 8, NODE_BYTES);
         long capacity = computeCapacity();
 
         fixture.nodes.keySet().removeIf(name -> name.matches("trainer-[2-7]"));
 
-        assertThat(computeCapacity()).isLessThan(capacity);
-        assertThat(fixture.getPlacement().getRowCapacityReason()).endsWith("for 8 shards");
+        assertThat(computeCapacity()).isEqualTo(capacity);
+        // Each trainer was planned for 5 shards, and owns 8.
+        assertThat((double) fixture.getPlacement().getShardGrowthLimit() / capacity)
+                .isBetween(0.6, 5.0 / 8);
     }
 
     @ParameterizedTest

@@ -49,6 +49,16 @@ public final class CapacityReporter {
                 getMemoryCapacity(placement), state.getIncompleteRestore().getStartRowCount());
     }
 
+    /**
+     * Returns whether the owner of a sparse shard with {@code rowCount} rows must pause it. A shard at its row capacity or at
+     * {@code maxShardRows} does not grow, and so continues.
+     */
+    public static boolean isAtGrowthLimit(Placement placement, long rowCount, long maxShardRows) {
+        return placement.getShardGrowthLimit() > 0
+                && rowCount >= placement.getShardGrowthLimit()
+                && rowCount < Math.min(maxShardRows, getMemoryCapacity(placement));
+    }
+
     /** Sets the capacity fields of {@code status}, and returns it. */
     public StatusResponse.Builder addCapacity(StatusResponse.Builder status) {
         Placement placement = cluster.getView().getPlacement();
@@ -60,7 +70,19 @@ public final class CapacityReporter {
                                 ? "table.max_rows = " + settings.get().maxRows()
                                 : placement.getRowCapacityReason())
                 .setEvictedRowCount(evictedRows == null ? 0 : (long) evictedRows.count())
-                .setCapacityError(role == Role.TRAINER ? placement.getStandbyError() : placement.getCapacityError());
+                .setCapacityError(
+                        role == Role.TRAINER ? describeTrainerError(placement, status) : placement.getCapacityError());
+    }
+
+    private String describeTrainerError(Placement placement, StatusResponse.Builder status) {
+        long maxShardRows = settings.get().getMaxShardRows(shardCount);
+        if (status.getShardsList().stream()
+                .noneMatch(shard -> isAtGrowthLimit(placement, shard.getRowCount(), maxShardRows))) {
+            return placement.getStandbyError();
+        }
+        return "Training is paused, because the remaining trainers' table.max_memory holds only "
+                + placement.getShardGrowthLimit()
+                + " rows per shard. Start or add trainers, or run \"tuvalu remove\" for the absent ones, after which new rows evict idle ones";
     }
 
     private long getShardCapacity() {

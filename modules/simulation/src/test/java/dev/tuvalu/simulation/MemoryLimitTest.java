@@ -1,5 +1,6 @@
 package dev.tuvalu.simulation;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +9,7 @@ import dev.tuvalu.api.v1.ShardStatus;
 import dev.tuvalu.api.v1.StatusResponse;
 import dev.tuvalu.core.proto.Role;
 import java.util.List;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -116,6 +118,50 @@ class MemoryLimitTest {
 
         scenario.verifyConvergence();
         assertThat(countOwnedRows(scenario)).isEqualTo(rowCount);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"restarted", "replaced", "removed"})
+    void outageOfSeveralTrainersPausesTrainingInsteadOfEvicting(String resolution) {
+        var scenario = Scenario.startIdle(
+                createSpec(4, 8, "cluster.shards=12").withOverrides("table.segments=1", "serving.copies=1"));
+        SimulatedNode survivor = scenario.cluster.getNode("trainer-0");
+        long capacity = survivor.getAdmin().getStatus().getRowCapacity();
+        List<SimulatedNode> lost = scenario.cluster.listNodes(Role.TRAINER).subList(1, 4);
+        lost.forEach(node -> node.getProcess().crash());
+        scenario.simulator.runFor(ofSeconds(10));
+
+        while (4 * nextId < capacity * 8 / 10) {
+            scenario.sendBatch(LongStream.range(nextId, nextId + BATCH_SIZE).toArray());
+            nextId += BATCH_SIZE;
+            scenario.simulator.runFor(ofMillis(200));
+        }
+        scenario.simulator.runFor(ofSeconds(30));
+
+        assertThat(sumEvictedRows(scenario)).isZero();
+        long pausedRowCount = countOwnedRows(scenario);
+        assertThat(pausedRowCount).isBetween(capacity / 3, 4 * nextId - 1);
+        assertWithinLimit(scenario, Role.TRAINER);
+        assertThat(survivor.getAdmin().getVerdict().getReasonsList())
+                .anyMatch(reason -> reason.getMessage().matches("Training is paused.*tuvalu remove.*"));
+
+        for (SimulatedNode node : lost) {
+            switch (resolution) {
+                case "restarted" -> node.getProcess().restart();
+                case "replaced" -> scenario.cluster.addNode(Role.TRAINER);
+                default ->
+                    scenario.cluster.runUntil(
+                            "the trainer is removed",
+                            () -> survivor.getAdmin().removeNode(node.getName()),
+                            Scenario.TIMEOUT);
+            }
+        }
+        scenario.verifyConvergence();
+
+        assertThat(countOwnedRows(scenario))
+                .isGreaterThanOrEqualTo(resolution.equals("removed") ? pausedRowCount : 4 * nextId);
+        assertThat(survivor.getAdmin().getStatus().getCapacityError()).isEmpty();
+        assertWithinLimit(scenario, Role.TRAINER);
     }
 
     @Test

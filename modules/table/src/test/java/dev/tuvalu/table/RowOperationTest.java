@@ -200,6 +200,23 @@ class RowOperationTest {
                 .isEqualTo(keys.size());
     }
 
+    @Test
+    @ExpectedToFail(value = "A full segment evicts its own idlest rows", withExceptions = AssertionError.class)
+    void trainingAfterAnImportInTheOrderOfTheSegmentsEvictsAmongTheOldestThreePercent() {
+        importInSegmentOrder(8000, 100, /* intervalMillis= */ 10);
+        shard.getEncoder().setRowCapacity(4000);
+        // These are the most recent quarter of the import, and training evicts only a quarter.
+        List<Key> lastSegmentKeys = TestShard.createKeys(1, 4000, 8000).stream()
+                .filter(key -> shard.owner.getStore().getPages().getSegment(KeyBatch.hashKey(1, key.id())) == 3)
+                .toList();
+
+        Lists.partition(TestShard.createKeys(1, 10_000, 11_000), 20).forEach(shard::commitStep);
+
+        assertThat(Booleans.countTrue(
+                        TestShard.readRows(shard.replica, lastSegmentKeys).getPresence()))
+                .isEqualTo(lastSegmentKeys.size());
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void onlyARestoreThatExceedsTheCapacityLimitsASegmentToItsMostRecentRows(boolean exceedsCapacity) {

@@ -29,6 +29,11 @@ record RestoreFence(ShardCopy copy, StepBuilder delegate) implements StepBuilder
     }
 
     @Override
+    public boolean isAtGrowthLimit() {
+        return delegate.isAtGrowthLimit();
+    }
+
+    @Override
     public CompletableFuture<?> prepareStep(@Nullable RowOperation operation, Step lastStep) {
         return operation != null && isDiscarded(operation, lastStep.getOperationState())
                 ? completedFuture(true)

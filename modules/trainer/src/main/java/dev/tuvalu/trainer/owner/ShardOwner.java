@@ -191,7 +191,8 @@ final class ShardOwner {
         int replicaCount = context.cluster().getView().getShard(copy.getShard()).getReplicasCount();
         boolean isDiskBacklogged = copy.isDiskBacklogged();
         waitingForDisk = preparing || isDiskBacklogged;
-        inbox.setThrottled(throttle.isThrottling(replicaCount, scope.getNanos()) || isDiskBacklogged);
+        inbox.setThrottled(
+                throttle.isThrottling(replicaCount, scope.getNanos()) || isDiskBacklogged || builder.isAtGrowthLimit());
         drainInbox();
     }
 

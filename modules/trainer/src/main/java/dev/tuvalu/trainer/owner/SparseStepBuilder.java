@@ -90,6 +90,11 @@ final class SparseStepBuilder implements StepBuilder {
     }
 
     @Override
+    public boolean isAtGrowthLimit() {
+        return CapacityReporter.isAtGrowthLimit(cluster.getView().getPlacement(), state.getRowCount(), maxShardRows);
+    }
+
+    @Override
     public CompletableFuture<?> prepareStep(@Nullable RowOperation operation, Step lastStep) {
         preparedRowCapacity =
                 CapacityReporter.getMemoryCapacity(cluster.getView().getPlacement(), lastStep.getOperationState());

@@ -24,6 +24,11 @@ interface StepBuilder {
     /** Returns whether the next step has no capacity for more gradients. */
     boolean isFull();
 
+    /** Returns whether the shard must take no pushes, because this trainer has no memory for its growth to the row capacity. */
+    default boolean isAtGrowthLimit() {
+        return false;
+    }
+
     /**
      * Reads what the next step needs from the disk: that of {@code operation}, or else that of the gradients. The step is built next.
      */
