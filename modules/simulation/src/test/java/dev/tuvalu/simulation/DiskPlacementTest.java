@@ -216,6 +216,14 @@ class DiskPlacementTest {
     }
 
     @Test
+    @ExpectedToFail(value = "A file exceeds the free tenth of table.max_disk", withExceptions = AssertionError.class)
+    void diskWithFourFilesHasSpaceToRewriteOneAtTheRowCapacity() {
+        var scenario = Scenario.startIdle(TWO_TRAINERS.withOverrides("table.max_disk=1MiB"));
+
+        trainIds(scenario, 0, 7000);
+    }
+
+    @Test
     void servingGroupsYieldTheDiskToOneCompleteCopy() {
         var scenario = Scenario.startIdle(ClusterSpec.DEFAULT
                 .withReplicas(4)
