@@ -84,6 +84,19 @@ class DormantRecoveryIT extends RecoveryFixture {
         assertThat(readBulkEventCounts()).containsOnly(0L, 1L);
     }
 
+    /** A snapshot may have their effect. */
+    @Test
+    @Order(4)
+    void retriesAreRefusedAfterTheLossOfEveryShardAndFingerprint() throws IOException {
+        killWriters();
+        replaceDisks("storage-0", "storage-1", "storage-2", "storage-3");
+
+        assertThat(recoverCluster()).contains("so the partition refuses new batches");
+        startAllNodes();
+
+        waitUntilRefused(createBatch(USER_IDS).setBatchId("batch-0").build(), "fingerprints are lost");
+    }
+
     private List<Long> readBulkEventCounts() throws IOException {
         return cluster.readRows("trainer-0", "user", BULK_USER_IDS.getFirst()).getEventCountsList();
     }

@@ -48,6 +48,9 @@ final class ClusterRepair {
         for (int shard = 0; shard <= context.node().schema().getDenseShard(); shard++) {
             shards.add(new ShardDiagnosis(context, shard, trainers));
         }
+        // A snapshot can restore the effect of any entry that every shard had trained.
+        boolean hasUnknownWatermarks = shards.stream().anyMatch(ShardDiagnosis::hasRowsWithUnknownWatermarks)
+                || shards.stream().allMatch(ShardDiagnosis::mayLackLatestStep);
         for (int partition = 0; partition < partitionCount; partition++) {
             LogPosition highestWatermark = findHighestWatermark(partition);
             partitions.add(new PartitionRepair(
@@ -55,7 +58,7 @@ final class ClusterRepair {
                     partition,
                     eventStartOffsets.get(partition),
                     highestWatermark,
-                    shards.stream().anyMatch(ShardDiagnosis::hasRowsWithUnknownWatermarks),
+                    hasUnknownWatermarks,
                     ingestNodes));
         }
     }

@@ -99,6 +99,10 @@ final class ShardDiagnosis {
                 .orElse(stored);
     }
 
+    boolean mayLackLatestStep() {
+        return getLatestStep().getVersion() < log.getEndOffset() || (trainerCopy.isEmpty() && !log.isEndCertain());
+    }
+
     /** Returns the step of an interrupted repair that had committed the checkpoint, but not yet the log of that step. */
     Optional<Step> findPendingStep() {
         return Optional.of(log.getPendingEntry())

@@ -14,20 +14,11 @@ import dev.tuvalu.transport.ThreadEventLoop;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class FingerprintRepairTest {
     @Test
     void refusesRetriesOfLostBatchesThatAShardHasTrained() throws Exception {
         assertThat(listLosses(/* trainedOffset= */ 20)).contains(Loss.FINGERPRINTS);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "The repair considers only the shards' watermarks, and no later restore",
-            withExceptions = AssertionError.class)
-    void refusesRetriesOfLostBatchesThatOnlyASnapshotMayHave() throws Exception {
-        assertThat(listLosses(/* trainedOffset= */ 0)).contains(Loss.FINGERPRINTS);
     }
 
     /** Describes the loss of the first 20 entries. The stores list no ledger, so the scans need no salvage. */
