@@ -58,6 +58,8 @@ public record SnapshotSources(SourceList before, SourceList after) {
     List<Source> listChanges(SourceList current, boolean rewinds) {
         boolean isComplete = !hasUnknownOffsets();
         var changes = new HashMap<>(SourceNames.indexSources(before.getSourcesList()));
+        // A cluster of release 0.2.0 lists the snapshot's own hold as a source.
+        changes.values().removeIf(source -> SourceNames.isHold(source.getName()));
         SourceNames.indexSources(current.getSourcesList()).forEach((fingerprint, source) -> {
             if (rewinds) {
                 if (isComplete) {

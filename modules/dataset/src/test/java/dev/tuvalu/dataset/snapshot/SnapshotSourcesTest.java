@@ -27,6 +27,13 @@ class SnapshotSourcesTest {
                                 .getSourcesList());
     }
 
+    @Test
+    void restoreSetsNoHold() {
+        SourceList held = createList(Map.of("#hold/1", 0));
+
+        assertThat(new SnapshotSources(held, held).listChanges(current, false)).isEmpty();
+    }
+
     private static SourceList createList(Map<String, Integer> offsets) {
         var list = SourceList.newBuilder();
         offsets.forEach((name, offset) -> list.addSourcesBuilder().setName(name).setOffset(offset));
