@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tuvalu.api.v1.StorageStatus;
 import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.api.v1.StatusResponse;
 import dev.tuvalu.core.proto.Role;
@@ -74,11 +75,13 @@ class MembershipChangeTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A node without logs probes the storage nodes only after a failed append",
-            withExceptions = AssertionError.class)
     void drainWaitsWhileTheOnlySuccessorWasCutOffWhenIdle() {
         var scenario = Scenario.startWithTraffic(ClusterSpec.DEFAULT.withOverrides("cluster.partitions=1"));
+        var status = StorageStatus.newBuilder();
+        for (int index = 0; index < 3; index++) {
+            status.addNodesBuilder().setName("storage-" + index).setState("writable");
+        }
+        scenario.simulator.getLedgerStore().setStatus(status.build());
         String leader =
                 scenario.cluster.getView().getPlacement().getPartitions(0).getLeader();
         var successor = scenario.cluster
