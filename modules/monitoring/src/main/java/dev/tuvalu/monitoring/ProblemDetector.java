@@ -97,7 +97,8 @@ public final class ProblemDetector {
                         .setRepairEpoch(node.getStorage().getRepairEpoch())
                         .addNodesBuilder()
                         .setName(storageNode.getName())
-                        .setState(storageNode.getState());
+                        .setState(storageNode.getState())
+                        .setSlow(storageNode.getSlow());
             }
         }
         return report.build();

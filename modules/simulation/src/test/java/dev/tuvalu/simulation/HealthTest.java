@@ -292,6 +292,20 @@ class HealthTest {
                 .startsWith("features.user.ttl is 2s on trainer-1, but stays 30d");
     }
 
+    @Test
+    void slowStorageNodeIsNamed() {
+        var status = StorageStatus.newBuilder();
+        for (int index = 0; index < 4; index++) {
+            status.addNodesBuilder().setName("storage-" + index).setState("writable").setSlow(index == 2);
+        }
+        scenario.simulator.getLedgerStore().setStatus(status.build());
+
+        assertThat(awaitReason(HealthCause.NODE_SLOW)).endsWith(": storage-2");
+
+        setStorage(0, "writable", "writable", "writable", "writable");
+        awaitHealthy();
+    }
+
     private void setStorage(int underReplicatedCount, String... states) {
         var status = StorageStatus.newBuilder().setUnderReplicatedLedgerCount(underReplicatedCount);
         for (String state : states) {
