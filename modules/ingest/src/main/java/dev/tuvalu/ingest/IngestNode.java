@@ -242,10 +242,11 @@ public final class IngestNode implements IngestService {
                         batch, index, request.getSource().getObservedToken());
         return routeBatch(routed).thenCompose(appended -> {
             if (appended.getFenced()) {
-                return actionError == null
-                        ? CompletableFuture.completedFuture(FENCED_RESPONSE.toBuilder()
-                                .addAllExcludedOffsets(appended.getExcludedOffsetsList())
-                                .build())
+                TokenResponse.Builder fenced = FENCED_RESPONSE.toBuilder();
+                if (appended.getExcludedOffsetsCount() > 0) {
+                    fenced.getExclusionsBuilder().addAllOffsets(appended.getExcludedOffsetsList());
+                }
+                return actionError == null ? CompletableFuture.completedFuture(fenced.build())
                         : CompletableFuture.failedFuture(actionError);
             }
             refuseGap(batch, appended);

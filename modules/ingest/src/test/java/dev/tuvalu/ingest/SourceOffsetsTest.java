@@ -95,13 +95,13 @@ final class SourceOffsetsTest {
         assertThat(cluster.awaitValue(node.ingest.sendEvents(batch.build())))
                 .isEqualTo(TokenResponse.newBuilder()
                         .setFenced(true)
-                        .addExcludedOffsets(3)
+                        .setExclusions(TokenResponse.Exclusions.newBuilder().addOffsets(3))
                         .build());
         batch.getSourceBuilder().addExcludedOffsets(3);
         assertThat(cluster.awaitValue(node.ingest.sendEvents(batch.build())).getSourceOffset())
                 .isEqualTo(7);
         assertThat(cluster.awaitValue(node.ingest.sendEvents(createBatch("a", 7, 9)))
-                        .getExcludedOffsetsList())
+                        .getExclusions().getOffsetsList())
                 .containsExactly(7L);
     }
 

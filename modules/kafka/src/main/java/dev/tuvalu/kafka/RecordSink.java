@@ -97,9 +97,9 @@ final class RecordSink {
                     }
                     return isSaved;
                 }
-                if (excludedOffsets.addAll(response.getExcludedOffsetsList())) {
+                if (excludedOffsets.addAll(response.getExclusions().getOffsetsList())) {
                     // The consumer that excluded them may have ended before it wrote their dead letters.
-                    writeDeadLetters(selectExcludedRecords(records, Set.copyOf(response.getExcludedOffsetsList())));
+                    writeDeadLetters(selectExcludedRecords(records, Set.copyOf(response.getExclusions().getOffsetsList())));
                 } else {
                     onFenced.accept(range.getObservedToken());
                 }

@@ -389,7 +389,7 @@ class PartitionPipelineTest {
         if (!request.getActions().isEmpty() && !range.getExcludedOffsetsList().containsAll(excludedOffsets)) {
             return CompletableFuture.completedFuture(TokenResponse.newBuilder()
                     .setFenced(true)
-                    .addAllExcludedOffsets(excludedOffsets)
+                    .setExclusions(TokenResponse.Exclusions.newBuilder().addAllOffsets(excludedOffsets))
                     .build());
         }
         excludedOffsets.clear();
