@@ -68,6 +68,7 @@
             <XDG_STATE_HOME>${project.build.directory}/state</XDG_STATE_HOME>
           </environmentVariables>
           <systemPropertyVariables>
+            <junit.jupiter.extensions.autodetection.enabled>true</junit.jupiter.extensions.autodetection.enabled>
             <tuvalu.home>${project.basedir}/../cli/target/distribution</tuvalu.home>
           </systemPropertyVariables>
         </configuration>

@@ -126,9 +126,10 @@ public final class TestCluster implements AutoCloseable {
 
     /** Pauses a node for 300 ms at a time, with short intervals between, until the result is closed. */
     public Closeable throttleNode(String name) throws IOException {
-        String script = "until read -t 0; do kill -STOP $0 || exit; sleep 0.3; kill -CONT $0; sleep 0.03; done";
+        // The script has its own session and starts no process, so that a busy machine does not extend the pauses.
+        String script = "until read -t 0; do kill -STOP $0 || exit; read -t 0.3; kill -CONT $0; read -t 0.03; done";
         Process throttle = new ProcessBuilder(
-                        "bash", "-c", script, String.valueOf(getNode(name).pid()))
+                        "setsid", "bash", "-c", script, String.valueOf(getNode(name).pid()))
                 .start();
         return () -> {
             throttle.getOutputStream().close();
