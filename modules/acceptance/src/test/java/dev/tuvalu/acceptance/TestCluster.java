@@ -129,7 +129,11 @@ public final class TestCluster implements AutoCloseable {
         // The script has its own session and starts no process, so that a busy machine does not extend the pauses.
         String script = "until read -t 0; do kill -STOP $0 || exit; read -t 0.3; kill -CONT $0; read -t 0.03; done";
         Process throttle = new ProcessBuilder(
-                        "setsid", "bash", "-c", script, String.valueOf(getNode(name).pid()))
+                        "setsid",
+                        "bash",
+                        "-c",
+                        script,
+                        String.valueOf(getNode(name).pid()))
                 .start();
         return () -> {
             throttle.getOutputStream().close();

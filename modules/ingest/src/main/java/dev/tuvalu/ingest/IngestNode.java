@@ -246,7 +246,8 @@ public final class IngestNode implements IngestService {
                 if (appended.getExcludedOffsetsCount() > 0) {
                     fenced.getExclusionsBuilder().addAllOffsets(appended.getExcludedOffsetsList());
                 }
-                return actionError == null ? CompletableFuture.completedFuture(fenced.build())
+                return actionError == null
+                        ? CompletableFuture.completedFuture(fenced.build())
                         : CompletableFuture.failedFuture(actionError);
             }
             refuseGap(batch, appended);

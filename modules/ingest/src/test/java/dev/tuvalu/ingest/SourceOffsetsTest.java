@@ -101,7 +101,8 @@ final class SourceOffsetsTest {
         assertThat(cluster.awaitValue(node.ingest.sendEvents(batch.build())).getSourceOffset())
                 .isEqualTo(7);
         assertThat(cluster.awaitValue(node.ingest.sendEvents(createBatch("a", 7, 9)))
-                        .getExclusions().getOffsetsList())
+                        .getExclusions()
+                        .getOffsetsList())
                 .containsExactly(7L);
     }
 

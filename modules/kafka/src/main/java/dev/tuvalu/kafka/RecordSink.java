@@ -99,7 +99,8 @@ final class RecordSink {
                 }
                 if (excludedOffsets.addAll(response.getExclusions().getOffsetsList())) {
                     // The consumer that excluded them may have ended before it wrote their dead letters.
-                    writeDeadLetters(selectExcludedRecords(records, Set.copyOf(response.getExclusions().getOffsetsList())));
+                    writeDeadLetters(selectExcludedRecords(
+                            records, Set.copyOf(response.getExclusions().getOffsetsList())));
                 } else {
                     onFenced.accept(range.getObservedToken());
                 }

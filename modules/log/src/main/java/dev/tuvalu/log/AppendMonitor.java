@@ -44,7 +44,7 @@ final class AppendMonitor extends AppendInterceptor {
     /** Returns for how long appends have been pending or failing without any success. A queue that advances is no stall. */
     synchronized Duration getStall() {
         return Comparators.min(
-getTimeSinceSuccess(),
+                getTimeSinceSuccess(),
                 Comparators.max(
                         getAge(failedAppend), getAge(pendingAppends.isEmpty() ? null : pendingAppends.getFirst())));
     }

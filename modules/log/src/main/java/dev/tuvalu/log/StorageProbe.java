@@ -1,13 +1,13 @@
 package dev.tuvalu.log;
 
 import dev.tuvalu.api.v1.StorageStatus;
-import dev.tuvalu.core.storage.LedgerStore;
-import java.util.List;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.LoopFutures;
+import dev.tuvalu.core.storage.LedgerStore;
 import dev.tuvalu.core.storage.LedgerStore.LedgerLabel;
 import dev.tuvalu.core.storage.MetadataStore;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -77,7 +77,10 @@ final class StorageProbe {
         List<StorageStatus.Node> nodes = monitor.getStatus().getNodesList();
         return monitor.getTimeSinceSuccess().compareTo(MIN_IDLE_TIME) > 0
                 && nodes.stream().anyMatch(StorageStatus.Node::getSlow)
-                && nodes.stream().filter(node -> node.getState().equals("writable") && !node.getSlow()).count() <= LedgerStore.COPY_COUNT / 2;
+                && nodes.stream()
+                                .filter(node -> node.getState().equals("writable") && !node.getSlow())
+                                .count()
+                        <= LedgerStore.COPY_COUNT / 2;
     }
 
     private void scheduleProbe() {

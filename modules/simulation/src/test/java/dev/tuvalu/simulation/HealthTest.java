@@ -296,7 +296,10 @@ class HealthTest {
     void slowStorageNodeIsNamed() {
         var status = StorageStatus.newBuilder();
         for (int index = 0; index < 4; index++) {
-            status.addNodesBuilder().setName("storage-" + index).setState("writable").setSlow(index == 2);
+            status.addNodesBuilder()
+                    .setName("storage-" + index)
+                    .setState("writable")
+                    .setSlow(index == 2);
         }
         scenario.simulator.getLedgerStore().setStatus(status.build());
 

@@ -4,9 +4,9 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tuvalu.api.v1.StorageStatus;
 import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.api.v1.StatusResponse;
+import dev.tuvalu.api.v1.StorageStatus;
 import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.core.proto.ShardAssignment;
 import dev.tuvalu.core.service.AdminService;
@@ -18,7 +18,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MembershipChangeTest {
     private static final ClusterSpec SPEC = ClusterSpec.DEFAULT.withReplicas(6).withOverrides("cluster.shards=8");
