@@ -67,9 +67,20 @@ final class RowCapacityPlanner {
         if (placement.getShardMemoryCapacity() == 0) {
             memory.computeCurrentCapacity(nodes, next.placement())
                     .filter(current -> current.shardRowCount() < placement.getShardRowCapacity())
-                    .ifPresent(current -> placement.setShardGrowthLimit(current.shardRowCount()));
+                    .ifPresent(current -> limitGrowth(placement, previous.placement(), current));
         }
         return new Plan(placement.build(), next.assignments(), nodes);
+    }
+
+    /** Trainers that join raise the capacity only as they take shards over, because a full table would otherwise pause. */
+    private static void limitGrowth(Placement.Builder placement, Placement previous, Capacity current) {
+        if (current.shardRowCount() >= previous.getShardRowCapacity()) {
+            placement.setShardRowCapacity(current.shardRowCount()).setRowCapacityReason(current.reason());
+        } else {
+            placement
+                    .setShardRowCapacity(Math.min(placement.getShardRowCapacity(), previous.getShardRowCapacity()))
+                    .setShardGrowthLimit(current.shardRowCount());
+        }
     }
 
     /**

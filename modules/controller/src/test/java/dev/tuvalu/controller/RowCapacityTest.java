@@ -130,6 +130,19 @@ class RowCapacityTest {
     }
 
     @Test
+    void addedTrainersRaiseTheCapacityWithoutAGrowthLimit() {
+        addNodes("trainer", 1, NODE_BYTES);
+        long capacity = computeCapacity();
+
+        for (int index = 1; index < 4; index++) {
+            fixture.addNode("trainer-" + index).maxTableBytes = NODE_BYTES;
+        }
+        fixture.converge(() -> assertThat(fixture.getPlacement().getShardGrowthLimit()).isZero());
+
+        assertThat(computeCapacity()).isGreaterThan(capacity);
+    }
+
+    @Test
     void assignsOnlyTheStandbysThatFitAndStillFinishesADrain() {
         fixture.shardBytes = NODE_BYTES * 9 / 10 / 12;
         addNodes("trainer", 3, NODE_BYTES);
