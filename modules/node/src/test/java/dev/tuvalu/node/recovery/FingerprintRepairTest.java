@@ -14,6 +14,7 @@ import dev.tuvalu.transport.ThreadEventLoop;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class FingerprintRepairTest {
     @Test
@@ -21,17 +22,20 @@ final class FingerprintRepairTest {
         assertThat(listLosses(/* trainedOffset= */ 20)).contains(Loss.FINGERPRINTS);
     }
 
+    @Test
+    @ExpectedToFail(value = "The repair takes the restored ends of the logs for the latest", withExceptions = AssertionError.class)
+    void refusesRetriesAfterARollbackThatNoTrainerSurvived() throws Exception {
+        try (var loop = new ThreadEventLoop("control")) {
+            var repair = new ClusterRepair(createContext(loop), /* replacesEverything= */ true);
+
+            assertThat(repair.describeDamage()).anyMatch(line -> line.losses().contains(Loss.FINGERPRINTS));
+        }
+    }
+
     /** Describes the loss of the first 20 entries. The stores list no ledger, so the scans need no salvage. */
     private static List<Loss> listLosses(long trainedOffset) throws Exception {
-        SimulatedProcess process = new Simulator(1).startProcess("recover", ConfigFactory.load(), 0, _ -> {});
-        NodeContext node = process.getContext();
         try (var loop = new ThreadEventLoop("control")) {
-            var context = new RecoveryContext(
-                    new NodeContext(
-                            node.name(), node.liveConfig(), loop, List.of(loop), node.transport(), node.metrics()),
-                    new Storage(
-                            new InMemoryMetadataStore(), process.getStorage().ledgers()),
-                    /* salvage= */ null);
+            RecoveryContext context = createContext(loop);
             CheckpointStore store = context.openCheckpoints("partition-0");
             var repair = new FingerprintRepair(
                     context,
@@ -49,5 +53,14 @@ final class FingerprintRepairTest {
                     .flatMap(finding -> finding.losses().stream())
                     .toList();
         }
+    }
+
+    private static RecoveryContext createContext(ThreadEventLoop loop) {
+        SimulatedProcess process = new Simulator(1).startProcess("recover", ConfigFactory.load(), 0, _ -> {});
+        NodeContext node = process.getContext();
+        return new RecoveryContext(
+                new NodeContext(node.name(), node.liveConfig(), loop, List.of(loop), node.transport(), node.metrics()),
+                new Storage(new InMemoryMetadataStore(), process.getStorage().ledgers()),
+                /* salvage= */ null);
     }
 }
