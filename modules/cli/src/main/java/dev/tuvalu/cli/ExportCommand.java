@@ -8,6 +8,7 @@ import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.core.security.SecretFiles;
 import dev.tuvalu.dataset.DormantRowSpool;
 import dev.tuvalu.dataset.EmbeddingWriter;
+import dev.tuvalu.dataset.FileSync;
 import dev.tuvalu.dataset.ShardDownloader;
 import dev.tuvalu.loadgen.audit.ShardCopies;
 import dev.tuvalu.loadgen.connection.Calls;
@@ -65,6 +66,7 @@ final class ExportCommand extends Subcommand {
             writeShards(connection, writer);
             rowCount = writer.getRowCount();
         }
+        FileSync.syncPath(partialFile);
         Files.move(partialFile, file, ATOMIC_MOVE);
         getOutput().printf("%d rows of %s are in %s.%n", rowCount, featureName, file);
         return ExitCode.OK;

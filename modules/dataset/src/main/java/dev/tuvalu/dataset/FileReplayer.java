@@ -386,6 +386,7 @@ public final class FileReplayer {
                         oldest == null ? index : oldest.index(),
                         index + 1,
                         oldest == null ? firstSendMillis : oldest.firstSendMillis());
+                progress.syncFile();
                 pendingBatches.add(new PendingBatch(
                         index,
                         events.size(),

@@ -102,11 +102,13 @@ public final class ReplayActions {
             checkArgument(
                     !Files.exists(file) || readActions().equals(schema.actionLabels()),
                     "Nothing was sent, because a concurrent replay reads the same files with other actions. Run the command again");
-            Path temporaryFile = Files.createTempFile(Files.createDirectories(settings.directory()), null, null);
+            Path temporaryFile = Files.createTempFile(FileSync.createDirectories(settings.directory()), null, null);
             Topology actions = Topology.newBuilder()
                     .putAllActionLabels(schema.actionLabels())
                     .build();
-            Files.move(Files.write(temporaryFile, actions.toByteArray()), file, ATOMIC_MOVE);
+            FileSync.syncPath(Files.write(temporaryFile, actions.toByteArray()));
+            Files.move(temporaryFile, file, ATOMIC_MOVE);
+            FileSync.syncPath(settings.directory());
         } catch (IOException error) {
             settings.printNote()
                     .accept(

@@ -67,7 +67,7 @@ public final class ReplayOrder {
             return;
         }
         try {
-            Files.createDirectories(settings.directory());
+            FileSync.createDirectories(settings.directory());
             try (var channel = FileChannel.open(file, CREATE, READ, WRITE);
                     var _ = channel.lock()) {
                 List<String> recordedKeys = parseKeys(
@@ -78,7 +78,9 @@ public final class ReplayOrder {
                         "Nothing was sent, because a concurrent replay reads the same files in another order. Run the command again");
                 Channels.newOutputStream(channel.position(0))
                         .write(String.join("\n", orderedKeys).getBytes(ISO_8859_1));
+                channel.force(/* metaData= */ true);
             }
+            FileSync.syncPath(settings.directory());
         } catch (IOException error) {
             settings.printNote()
                     .accept(

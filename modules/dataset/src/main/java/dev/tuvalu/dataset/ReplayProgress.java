@@ -10,7 +10,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -113,11 +112,12 @@ public final class ReplayProgress implements Closeable {
         FileChannel file = null;
         try {
             file = FileChannel.open(
-                    Files.createDirectories(settings.directory()).resolve(replayHash), CREATE, READ, WRITE);
+                    FileSync.createDirectories(settings.directory()).resolve(replayHash), CREATE, READ, WRITE);
             if (file.tryLock() == null) {
                 settings.printNote().accept("Waiting for the end of another replay of this input");
                 file.lock();
             }
+            FileSync.syncPath(settings.directory());
         } catch (IOException error) {
             settings.printNote()
                     .accept(
@@ -182,7 +182,7 @@ public final class ReplayProgress implements Closeable {
                 : settings.clock().millis();
     }
 
-    /** Must precede the sending of batch {@code sentCount - 1}. */
+    /** This call and {@link #syncFile} must precede the sending of batch {@code sentCount - 1}. */
     void recordProgress(long acknowledgedCount, long sentCount, long pendingSinceMillis) throws IOException {
         if (file != null) {
             long firstPendingMillis =
@@ -204,10 +204,16 @@ public final class ReplayProgress implements Closeable {
         }
     }
 
+    void syncFile() throws IOException {
+        if (file != null) {
+            file.force(/* metaData= */ false);
+        }
+    }
+
     @Override
     public void close() throws IOException {
-        if (file != null) {
-            file.close();
+        try (file) {
+            syncFile();
         }
     }
 }

@@ -1,5 +1,6 @@
 package dev.tuvalu.dataset.snapshot;
 
+import static dev.tuvalu.dataset.FileSync.syncPath;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.HashCode;
@@ -184,11 +185,5 @@ public final class SnapshotWriter {
         return checksumsByFile.entrySet().stream()
                 .map(entry -> entry.getValue() + SnapshotFormat.CHECKSUM_SEPARATOR + entry.getKey() + "\n")
                 .collect(Collectors.joining());
-    }
-
-    private static void syncPath(Path path) throws IOException {
-        try (var channel = FileChannel.open(path)) {
-            channel.force(true);
-        }
     }
 }
