@@ -8,10 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One valid row of the input. Its encoding is private to the temporary files of one process. */
 public final class Event {
-    /** Sorts before every timestamp. */
-    static final double NO_TIMESTAMP = Double.NEGATIVE_INFINITY;
-
-    private static final int OVERHEAD_BYTES = 96;
+    private static final int OVERHEAD_BYTES = 120;
 
     /**
      * The labels of an event. In a mask, bit {@code i} stands for objective {@code i}.
@@ -29,7 +26,7 @@ public final class Event {
     }
 
     private final long rowNumber;
-    private final double timestamp;
+    private final EventTimestamp timestamp;
     private final long[] ids;
 
     /** The number of IDs of each feature; null if each has one. */
@@ -37,7 +34,7 @@ public final class Event {
 
     private final Outcome outcome;
 
-    Event(long rowNumber, double timestamp, long[] ids, int @Nullable [] idCounts, Outcome outcome) {
+    Event(long rowNumber, EventTimestamp timestamp, long[] ids, int @Nullable [] idCounts, Outcome outcome) {
         this.rowNumber = rowNumber;
         this.timestamp = timestamp;
         this.ids = ids;
@@ -72,13 +69,12 @@ public final class Event {
         batch.finishEvent(outcome.positiveMask, outcome.omittedMask, outcome.weight);
     }
 
-    /** Returns the sort key, in the input's unit, which is known only after the last row. */
-    double getTimestamp() {
+    EventTimestamp getTimestamp() {
         return timestamp;
     }
 
     boolean hasTimestamp() {
-        return timestamp != NO_TIMESTAMP;
+        return !timestamp.equals(EventTimestamp.NONE);
     }
 
     int estimateHeapBytes() {
@@ -87,7 +83,7 @@ public final class Event {
 
     void writeEvent(CodedOutputStream output) throws IOException {
         output.writeUInt64NoTag(rowNumber);
-        output.writeDoubleNoTag(timestamp);
+        timestamp.writeTimestamp(output);
         output.writeUInt32NoTag(ids.length);
         for (long id : ids) {
             output.writeUInt64NoTag(id);
@@ -107,7 +103,7 @@ public final class Event {
 
     static Event readEvent(CodedInputStream input) throws IOException {
         long rowNumber = input.readUInt64();
-        double timestamp = input.readDouble();
+        var timestamp = EventTimestamp.readTimestamp(input);
         long[] ids = new long[input.readUInt32()];
         for (int index = 0; index < ids.length; index++) {
             ids[index] = input.readUInt64();

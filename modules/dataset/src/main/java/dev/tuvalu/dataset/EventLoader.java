@@ -18,8 +18,8 @@ final class EventLoader {
     private List<String> untimedColumnNames = List.of();
 
     private long reorderedCount;
-    private double minTimestamp = Double.POSITIVE_INFINITY;
-    private double maxTimestamp = Double.NEGATIVE_INFINITY;
+    private boolean hasDistinctTimestamps;
+    private EventTimestamp maxTimestamp = EventTimestamp.NONE;
 
     private static final class Tally {
         private long count;
@@ -69,9 +69,13 @@ final class EventLoader {
             }
         }
         if (event.hasTimestamp()) {
-            reorderedCount += event.getTimestamp() < maxTimestamp ? 1 : 0;
-            minTimestamp = Math.min(minTimestamp, event.getTimestamp());
-            maxTimestamp = Math.max(maxTimestamp, event.getTimestamp());
+            int comparison = event.getTimestamp().compareTo(maxTimestamp);
+            hasDistinctTimestamps |= comparison != 0 && timedEvents.count > 1;
+            if (comparison < 0) {
+                reorderedCount++;
+            } else {
+                maxTimestamp = event.getTimestamp();
+            }
         }
         sorter.addEvent(event);
     }
@@ -122,7 +126,7 @@ final class EventLoader {
         if (reorderedCount > 0) {
             notices.addStatement("sorted the events by time; events that were out of order: " + reorderedCount);
         }
-        if (minTimestamp == maxTimestamp && timedEvents.count > 1) {
+        if (!hasDistinctTimestamps && timedEvents.count > 1) {
             notices.addStatement("all timestamps are equal, so the events count as simultaneous; "
                     + EventParser.IGNORE_TIMESTAMPS_REMEDY);
         }

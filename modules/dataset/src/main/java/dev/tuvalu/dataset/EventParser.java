@@ -113,7 +113,7 @@ final class EventParser implements RecordType {
             }
             Event.Outcome outcome = parseOutcome(record);
             currentColumn = findTimestampColumn(record);
-            double timestamp = currentColumn < 0 ? Event.NO_TIMESTAMP : parseTimestamp(record, currentColumn);
+            EventTimestamp timestamp = currentColumn < 0 ? EventTimestamp.NONE : parseTimestamp(record, currentColumn);
             return new Event(rowNumber, timestamp, ids.build().toArray(), idCounts, outcome);
         } catch (IllegalArgumentException error) {
             throw columns.createRowError(record, currentColumn, error);
@@ -366,10 +366,10 @@ final class EventParser implements RecordType {
         return -1;
     }
 
-    private double parseTimestamp(RecordReader record, int column) {
+    private EventTimestamp parseTimestamp(RecordReader record, int column) {
         String value = record.getValue(column);
         return isMissing(value) && !timestampRequired
-                ? Event.NO_TIMESTAMP
+                ? EventTimestamp.NONE
                 : timestamps.parseTimestamp(getRequiredText(value), () -> record.describeLocation(column));
     }
 

@@ -17,17 +17,25 @@ import java.util.concurrent.Future;
 import org.apache.commons.io.IOUtils;
 
 /**
- * An external merge sort by timestamp and then by row number. Input that fits the buffer uses no file, and sorted input
+ * An external merge sort of events. Input that fits the buffer uses no file, and sorted input
  * forms a single run. A second thread sorts and writes one full buffer while the caller fills the next; it owns
  * {@code runs} until {@link #waitForSpill} returns.
  */
 final class EventSorter implements Closeable {
-    private static final Comparator<Event> TIME_ORDER = (left, right) -> left.getTimestamp() == right.getTimestamp()
-            ? Long.compare(left.getRowNumber(), right.getRowNumber())
-            : Double.compare(left.getTimestamp(), right.getTimestamp());
+    private static final Comparator<Event> TIME_ORDER = (left, right) -> {
+        int comparison = left.getTimestamp().compareTo(right.getTimestamp());
+        return comparison != 0 ? comparison : Long.compare(left.getRowNumber(), right.getRowNumber());
+    };
+
+    /** The order of release 0.2.0, on which its batch IDs depend. */
+    static final Comparator<Event> LEGACY_ORDER = Comparator.<Event>comparingDouble(
+                    event -> event.getTimestamp().rounded())
+            .thenComparingLong(Event::getRowNumber);
+
     private static final int BUFFER_BYTES = 16 << 20;
     private static final int MERGE_FAN_IN = 128;
 
+    private final Comparator<Event> order;
     private final Path directory;
     private final int bufferLimitBytes;
     private final int mergeFanIn;
@@ -39,21 +47,30 @@ final class EventSorter implements Closeable {
     private long bufferBytes;
     private Future<?> pendingSpill = Futures.immediateVoidFuture();
 
-    /** Uses the directory in {@code TMPDIR}, which the JVM itself ignores. */
     EventSorter() {
+        this(TIME_ORDER);
+    }
+
+    /** Uses the directory in {@code TMPDIR}, which the JVM itself ignores. */
+    EventSorter(Comparator<Event> order) {
         this(
+                order,
                 Path.of(System.getenv().getOrDefault("TMPDIR", System.getProperty("java.io.tmpdir"))),
                 BUFFER_BYTES,
                 MERGE_FAN_IN);
     }
 
     EventSorter(Path directory, int bufferLimitBytes, int mergeFanIn) {
+        this(TIME_ORDER, directory, bufferLimitBytes, mergeFanIn);
+    }
+
+    private EventSorter(Comparator<Event> order, Path directory, int bufferLimitBytes, int mergeFanIn) {
+        this.order = order;
         this.directory = directory;
         this.bufferLimitBytes = bufferLimitBytes;
         this.mergeFanIn = mergeFanIn;
     }
 
-    /** Events must arrive in order of their row numbers. */
     void addEvent(Event event) throws IOException {
         buffer.add(event);
         bufferBytes += event.estimateHeapBytes();
@@ -71,7 +88,7 @@ final class EventSorter implements Closeable {
 
     /** Sorts the last events and completes the files. No event may be added afterwards. */
     void finishInput() throws IOException {
-        buffer.sort(TIME_ORDER);
+        buffer.sort(order);
         waitForSpill();
     }
 
@@ -79,7 +96,7 @@ final class EventSorter implements Closeable {
     Iterator<Event> readEvents() throws IOException {
         List<Iterator<Event>> sources = openRuns(runs);
         sources.add(buffer.iterator());
-        return Iterators.mergeSorted(sources, TIME_ORDER);
+        return Iterators.mergeSorted(sources, order);
     }
 
     @Override
@@ -100,8 +117,8 @@ final class EventSorter implements Closeable {
     }
 
     private void spillEvents(List<Event> events) throws IOException {
-        events.sort(TIME_ORDER);
-        if (runs.isEmpty() || events.getFirst().getTimestamp() < runs.getLast().getLastTimestamp()) {
+        events.sort(order);
+        if (runs.isEmpty() || order.compare(events.getFirst(), runs.getLast().getLastEvent()) < 0) {
             runs.add(new SortedRun(directory, 0));
         }
         runs.getLast().appendEvents(events.iterator());
@@ -116,7 +133,7 @@ final class EventSorter implements Closeable {
         var merged = new SortedRun(directory, runs.getLast().getMergeLevel() + 1);
         runs.add(merged);
         List<SortedRun> sources = runs.subList(runs.size() - 1 - mergeFanIn, runs.size() - 1);
-        merged.appendEvents(Iterators.mergeSorted(openRuns(sources), TIME_ORDER));
+        merged.appendEvents(Iterators.mergeSorted(openRuns(sources), order));
         closeRuns(sources);
     }
 

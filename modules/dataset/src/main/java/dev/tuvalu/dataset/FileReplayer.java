@@ -18,6 +18,8 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
@@ -31,7 +33,7 @@ import java.util.function.LongPredicate;
  * resumed after an upgrade count events twice. Beyond the retry horizon, the {@link ReplayProgress} replaces that deduplication.
  *
  * <p>The legacy hash, of releases up to 0.2.0, omits the timestamps. If the cluster knows a batch with such an ID, only the user
- * can tell whether it was of this input.
+ * can tell whether it was of this input. Those batches are in {@link EventSorter#LEGACY_ORDER}.
  */
 public final class FileReplayer {
     private static final int BATCH_SIZE = 500;
@@ -95,6 +97,12 @@ public final class FileReplayer {
             StartListener startListener)
             throws IOException {
         HashedInput input = hashEvents(replayId);
+        if (resumesLegacyReplay && !input.isInLegacyOrder()) {
+            try (SortedEvents legacyHistory = history.sortInLegacyOrder()) {
+                return new FileReplayer(legacyHistory, sender, sleep)
+                        .replayEvents(replayId, resumesLegacyReplay, eventsPerSecond, progressSettings, startListener);
+            }
+        }
         String hash = resumesLegacyReplay ? input.legacyHash() : input.hash();
         try (var progress = ReplayProgress.openFile(progressSettings, hash)) {
             LongPredicate wasSavedByOtherReplay = _ -> false;
@@ -104,7 +112,7 @@ public final class FileReplayer {
                 wasSavedByOtherReplay =
                         findSavedLegacyBatches(input.legacyHash(), progress, progressSettings.retryHorizon());
             } else if (supportsChecks && !progress.wasSentEarlier(0)) {
-                checkNoLegacyReplay(input, ReplayProgress.hasProgress(progressSettings, input.legacyHash()));
+                checkNoLegacyReplay(input, replayId, progressSettings);
                 wasSavedByOtherReplay = findUnrecordedBatches(hash, progress);
             }
             startListener.prepareSending(progress.getEarlierAcknowledgedCount() * getBatchSize());
@@ -119,7 +127,16 @@ public final class FileReplayer {
     }
 
     /** Checks the first window of batches, and one batch of each later window in case the first has expired. */
-    private void checkNoLegacyReplay(HashedInput input, boolean hasLegacyProgress) throws IOException {
+    private void checkNoLegacyReplay(HashedInput input, String replayId, ReplayProgress.Settings progressSettings)
+            throws IOException {
+        if (!input.isInLegacyOrder()) {
+            try (SortedEvents legacyHistory = history.sortInLegacyOrder()) {
+                var legacyReplayer = new FileReplayer(legacyHistory, sender, sleep);
+                legacyReplayer.checkNoLegacyReplay(legacyReplayer.hashEvents(replayId), replayId, progressSettings);
+            }
+            return;
+        }
+        boolean hasLegacyProgress = ReplayProgress.hasProgress(progressSettings, input.legacyHash());
         LongPredicate isChecked = index -> index < MAX_PENDING_BATCHES || index % MAX_PENDING_BATCHES == 0;
         BitSet known = new BatchChecker(input.legacyHash(), isChecked).findKnownBatches();
         if (!input.hash().equals(input.legacyHash()) && (hasLegacyProgress || !known.isEmpty())) {
@@ -202,14 +219,20 @@ public final class FileReplayer {
         Hasher legacyHasher = createHasher(replayId);
         List<String> actionNames = schema.getActionNames();
         TimestampUnit unit = history.getSummary().timestampUnit();
+        var previousEvent = new AtomicReference<Event>();
+        var isInLegacyOrder = new AtomicBoolean(true);
         history.forEachEvent("Hashing", event -> {
+            Event previous = previousEvent.getAndSet(event);
+            if (previous != null && EventSorter.LEGACY_ORDER.compare(previous, event) > 0) {
+                isInLegacyOrder.set(false);
+            }
             if (unit != null) {
-                hasher.putLong(unit.convertToMicros(event.getTimestamp()));
+                hasher.putLong(unit.convertToMicros(event.getTimestamp().rounded()));
             }
             hashEvent(hasher, event, actionNames);
             hashEvent(legacyHasher, event, actionNames);
         });
-        return new HashedInput(hasher.hash().toString(), legacyHasher.hash().toString());
+        return new HashedInput(hasher.hash().toString(), legacyHasher.hash().toString(), isInLegacyOrder.get());
     }
 
     private static Hasher createHasher(String replayId) {
@@ -276,7 +299,7 @@ public final class FileReplayer {
         outcomes.finishEvent(outcomes.addActionName(action), outcome.weight());
     }
 
-    private record HashedInput(String hash, String legacyHash) {}
+    private record HashedInput(String hash, String legacyHash, boolean isInLegacyOrder) {}
 
     private record PendingCheck(long index, CompletableFuture<Delivery> delivery) {}
 

@@ -49,6 +49,19 @@ public final class SortedEvents implements Closeable {
         }
     }
 
+    /** Returns a copy in {@link EventSorter#LEGACY_ORDER}, which the caller must close. */
+    SortedEvents sortInLegacyOrder() throws IOException {
+        var legacySorter = new EventSorter(EventSorter.LEGACY_ORDER);
+        try {
+            forEachEvent("Sorting", legacySorter::addEvent);
+            legacySorter.finishInput();
+            return new SortedEvents(schema, legacySorter, summary);
+        } catch (IOException | RuntimeException error) {
+            legacySorter.close();
+            throw error;
+        }
+    }
+
     public EventSchema getSchema() {
         return schema;
     }
@@ -59,7 +72,8 @@ public final class SortedEvents implements Closeable {
 
     /** Requires that the events have timestamps. */
     public long getTimestampMillis(Event event) {
-        return Objects.requireNonNull(summary.timestampUnit()).convertToMillis(event.getTimestamp());
+        return Objects.requireNonNull(summary.timestampUnit())
+                .convertToMillis(event.getTimestamp().rounded());
     }
 
     /** Makes one pass. On a terminal, a progress bar labeled {@code taskName} follows it. */

@@ -15,6 +15,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Iterator;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Events in time order in a temporary file, which is unlinked when opened, so a killed process leaves nothing. */
@@ -24,7 +25,7 @@ final class SortedRun implements Closeable {
     private final FileChannel channel;
     private final int mergeLevel;
     private long eventCount;
-    private double lastTimestamp = Event.NO_TIMESTAMP;
+    private @Nullable Event lastEvent;
 
     /** @param mergeLevel the number of merges that the events have been through */
     SortedRun(Path directory, int mergeLevel) throws IOException {
@@ -37,18 +38,19 @@ final class SortedRun implements Closeable {
         return mergeLevel;
     }
 
-    double getLastTimestamp() {
-        return lastTimestamp;
+    /** Requires that the run has an event. */
+    Event getLastEvent() {
+        return Objects.requireNonNull(lastEvent);
     }
 
-    /** Appends sorted events, none of which precedes {@link #getLastTimestamp}. */
+    /** Appends sorted events, none of which precedes {@link #getLastEvent}. */
     void appendEvents(Iterator<Event> events) throws IOException {
         var output =
                 CodedOutputStream.newInstance(Channels.newOutputStream(channel.position(channel.size())), BUFFER_BYTES);
         while (events.hasNext()) {
             Event event = events.next();
             event.writeEvent(output);
-            lastTimestamp = event.getTimestamp();
+            lastEvent = event;
             eventCount++;
         }
         output.flush();

@@ -5,6 +5,7 @@ import static dev.tuvalu.api.ErrorMessages.quoteValue;
 
 import com.google.common.math.IntMath;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
@@ -45,24 +46,25 @@ final class TimestampParser {
      *
      * @throws IllegalArgumentException with a message that completes a sentence that begins with the value
      */
-    double parseTimestamp(String text, Supplier<String> location) {
-        double timestamp = DecimalNumbers.parseShortInteger(text);
-        if (timestamp < 0) {
-            if (text.indexOf(':') >= 0 || !DecimalNumbers.isNumber(text)) {
-                double millis = parseDateMillis(text, location);
-                recordUnit(TimestampUnit.MS, text, location);
-                return declaredUnit == null ? millis : declaredUnit.convertFromMillis(millis);
-            }
-            timestamp = DecimalNumbers.parseDecimal(text).doubleValue();
-            // A spreadsheet's date is a fractional number of days.
-            checkArgument(
-                    declaredUnit != null
-                            || timestamp == Math.rint(timestamp)
-                            || TimestampUnit.findUnit(timestamp) != null,
-                    "is a fraction of an unknown unit; state it with --timestamp-unit, or write dates in ISO 8601");
+    EventTimestamp parseTimestamp(String text, Supplier<String> location) {
+        long integer = DecimalNumbers.parseShortInteger(text);
+        if (integer >= 0) {
+            recordUnit(TimestampUnit.findUnit((double) integer), text, location);
+            return EventTimestamp.fromLong(integer);
         }
+        if (text.indexOf(':') >= 0 || !DecimalNumbers.isNumber(text)) {
+            EventTimestamp date = parseDate(text, location);
+            recordUnit(TimestampUnit.MS, text, location);
+            return date;
+        }
+        BigDecimal exact = DecimalNumbers.parseDecimal(text);
+        double timestamp = exact.doubleValue();
+        // A spreadsheet's date is a fractional number of days.
+        checkArgument(
+                declaredUnit != null || timestamp == Math.rint(timestamp) || TimestampUnit.findUnit(timestamp) != null,
+                "is a fraction of an unknown unit; state it with --timestamp-unit, or write dates in ISO 8601");
         recordUnit(TimestampUnit.findUnit(timestamp), text, location);
-        return timestamp;
+        return EventTimestamp.fromDecimal(timestamp, exact);
     }
 
     /** Returns the unit of all parsed timestamps. A unit that is neither declared nor evident is a notice. */
@@ -102,7 +104,7 @@ final class TimestampParser {
         }
     }
 
-    private double parseDateMillis(String text, Supplier<String> location) {
+    private EventTimestamp parseDate(String text, Supplier<String> location) {
         Matcher fields = DATE_TIME.matcher(text);
         checkArgument(fields.matches(), NOT_A_TIMESTAMP);
         String offset = fields.group(8);
@@ -122,7 +124,14 @@ final class TimestampParser {
         if (offset == null) {
             notices.recordOccurrence("timestamps without an offset, which are read as UTC", location);
         }
-        return 1e3 * epochSeconds + 1e3 * parseField(fields, 7) / IntMath.pow(10, fields.end(7) - fields.start(7));
+        int fraction = parseField(fields, 7);
+        int digitCount = fields.end(7) - fields.start(7);
+        TimestampUnit unit = Objects.requireNonNullElse(declaredUnit, TimestampUnit.MS);
+        // The batch IDs of a replay depend on this rounding.
+        return EventTimestamp.fromDecimal(
+                unit.convertFromMillis(1e3 * epochSeconds + 1e3 * fraction / IntMath.pow(10, digitCount)),
+                unit.convertFromSeconds(
+                        BigDecimal.valueOf(epochSeconds).add(BigDecimal.valueOf(fraction, digitCount))));
     }
 
     private static int parseField(Matcher fields, int group) {

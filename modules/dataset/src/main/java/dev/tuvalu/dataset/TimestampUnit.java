@@ -1,5 +1,6 @@
 package dev.tuvalu.dataset;
 
+import java.math.BigDecimal;
 import org.jspecify.annotations.Nullable;
 
 /** The unit of numeric timestamps. */
@@ -39,6 +40,10 @@ public enum TimestampUnit {
 
     double convertFromMillis(double millis) {
         return millis * (countPerSecond / 1e3);
+    }
+
+    BigDecimal convertFromSeconds(BigDecimal seconds) {
+        return seconds.scaleByPowerOfTen((int) Math.log10(countPerSecond));
     }
 
     /** Rounds to microseconds first, because a decimal fraction of a second is inexact in binary. */

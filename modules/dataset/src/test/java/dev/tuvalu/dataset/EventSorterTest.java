@@ -30,7 +30,7 @@ class EventSorterTest {
         List<Event> events = new ArrayList<>();
         try (var sorter = new EventSorter(directory, BUFFER_BYTES, MERGE_FAN_IN)) {
             for (int row = 1; row <= eventCount; row++) {
-                double timestamp = timestampSlope * row + random.nextInt(timestampJitter);
+                var timestamp = EventTimestamp.fromLong((long) timestampSlope * row + random.nextInt(timestampJitter));
                 events.add(new Event(
                         row,
                         timestamp,
@@ -41,7 +41,8 @@ class EventSorterTest {
             }
             sorter.finishInput();
             List<String> expectedEvents = events.stream()
-                    .sorted(Comparator.comparingDouble(Event::getTimestamp))
+                    .sorted(Comparator.comparingDouble(
+                            event -> event.getTimestamp().rounded()))
                     .map(EventSorterTest::formatEvent)
                     .toList();
 
@@ -56,7 +57,7 @@ class EventSorterTest {
     @Test
     void namesUnusableTemporaryDirectory() throws IOException {
         try (var sorter = new EventSorter(directory.resolve("absent"), 1, MERGE_FAN_IN)) {
-            sorter.addEvent(new Event(1, 0, new long[1], null, new Event.Outcome(0, 0, 0, 1)));
+            sorter.addEvent(new Event(1, EventTimestamp.fromLong(0), new long[1], null, new Event.Outcome(0, 0, 0, 1)));
 
             assertThatIOException().isThrownBy(sorter::finishInput).withMessageContainingAll("absent", "TMPDIR");
         }

@@ -191,6 +191,20 @@ class FileReplayerTest {
     }
 
     @Test
+    void resumesALegacyReplayInTheOrderOfItsRoundedTimestamps() throws IOException {
+        String text = LongStream.range(0, 501)
+                .mapToObj(user -> "%d,%d,skip\n".formatted(1_700_000_000_000_000_000L + user % 2, user))
+                .collect(Collectors.joining("", "timestamp,user,action\n", ""));
+        saveLegacyBatch(0, 0, 500);
+
+        assertThatIOException().isThrownBy(() -> replayText(text, "april")).withMessageContaining("--resume-legacy");
+        resumesLegacyReplay = true;
+        replayText(text, "april");
+
+        assertThat(savedUsers).isEqualTo(LongStream.range(0, 501).boxed().toList());
+    }
+
+    @Test
     void refusesToResumeALegacyReplayAfterTheRetryHorizon() {
         saveLegacyBatch(0, 0, 500);
         passRetryHorizon();

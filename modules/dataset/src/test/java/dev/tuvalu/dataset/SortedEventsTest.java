@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -285,6 +286,28 @@ class SortedEventsTest {
         Path earlier = writeFile("b", "timestamp_ms,user,clip,action\n1,0,-1,skip");
 
         assertThat(readEvents(InputOptions.DEFAULTS, later, earlier)).isEqualTo(EXPECTED_EVENTS);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "1700000000000000001, 1700000000000000002, 1",
+        "1700000000000000001, 1700000000000000002, 150000",
+        "900000000000000001, 900000000000000002, 1",
+        "-1700000000000000002, -1700000000000000001, 1",
+        "1700000000.000000001, 1700000000.000000002, 150000",
+        "2024-01-31T11:59:59.999999999Z, 2024-01-31T12:00:00Z, 1",
+        "2024-01-31T12:00:00.000000009Z, 2024-01-31T12:00:00.00000001Z, 1",
+        "10000000000000000000, 20000000000000000000, 1"
+    })
+    void sortsByExactTimestamps(String earlier, String later, int pairCount) throws IOException {
+        String rows = (later + ",7,8,like\n" + earlier + ",0,-1,skip\n").repeat(pairCount);
+
+        List<String> events = readEvents(("timestamp,user,clip,action\n" + rows).getBytes(UTF_8));
+
+        assertThat(events.indexOf(EXPECTED_EVENTS.getLast())).isEqualTo(pairCount);
+        assertThat(summary.notices())
+                .contains("sorted the events by time; events that were out of order: " + pairCount)
+                .noneMatch(notice -> notice.contains("timestamps are equal"));
     }
 
     @Test
