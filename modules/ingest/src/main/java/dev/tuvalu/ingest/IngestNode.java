@@ -253,9 +253,7 @@ public final class IngestNode implements IngestService {
             refuseGap(batch, appended);
             return tokenMerger
                     .mergeToken(index, appended.getOffset(), previousToken)
-                    .thenApply(token -> appended.getDuplicate() && !request.hasSource()
-                            ? createDuplicateResponse(token, appended.getRetried())
-                            : createResponse(token, appended.getSourceOffset()));
+                    .thenApply(token -> createResponse(token, appended));
         });
     }
 
@@ -489,16 +487,15 @@ public final class IngestNode implements IngestService {
                 .selectPartition(partitions.size());
     }
 
-    private static TokenResponse createResponse(Token token, long sourceOffset) {
-        TokenResponse response = createResponse(token);
-        return sourceOffset == 0
-                ? response
-                : response.toBuilder().setSourceOffset(sourceOffset).build();
-    }
-
-    private static TokenResponse createDuplicateResponse(Token token, boolean isRetried) {
-        TokenResponse.Builder response = createResponse(token).toBuilder().setDuplicate(true);
-        return (isRetried ? response.setRetried(true) : response).build();
+    private static TokenResponse createResponse(Token token, AppendBatchResponse appended) {
+        TokenResponse.Builder response = createResponse(token).toBuilder();
+        if (appended.getSourceOffset() != 0) {
+            response.setSourceOffset(appended.getSourceOffset());
+        }
+        if (appended.getDuplicate()) {
+            response.setDuplicate(true);
+        }
+        return (appended.getRetried() ? response.setRetried(true) : response).build();
     }
 
     private static TokenResponse createResponse(Token token) {

@@ -60,6 +60,16 @@ final class SourceOffsetsTest {
         assertThat(cluster.nodes.getFirst().getCount("tuvalu.ingest.events")).isEqualTo(3);
     }
 
+    @Test
+    void reportsARepeatedRangeAsADuplicate() {
+        startCluster(1);
+        Node node = cluster.nodes.getLast();
+
+        assertThat(List.of(createBatch("a", 0, 10), createBatch("a", 0, 10)))
+                .map(batch -> cluster.awaitValue(node.ingest.sendEvents(batch)).getDuplicate())
+                .containsExactly(false, true);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 30_000})
     void listsUpdatedOffsetsAfterFailoverFromLogOrCheckpoint(int delayMillis) {

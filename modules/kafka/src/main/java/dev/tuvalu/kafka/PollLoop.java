@@ -122,8 +122,10 @@ final class PollLoop implements ConsumerRebalanceListener {
         onPartitionsLost(partitions);
     }
 
+    /** A partition that is assigned again would otherwise be read from the start of its pending batches. */
     @Override
     public void onPartitionsLost(Collection<TopicPartition> partitions) {
+        awaitBatches();
         partitions.forEach(pipelines::remove);
     }
 

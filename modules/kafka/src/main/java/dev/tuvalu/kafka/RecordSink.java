@@ -9,6 +9,8 @@ import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.SourceRange;
 import dev.tuvalu.api.v1.TokenResponse;
+import dev.tuvalu.client.CallListener;
+import dev.tuvalu.client.ResendDetector;
 import dev.tuvalu.kafka.DeadLetterWriter.InvalidRecord;
 import java.time.Duration;
 import java.util.List;
@@ -16,8 +18,8 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.KafkaException;
@@ -35,7 +37,7 @@ final class RecordSink {
 
     private static final Duration DECODE_INTERVAL = Duration.ofMillis(250);
 
-    private final Function<SendEventsRequest, CompletableFuture<TokenResponse>> sendEvents;
+    private final BiFunction<SendEventsRequest, CallListener, CompletableFuture<TokenResponse>> sendEvents;
     private final Supplier<ClusterOffsets> fetchOffsets;
     private final DeadLetterWriter deadLetters;
     private final ConsumerSettings settings;
@@ -44,7 +46,7 @@ final class RecordSink {
     private final AtomicLong invalidExcess = new AtomicLong();
 
     RecordSink(
-            Function<SendEventsRequest, CompletableFuture<TokenResponse>> sendEvents,
+            BiFunction<SendEventsRequest, CallListener, CompletableFuture<TokenResponse>> sendEvents,
             Supplier<ClusterOffsets> fetchOffsets,
             DeadLetterWriter deadLetters,
             ConsumerSettings settings,
@@ -71,6 +73,7 @@ final class RecordSink {
             DecodedRecords.Decoder decoder,
             Consumer<String> onFenced) {
         var excludedOffsets = new TreeSet<Long>();
+        var resends = new ResendDetector();
         while (true) {
             SourceRange range = decoded.request().getSource();
             int eventCount = EventOutcomes.countEvents(decoded.request());
@@ -88,10 +91,13 @@ final class RecordSink {
                     .setSource(range.toBuilder().addAllExcludedOffsets(excludedOffsets))
                     .build();
             try {
-                TokenResponse response = sendBatch(request);
-                if (response == null || !response.getFenced()) {
-                    boolean isSaved = response != null && response.getSourceOffset() == range.getEndOffset();
-                    if (isSaved) {
+                TokenResponse response = sendBatch(request, resends);
+                if (response == null) {
+                    return false;
+                }
+                if (!response.getFenced()) {
+                    boolean isSaved = response.getSourceOffset() == range.getEndOffset();
+                    if (isSaved && resends.mayHaveSaved(response)) {
                         metrics.savedEvents.increment(eventCount);
                         metrics.droppedRecords.increment(decoded.droppedCount());
                     }
@@ -117,12 +123,14 @@ final class RecordSink {
 
     /** Returns false if the source's offset is no longer the start of {@code range}. */
     private boolean tryExcludeOffsets(SourceRange range, Set<Long> offsets, DecodedRecords.Decoder decoder) {
-        TokenResponse response = sendBatch(decoder.decodeRecords(range, List.of()).request().toBuilder()
-                .setSource(range.toBuilder()
-                        .setEndOffset(range.getStartOffset())
-                        .clearObservedToken()
-                        .addAllExcludedOffsets(offsets))
-                .build());
+        TokenResponse response = sendBatch(
+                decoder.decodeRecords(range, List.of()).request().toBuilder()
+                        .setSource(range.toBuilder()
+                                .setEndOffset(range.getStartOffset())
+                                .clearObservedToken()
+                                .addAllExcludedOffsets(offsets))
+                        .build(),
+                new ResendDetector());
         return response != null && response.getSourceOffset() == range.getStartOffset();
     }
 
@@ -169,10 +177,10 @@ final class RecordSink {
     }
 
     /** Returns null if the source's offset is no longer the start of the range. */
-    private @Nullable TokenResponse sendBatch(SendEventsRequest request) {
+    private @Nullable TokenResponse sendBatch(SendEventsRequest request, ResendDetector resends) {
         SourceRange range = request.getSource();
         try {
-            return ClusterCalls.retryCall(() -> sendEvents.apply(request));
+            return ClusterCalls.retryCall(() -> resends.observeCall(listener -> sendEvents.apply(request, listener)));
         } catch (TuvaluException error) {
             // After a rewind or a recovery, the cluster refuses the batch for its gap.
             if (error.getCode() == ErrorCode.INVALID_ARGUMENT

@@ -53,9 +53,9 @@ public final class TopicConsumer {
                 var topic = new ConsumedTopic(
                         settings, topicId, client.getTopology().getClusterId(), consumer, admin);
                 var sink = new RecordSink(
-                        request -> {
+                        (request, listener) -> {
                             cluster.checkId();
-                            return client.sendEvents(request);
+                            return client.sendEvents(request, listener);
                         },
                         () -> ClusterOffsets.fetchOffsets(client),
                         new DeadLetterWriter(producer, settings),

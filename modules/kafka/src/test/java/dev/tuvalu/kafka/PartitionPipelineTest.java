@@ -41,6 +41,7 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each valid record's user is its offset. Unless a response is queued, the cluster saves every batch. */
 class PartitionPipelineTest {
@@ -97,6 +98,21 @@ class PartitionPipelineTest {
         assertThat(sentBatches).containsExactly("0-1 [0]");
         assertThat(pipeline.isRefused()).isTrue();
         assertThat(metrics.getCounts()).isEqualTo(new RecordCounts(0, 0, 0));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void countsADuplicateOnlyIfItsOwnAttemptMayHaveSavedIt(boolean isResent) {
+        if (isResent) {
+            addFailure(ErrorCode.UNAVAILABLE);
+        }
+        responses.add(CompletableFuture.completedFuture(
+                TokenResponse.newBuilder().setSourceOffset(1).setDuplicate(true).build()));
+
+        submitRecords(1, createRecord(0));
+
+        assertThat(pipeline.getSavedOffset()).isEqualTo(1);
+        assertThat(metrics.getCounts().eventCount()).isEqualTo(isResent ? 1 : 0);
     }
 
     @Test
@@ -326,7 +342,11 @@ class PartitionPipelineTest {
         var settings = new ConsumerSettings(
                 "", "events", "feed", "invalid", ImmutableMap.of(), null, null, skipsInvalidRecords, false);
         var sink = new RecordSink(
-                this::sendEvents, this::fetchOffsets, new DeadLetterWriter(producer, settings), settings, metrics);
+                (request, _) -> sendEvents(request),
+                this::fetchOffsets,
+                new DeadLetterWriter(producer, settings),
+                settings,
+                metrics);
         return new PartitionPipeline(
                 "source",
                 new OffsetAndMetadata(0),
