@@ -1,5 +1,6 @@
 package dev.tuvalu.kafka;
 
+import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.net.HostAndPort;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
@@ -9,6 +10,7 @@ import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.exporter.httpserver.HTTPServer;
 import java.io.IOException;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /** The metrics of one process. Thread-safe. */
@@ -27,6 +29,7 @@ public final class ConsumerMetrics {
     final Counter skippedOffsets = createCounter("skipped.offsets", "Offsets that --skip-to has skipped");
 
     private final LongSupplier getNanos;
+    private final ConcurrentHashMultiset<Long> batchStartNanos = ConcurrentHashMultiset.create();
     private volatile OptionalLong lagOffsets = OptionalLong.empty();
     private volatile long synchronizedAtNanos;
 
@@ -42,13 +45,14 @@ public final class ConsumerMetrics {
                 .name("tuvalu_consumer_lag_offsets")
                 .help("Offsets of the assigned partitions that the cluster has not saved")
                 .callback(sample -> {
-                    if (getStallSeconds() <= MAX_LAG_AGE_SECONDS) {
+                    if (getSecondsSince(synchronizedAtNanos) <= MAX_LAG_AGE_SECONDS) {
                         lagOffsets.ifPresent(lag -> sample.call((double) lag));
                     }
                 })
                 .register(registry.getPrometheusRegistry());
         Gauge.builder("tuvalu.consumer.stall.seconds", this::getStallSeconds)
-                .description("Time since both Kafka and the cluster last responded")
+                .description(
+                        "Time since both Kafka and the cluster last responded, or the longest wait of an unsaved batch")
                 .register(registry);
     }
 
@@ -72,15 +76,33 @@ public final class ConsumerMetrics {
 
     /** The lag is unknown if a leader has not responded, because the consumer then reports the last end that it saw. */
     void recordLag(OptionalLong offsetCount) {
-        lagOffsets = getStallSeconds() <= LEADER_TIMEOUT_SECONDS ? offsetCount : OptionalLong.empty();
+        lagOffsets =
+                getSecondsSince(synchronizedAtNanos) <= LEADER_TIMEOUT_SECONDS ? offsetCount : OptionalLong.empty();
     }
 
     void recordResponses() {
         synchronizedAtNanos = getNanos.getAsLong();
     }
 
-    private double getStallSeconds() {
-        return (double) (getNanos.getAsLong() - synchronizedAtNanos) / 1e9;
+    /** The duration of {@code saveBatch} counts as a stall. A waiting batch does not block the polling of a quiet partition. */
+    boolean timeBatch(BooleanSupplier saveBatch) {
+        long startNanos = getNanos.getAsLong();
+        batchStartNanos.add(startNanos);
+        try {
+            return saveBatch.getAsBoolean();
+        } finally {
+            batchStartNanos.remove(startNanos);
+        }
+    }
+
+    double getStallSeconds() {
+        return batchStartNanos.elementSet().stream()
+                .mapToDouble(this::getSecondsSince)
+                .reduce(getSecondsSince(synchronizedAtNanos), Math::max);
+    }
+
+    private double getSecondsSince(long startNanos) {
+        return (double) (getNanos.getAsLong() - startNanos) / 1e9;
     }
 
     private Counter createCounter(String name, String description) {

@@ -72,6 +72,14 @@ final class RecordSink {
             DecodedRecords decoded,
             DecodedRecords.Decoder decoder,
             Consumer<String> onFenced) {
+        return metrics.timeBatch(() -> saveWithRetries(records, decoded, decoder, onFenced));
+    }
+
+    private boolean saveWithRetries(
+            List<ConsumerRecord<byte[], byte[]>> records,
+            DecodedRecords decoded,
+            DecodedRecords.Decoder decoder,
+            Consumer<String> onFenced) {
         var excludedOffsets = new TreeSet<Long>();
         var resends = new ResendDetector();
         while (true) {

@@ -28,6 +28,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -52,6 +54,7 @@ class PartitionPipelineTest {
             new MockProducer<>(true, null, new ByteArraySerializer(), new ByteArraySerializer()) {
                 @Override
                 public Future<RecordMetadata> send(ProducerRecord<byte[], byte[]> record) {
+                    duringWrite.run();
                     return expiredWriteCount-- > 0
                             ? CompletableFuture.failedFuture(new TimeoutException("Expiring 1 record(s)"))
                             : super.send(record);
@@ -59,13 +62,15 @@ class PartitionPipelineTest {
             };
     private final Queue<CompletableFuture<TokenResponse>> responses = new ArrayDeque<>();
     private final List<String> sentBatches = new ArrayList<>();
-    private final ConsumerMetrics metrics = new ConsumerMetrics();
+    private final AtomicLong nowNanos = new AtomicLong();
+    private final ConsumerMetrics metrics = new ConsumerMetrics(nowNanos::get);
     private PartitionPipeline pipeline = createPipeline(Long.MAX_VALUE, false, Runnable::run);
     private final Queue<Topology> topologies = new ArrayDeque<>();
     private Optional<Topology> staleTopology = Optional.empty();
     private final List<Long> excludedOffsets = new ArrayList<>();
     private long clusterOffset;
     private int expiredWriteCount;
+    private Runnable duringWrite = () -> {};
     private DeletionSet deletions = DeletionSet.EMPTY;
     private DeletionSet clusterDeletions = DeletionSet.EMPTY;
 
@@ -273,6 +278,22 @@ class PartitionPipelineTest {
 
         assertThat(producer.history()).hasSize(1);
         assertThat(sentBatches).containsExactly("0-2 [0]");
+    }
+
+    @Test
+    void waitForTheDeadLetterTopicIsAStallWhilePollingContinues() {
+        var stallSeconds = new ArrayList<Double>();
+        expiredWriteCount = 1;
+        duringWrite = () -> {
+            nowNanos.addAndGet(TimeUnit.MINUTES.toNanos(1));
+            metrics.recordResponses();
+            stallSeconds.add(metrics.getStallSeconds());
+        };
+
+        submitRecords(1, createRecord(0, "{}"));
+
+        assertThat(stallSeconds).containsExactly(60.0, 120.0);
+        assertThat(metrics.getStallSeconds()).isZero();
     }
 
     @Test
