@@ -180,6 +180,7 @@ public final class FingerprintEditor {
                                 ? uncertainSecond
                                 : header.getLostFingerprintsSecond())
                 .clearSourceOffsets()
+                .clearExhaustiveSources()
                 .addAllSourceOffsets(sources.listKeptSources(position))
                 .clearCounts()
                 .clearUncertainSeconds()

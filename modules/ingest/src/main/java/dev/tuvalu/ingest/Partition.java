@@ -160,7 +160,10 @@ final class Partition {
     CompletableFuture<SourceList> listSources() {
         return callLeader(currentLeader -> currentLeader
                 .readHead(true)
-                .thenApply(_ -> currentLeader.getState().sources().listSources()));
+                .thenApply(_ -> currentLeader.getState().sources().listSources())
+                .thenApply(list -> repairTimestamp == 0
+                        ? list
+                        : list.toBuilder().clearExhaustive().build()));
     }
 
     /** Accepts a worker's stream, also while recovering. Thread-safe. */

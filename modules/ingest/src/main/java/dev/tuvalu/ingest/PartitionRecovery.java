@@ -23,6 +23,8 @@ import java.util.function.Consumer;
  */
 final class PartitionRecovery {
     private static final int READ_BYTES = 4 << 20;
+    private static final PartitionHeader INITIAL_HEADER =
+            PartitionHeader.newBuilder().setExhaustiveSources(true).build();
 
     record Result(LogWriter writer, CommittedState state, long checkpointOffset) {}
 
@@ -77,8 +79,7 @@ final class PartitionRecovery {
                 context.checkpoints().readLatest(),
                 checkpoint -> checkpoint.ifPresentOrElse(
                         this::loadHeader,
-                        () -> awaitTakeover(
-                                CommittedState.restoreHeader(context, PartitionHeader.getDefaultInstance(), window))));
+                        () -> awaitTakeover(CommittedState.restoreHeader(context, INITIAL_HEADER, window))));
     }
 
     private void loadHeader(CheckpointReader reader) {

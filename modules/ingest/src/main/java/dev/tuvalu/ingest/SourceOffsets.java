@@ -27,8 +27,10 @@ final class SourceOffsets {
     private final Map<Fingerprint, Source> sources = new LinkedHashMap<>();
     private final Set<Fingerprint> uncommittedSources = new HashSet<>();
     private final ExcludedOffsets excludedOffsets = new ExcludedOffsets();
+    private boolean isExhaustive;
 
     SourceOffsets(PartitionHeader header) {
+        isExhaustive = header.getExhaustiveSources();
         for (SourceOffset source : header.getSourceOffsetsList()) {
             var fingerprint = new Fingerprint(source.getFingerprintHigh(), source.getFingerprintLow());
             excludedOffsets.addOffsets(fingerprint, source.getExcludedOffsetsList(), source.getOffset());
@@ -50,7 +52,10 @@ final class SourceOffsets {
     }
 
     SourceList listSources() {
-        return SourceList.newBuilder().addAllSources(sources.values()).build();
+        return SourceList.newBuilder()
+                .addAllSources(sources.values())
+                .setExhaustive(isExhaustive)
+                .build();
     }
 
     /**
@@ -132,6 +137,7 @@ final class SourceOffsets {
                         .forEach(source -> sources.put(SourceNames.getFingerprint(source.getName()), source));
                 uncommittedSources.removeIf(sources::containsKey);
                 update.getRemovedNamesList().forEach(name -> sources.remove(SourceNames.getFingerprint(name)));
+                isExhaustive &= update.getRemovedNamesList().stream().allMatch(SourceNames::isHold);
                 // An update may follow a truncation of the source's log, after which the offsets have other records.
                 Stream.concat(
                                 update.getSourcesList().stream().map(Source::getName),
@@ -143,6 +149,7 @@ final class SourceOffsets {
     }
 
     void writeHeader(PartitionHeader.Builder header) {
+        header.setExhaustiveSources(isExhaustive);
         sources.forEach((fingerprint, source) -> {
             SourceOffset.Builder stored = header.addSourceOffsetsBuilder()
                     .setFingerprintHigh(fingerprint.high())

@@ -23,6 +23,7 @@ final class SourceRequests {
                 .filter(source -> !SourceNames.isHold(source.getName()))
                 .toList();
         return SourceList.newBuilder()
+                .setExhaustive(lists.stream().allMatch(SourceList::getExhaustive))
                 .addAllSources(SourceNames.indexSources(sources).values().stream()
                         .sorted(Comparator.comparing(Source::getName))
                         .toList())

@@ -185,6 +185,24 @@ final class FingerprintEditorTest {
         assertThat(appendBatch(marker).getDuplicate()).isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void sourceListIsNotExhaustiveAfterARepair(boolean replacesCheckpoint) {
+        assertThat(cluster.awaitValue(node.ingest.listSources()).getExhaustive())
+                .isTrue();
+        FingerprintEditor editor = readCopyAfter();
+
+        if (replacesCheckpoint) {
+            restartFromCheckpoint(editor);
+        } else {
+            runOnLoop(() -> log.setLocked(false));
+            cluster.failOver(node);
+        }
+
+        assertThat(cluster.awaitValue(node.ingest.listSources()).getExhaustive())
+                .isFalse();
+    }
+
     @Test
     void uncertainDeletionIsRefusedAlthoughItsAnnouncementIsIntact() {
         cluster.awaitToken(node.ingest.deleteRows(DELETION));

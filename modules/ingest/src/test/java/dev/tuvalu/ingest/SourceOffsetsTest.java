@@ -31,6 +31,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -68,6 +69,24 @@ final class SourceOffsetsTest {
         assertThat(List.of(createBatch("a", 0, 10), createBatch("a", 0, 10)))
                 .map(batch -> cluster.awaitValue(node.ingest.sendEvents(batch)).getDuplicate())
                 .containsExactly(false, true);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, a, false", "30000, a, false", "0, #hold/1, true", "30000, #hold/1, true"})
+    void listIsExhaustiveUntilASourceIsRemoved(int delayMillis, String removedName, boolean isExhaustive) {
+        startCluster(1);
+        Node node = cluster.nodes.getLast();
+        sendRange(node, "a", 0, 10);
+
+        cluster.awaitValue(node.ingest.updateSources(UpdateSourcesRequest.newBuilder()
+                .setBatchId("removal")
+                .addRemovedNames(removedName)
+                .build()));
+        cluster.runForMillis(delayMillis);
+        cluster.failOver(node);
+
+        assertThat(cluster.awaitValue(node.ingest.listSources()).getExhaustive())
+                .isEqualTo(isExhaustive);
     }
 
     @ParameterizedTest

@@ -3,14 +3,15 @@ package dev.tuvalu.kafka;
 import dev.tuvalu.api.Fingerprint;
 import dev.tuvalu.api.SourceNames;
 import dev.tuvalu.api.v1.Source;
+import dev.tuvalu.api.v1.SourceList;
 import dev.tuvalu.client.TuvaluClient;
 import java.util.Map;
 
-/** The cluster's sources at one time. */
-record ClusterOffsets(Map<Fingerprint, Source> sources) {
+/** The cluster's sources at one time. If {@code isExhaustive}, the cluster has never had another source. */
+record ClusterOffsets(Map<Fingerprint, Source> sources, boolean isExhaustive) {
     static ClusterOffsets fetchOffsets(TuvaluClient client) {
-        return new ClusterOffsets(SourceNames.indexSources(
-                ClusterCalls.retryCall(client::listSources).getSourcesList()));
+        SourceList list = ClusterCalls.retryCall(client::listSources);
+        return new ClusterOffsets(SourceNames.indexSources(list.getSourcesList()), list.getExhaustive());
     }
 
     /** Returns a source without a name for an unknown one. */

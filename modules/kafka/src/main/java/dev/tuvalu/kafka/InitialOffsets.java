@@ -107,12 +107,12 @@ record InitialOffsets(
             return;
         }
         // Another consumer may have stored the first offset and committed it since the cluster's offsets were read.
-        if (!topic.getSource(ClusterOffsets.fetchOffsets(client), partition)
-                .getName()
-                .isEmpty()) {
+        ClusterOffsets offsets = ClusterOffsets.fetchOffsets(client);
+        if (!topic.getSource(offsets, partition).getName().isEmpty()) {
             return;
         }
-        if (committed.metadata().equals(commitMetadata)) {
+        // A copy of this cluster commits with the same metadata.
+        if (committed.metadata().equals(commitMetadata) && !offsets.isExhaustive()) {
             throw new KafkaException(
                     "The cluster had consumed %s up to offset %d, but that offset was removed or lost; pass --skip-to with the offsets at which to continue, or with start. If the cluster is a copy, the offset may be its original's; start then omits no record"
                             .formatted(partition, committed.offset()));

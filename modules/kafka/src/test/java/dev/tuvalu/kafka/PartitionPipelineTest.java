@@ -407,8 +407,12 @@ class PartitionPipelineTest {
     }
 
     private ClusterOffsets fetchOffsets() {
-        return new ClusterOffsets(SourceNames.indexSources(List.of(
-                Source.newBuilder().setName("source").setOffset(clusterOffset).build())));
+        return new ClusterOffsets(
+                SourceNames.indexSources(List.of(Source.newBuilder()
+                        .setName("source")
+                        .setOffset(clusterOffset)
+                        .build())),
+                /* isExhaustive= */ false);
     }
 
     private CompletableFuture<TokenResponse> sendEvents(SendEventsRequest request) {

@@ -2,9 +2,11 @@ package dev.tuvalu.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.reflect.Reflection;
+import dev.tuvalu.api.v1.SourceList;
 import dev.tuvalu.client.ClientSettings;
 import dev.tuvalu.client.TuvaluClient;
 import dev.tuvalu.core.data.DeletionSet;
@@ -69,6 +71,23 @@ class PollLoopTest {
         rebalance.join();
 
         assertThat(consumer.position(PARTITION)).isEqualTo(1);
+    }
+
+    @Test
+    void copyThatHasRemovedNoSourceIgnoresTheCommitOfItsOriginal() {
+        cluster.sources = SourceList.newBuilder().setExhaustive(true).build();
+        consumer.commitSync(topic.getCommits().prepareCommits(Map.of(PARTITION, 100L)));
+
+        startLoop();
+
+        assertThat(consumer.position(PARTITION)).isZero();
+    }
+
+    @Test
+    void failsForACommitWhoseOffsetMayHaveBeenRemoved() {
+        consumer.commitSync(topic.getCommits().prepareCommits(Map.of(PARTITION, 100L)));
+
+        assertThatThrownBy(this::startLoop).hasMessageContaining("removed or lost");
     }
 
     private PollLoop startLoop() {

@@ -123,7 +123,7 @@ public final class SnapshotWriter {
     }
 
     private void writeSources(String name, SourceList sources) throws IOException {
-        String text = TextFormat.printer().printToString(sources);
+        String text = TextFormat.printer().printToString(sources.toBuilder().clearExhaustive());
         writeFile(name, output -> output.write(text.getBytes(UTF_8)));
     }
 
