@@ -4,7 +4,12 @@
 
 **Cause.** A commit's marker has the cluster's ID, which a copy shares.
 
-**Open.** The error now names this case and its remedy. Only the incarnation distinguishes a copy, and it also changes with a restart of the coordinators and with a repair.
-With it in the marker, a removed or lost offset would go undetected, and the partition would be trained twice.
+**Fix.** Each partition stores whether it has ever removed a source. If none has, and none was repaired, `ListSources` reports `exhaustive`, and the consumer takes such a commit for another cluster's.
 
-**Test.** `ConsumedTopicTest.copyDoesNotTakeTheCommitOfItsOriginalForItsOwn` is expected to fail.
+**Cost.** One field in the fingerprint checkpoint and in the API.
+
+**Open.** The command still exits after any removal or repair, and in a cluster with a checkpoint of an earlier release. Its error names the remedy. Only the incarnation distinguishes a copy,
+and it also changes with a restart of the coordinators and with a repair. With it in the marker, a removed or lost offset would go undetected, and the partition would be trained twice.
+
+**Tests.** `PollLoopTest.copyThatHasRemovedNoSourceIgnoresTheCommitOfItsOriginal`, `SourceOffsetsTest.listIsExhaustiveUntilASourceIsRemoved` and `FingerprintEditorTest.sourceListIsNotExhaustiveAfterARepair`.
+`ConsumedTopicTest.copyDoesNotTakeTheCommitOfItsOriginalForItsOwn` is expected to fail.
