@@ -263,7 +263,8 @@ final class SourceOffsetsTest {
 
         leader.gate.openPaths("/logs/");
 
-        assertThat(cluster.awaitValue(overlapping)).isEqualTo(cluster.awaitValue(original));
+        var expected = cluster.awaitValue(original).toBuilder().setDuplicate(true);
+        assertThat(cluster.awaitValue(overlapping)).isEqualTo(expected.build());
     }
 
     @Test

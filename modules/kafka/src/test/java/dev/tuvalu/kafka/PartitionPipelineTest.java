@@ -53,7 +53,7 @@ class PartitionPipelineTest {
     private final MockProducer<byte[], byte[]> producer =
             new MockProducer<>(true, null, new ByteArraySerializer(), new ByteArraySerializer()) {
                 @Override
-                public Future<RecordMetadata> send(ProducerRecord<byte[], byte[]> record) {
+                public synchronized Future<RecordMetadata> send(ProducerRecord<byte[], byte[]> record) {
                     duringWrite.run();
                     return expiredWriteCount-- > 0
                             ? CompletableFuture.failedFuture(new TimeoutException("Expiring 1 record(s)"))
