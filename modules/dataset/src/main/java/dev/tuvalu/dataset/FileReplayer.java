@@ -154,12 +154,14 @@ public final class FileReplayer {
 
     /**
      * Finds the batches that a replay with another progress file has saved, whose fingerprints may expire before this run or a later
-     * one sends them. It checks every batch only if the next window, or one batch of a later window, is known.
+     * one sends them. It checks every batch only if the next window, or one batch of a later window, is known, or if an earlier run
+     * has found such batches.
      */
     private LongPredicate findUnrecordedBatches(String hash, ReplayProgress progress) throws IOException {
         LongPredicate isSampled = index -> !progress.wasSentEarlier(index)
                 && (progress.wasSentEarlier(index - MAX_PENDING_BATCHES) || index % MAX_PENDING_BATCHES == 0);
-        if (new BatchChecker(hash, isSampled).findKnownBatches().isEmpty()) {
+        if (!progress.hasPendingUnrecordedBatches()
+                && new BatchChecker(hash, isSampled).findKnownBatches().isEmpty()) {
             return _ -> false;
         }
         BitSet known = new BatchChecker(hash, index -> !progress.wasAcknowledgedEarlier(index)).findKnownBatches();

@@ -141,6 +141,11 @@ public final class ReplayProgress implements Closeable {
         this.wasNeverSaved = wasNeverSaved;
     }
 
+    /** Returns whether an earlier run has marked batches as unrecorded, and has ended before it passed them. */
+    boolean hasPendingUnrecordedBatches() {
+        return earlier.pendingSinceMillis() == UNKNOWN_MILLIS;
+    }
+
     long getEarlierAcknowledgedCount() {
         return earlier.acknowledgedCount();
     }

@@ -497,6 +497,25 @@ class FileReplayerTest {
         assertThat(savedEventCount).isEqualTo(2_200);
     }
 
+    @Test
+    void resumesTwiceAfterAnotherMachineHasFinished() throws IOException {
+        Path progress = directory.resolve("progress");
+        batchLimit = 1;
+        assertThatThrownBy(() -> replayText(REPEATED_EVENTS, "")).isInstanceOf(CompletionException.class);
+        Path interruptedProgress = Files.move(progress, directory.resolve("interrupted-progress"));
+        batchLimit = Integer.MAX_VALUE;
+        replayText(REPEATED_EVENTS, "");
+        Files.move(progress, directory.resolve("other-progress"));
+        Files.move(interruptedProgress, progress);
+        batchLimit = 0;
+        assertThatThrownBy(() -> replayText(REPEATED_EVENTS, "")).isInstanceOf(CompletionException.class);
+        batchLimit = Integer.MAX_VALUE;
+
+        replayText(REPEATED_EVENTS, "");
+
+        assertThat(result).isEqualTo(new FileReplayer.Result(2_200, 0));
+    }
+
     /** Returns an input of {@code batchCount} batches. The fingerprints of the first {@code expiredCount} have expired. */
     private String saveLegacyReplay(int batchCount, IntPredicate isSaved, int expiredCount) throws IOException {
         String text =
