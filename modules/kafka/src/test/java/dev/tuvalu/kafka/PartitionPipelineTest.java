@@ -44,6 +44,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each valid record's user is its offset. Unless a response is queued, the cluster saves every batch. */
 class PartitionPipelineTest {
@@ -217,6 +218,21 @@ class PartitionPipelineTest {
                 .singleElement()
                 .extracting(ProducerRecord::value)
                 .isEqualTo(createRecord(0).value());
+    }
+
+    @Test
+    @ExpectedToFail(value = "An exclusion names an offset without its epoch", withExceptions = AssertionError.class)
+    void trainsAValidRecordThatReplacesAnExcludedOneAfterATruncation() {
+        producer.sendException = new KafkaException("refused");
+        pipeline.addRecords(List.of(createRecord(0, "{}")), new OffsetAndMetadata(1, Optional.of(1), ""));
+        assertThatThrownBy(() -> submitRecords(1)).hasRootCauseMessage("refused");
+        producer.sendException = null;
+        pipeline = createPipeline(Long.MAX_VALUE, false, Runnable::run);
+
+        pipeline.addRecords(List.of(createRecord(0)), new OffsetAndMetadata(1, Optional.of(2), ""));
+        submitRecords(1);
+
+        assertThat(metrics.getCounts().eventCount()).isEqualTo(1);
     }
 
     @Test
