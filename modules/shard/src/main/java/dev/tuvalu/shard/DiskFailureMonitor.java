@@ -4,7 +4,7 @@ import dev.tuvalu.table.dormant.DormantDisk;
 import java.time.Duration;
 
 /**
- * Detects a disk that stores no dormant rows: a write has failed recently, or a backlog has seen no write complete. Not
+ * Detects a disk that stores no dormant rows: a write has failed recently, or none of the pending files is completed. Not
  * thread-safe.
  */
 public final class DiskFailureMonitor {
@@ -14,29 +14,40 @@ public final class DiskFailureMonitor {
     /** Far exceeds the time in which a working disk writes its largest file. */
     private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(10);
 
+    /** A longer interval is a pause of the whole process, which shows no fault of the disk. */
+    private static final Duration MAX_SAMPLE_INTERVAL = WRITE_TIMEOUT.dividedBy(2);
+
+    private static final String STALL_ERROR =
+            "Cannot write the dormant rows: the disk has completed no file for %d s".formatted(WRITE_TIMEOUT.toSeconds());
+
     private long failedWriteCount;
-    private long writtenBytes;
+    private long openedFileCount;
     private long failureEndNanos;
-    private long progressNanos;
+    private long sampledNanos;
+    private long stallNanos;
     private boolean isFailing;
 
     public DiskFailureMonitor(long nowNanos) {
         failureEndNanos = nowNanos;
-        progressNanos = nowNanos;
+        sampledNanos = nowNanos;
     }
 
+    /** Also sets or clears the stall error of {@code disk}. */
     public void recordSample(DormantDisk disk, long nowNanos) {
         long latestFailedCount = disk.getFailedWriteCount();
-        long latestWrittenBytes = disk.getWrittenBytes();
+        long latestOpenedCount = disk.getOpenedFileCount();
         if (latestFailedCount > failedWriteCount) {
             failureEndNanos = nowNanos + FAILURE_RETENTION.toNanos();
         }
-        if (latestWrittenBytes > writtenBytes || !disk.isBacklogged()) {
-            progressNanos = nowNanos;
-        }
+        stallNanos = latestOpenedCount == openedFileCount && disk.hasPendingFile()
+                ? stallNanos + Math.min(nowNanos - sampledNanos, MAX_SAMPLE_INTERVAL.toNanos())
+                : 0;
+        sampledNanos = nowNanos;
         failedWriteCount = latestFailedCount;
-        writtenBytes = latestWrittenBytes;
-        isFailing = failureEndNanos - nowNanos > 0 || nowNanos - progressNanos > WRITE_TIMEOUT.toNanos();
+        openedFileCount = latestOpenedCount;
+        boolean isStalled = stallNanos > WRITE_TIMEOUT.toNanos();
+        disk.setStallError(isStalled ? STALL_ERROR : "");
+        isFailing = failureEndNanos - nowNanos > 0 || isStalled;
     }
 
     public boolean isFailing() {

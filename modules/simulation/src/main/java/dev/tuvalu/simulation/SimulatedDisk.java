@@ -85,7 +85,7 @@ public final class SimulatedDisk {
         try {
             return new TableMemory(new DormantDisk(
                     files,
-                    new DormantDisk.Threads(readExecutor, executor, loop),
+                    new DormantDisk.Threads(readExecutor, executor, executor, loop),
                     new DormantDisk.Limits(config.getBytes("table.max_disk"), MAX_PENDING_BYTES)));
         } catch (IOException error) {
             throw new UncheckedIOException(error);

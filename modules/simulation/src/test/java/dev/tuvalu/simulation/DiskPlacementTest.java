@@ -12,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The placement of copies on nodes whose disks are absent, full or small. */
@@ -125,6 +126,25 @@ class DiskPlacementTest {
         scenario.cluster.runUntil(
                 "the drain finishes", () -> draining.getAdmin().drainNode().getDrained(), Scenario.TIMEOUT);
         trainIds(scenario, 3500, 3600);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"TRAINER", "REPLICA"})
+    void drainIsReportedAsBlockedWhileItsSuccessorLoadsOnAHungDisk(Role role) {
+        var scenario = Scenario.startIdle(TWO_TRAINERS.withReplicas(2).withOverrides("serving.copies=2"));
+        trainIds(scenario, 0, 1200);
+        var admin = scenario.cluster.listNodes(role).getFirst().getAdmin();
+        SimulatedNode successor = scenario.cluster.addNode(role);
+        successor.getDisk().setMaxDelay(ofSeconds(1_000_000));
+        scenario.simulator.runFor(ofSeconds(3));
+
+        var _ = admin.drainNode();
+        scenario.simulator.runFor(ofSeconds(30));
+
+        assertThat(admin.getVerdict().getReasonsList())
+                .anyMatch(reason -> reason.getCause().equals("drain_blocked"))
+                .anyMatch(reason -> reason.getCause().equals("table_memory_exhausted")
+                        && reason.getMessage().matches(".*completed no file.*" + successor.getName() + ".*"));
     }
 
     @Test

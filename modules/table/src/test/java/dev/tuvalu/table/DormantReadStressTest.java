@@ -200,7 +200,7 @@ class DormantReadStressTest {
                 .controlLoop();
         return new TableMemory(new DormantDisk(
                 new SimulatedRowFiles(),
-                new DormantDisk.Threads(Runnable::run, transfers, timers),
+                new DormantDisk.Threads(Runnable::run, transfers, transfers, timers),
                 new DormantDisk.Limits(Long.MAX_VALUE, 64 << 10)));
     }
 

@@ -123,6 +123,18 @@ class TieredTableTest {
     }
 
     @Test
+    void exportOfASegmentDoesNotWaitForTheThreadsThatWrite() {
+        trainKeys(ALL_KEYS);
+        DormantTier tier = owner.getDormantTier();
+
+        var export = tier.addRows(tier.exportImage(0, true).orElseThrow(), true);
+        simulator.runFor(Duration.ofMillis(10));
+
+        assertThat(ownerFiles.getContents()).isEmpty();
+        assertThat(export).isCompleted();
+    }
+
+    @Test
     void deletesOldFilesThatReturnWhileTheNodeRuns() {
         Lists.partition(ALL_KEYS, 1000).forEach(this::trainKeys);
         simulator.runFor(Duration.ofSeconds(1));
@@ -333,7 +345,7 @@ class TieredTableTest {
     }
 
     private TableMemory createMemory(SimulatedRowFiles files) throws IOException {
-        var threads = new Threads(loop, task -> loop.schedule(Duration.ofMillis(40), task), loop);
+        var threads = new Threads(loop, loop, task -> loop.schedule(Duration.ofMillis(40), task), loop);
         return new TableMemory(new DormantDisk(files, threads, new Limits(Long.MAX_VALUE, Long.MAX_VALUE)));
     }
 

@@ -47,12 +47,8 @@ public final class LocalDisk implements AutoCloseable {
     private final ExecutorService readThreads = Executors.newFixedThreadPool(
             READ_THREAD_COUNT,
             Thread.ofPlatform().daemon().name("disk-read-", 0).factory());
-    private final ExecutorService transferThreads = Executors.newFixedThreadPool(
-            Math.clamp(
-                    Runtime.getRuntime().availableProcessors() / 2,
-                    MIN_TRANSFER_THREAD_COUNT,
-                    MAX_TRANSFER_THREAD_COUNT),
-            Thread.ofPlatform().daemon().name("disk-transfer-", 0).factory());
+    private final ExecutorService exportThreads = createTransferThreads("disk-export-");
+    private final ExecutorService transferThreads = createTransferThreads("disk-transfer-");
     private final DormantDisk disk;
     private @Nullable FileChannel lockChannel;
 
@@ -100,7 +96,7 @@ public final class LocalDisk implements AutoCloseable {
         }
         disk = new DormantDisk(
                 files,
-                new DormantDisk.Threads(readThreads, transferThreads, timers),
+                new DormantDisk.Threads(readThreads, exportThreads, transferThreads, timers),
                 new DormantDisk.Limits(limitBytes, Runtime.getRuntime().maxMemory() / HEAP_PER_PENDING_ROWS));
     }
 
@@ -126,6 +122,15 @@ public final class LocalDisk implements AutoCloseable {
         if (lockChannel != null) {
             lockChannel.close();
         }
+    }
+
+    private static ExecutorService createTransferThreads(String namePrefix) {
+        return Executors.newFixedThreadPool(
+                Math.clamp(
+                        Runtime.getRuntime().availableProcessors() / 2,
+                        MIN_TRANSFER_THREAD_COUNT,
+                        MAX_TRANSFER_THREAD_COUNT),
+                Thread.ofPlatform().daemon().name(namePrefix, 0).factory());
     }
 
     /** Deletes the files of an earlier process, from which no step would erase a deleted ID. */

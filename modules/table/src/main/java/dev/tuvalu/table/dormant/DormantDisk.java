@@ -38,10 +38,11 @@ public final class DormantDisk {
      * The executors of a disk.
      *
      * @param reads runs the reads that a request or a step waits for
-     * @param transfers runs the reads and writes of whole files
+     * @param exports runs the reads of whole files for peers and checkpoints, which must not wait for a hung write
+     * @param transfers opens, writes and deletes whole files
      * @param timers runs no file access
      */
-    public record Threads(Executor reads, Executor transfers, EventLoop timers) {}
+    public record Threads(Executor reads, Executor exports, Executor transfers, EventLoop timers) {}
 
     /**
      * The bounds of a disk.
@@ -60,6 +61,9 @@ public final class DormantDisk {
     private final LongAdder readCount = new LongAdder();
     private final LongAdder writtenBytes = new LongAdder();
     private final LongAdder failedWriteCount = new LongAdder();
+    private final AtomicInteger stagingFileCount = new AtomicInteger();
+    private final LongAdder openedFileCount = new LongAdder();
+    private volatile String stallError = "";
 
     /** Recent reads, so that a worker's pull also serves the owner's step. Files are immutable, so no entry becomes wrong. */
     private final AtomicReferenceArray<@Nullable DormantRead> recentReads =
@@ -97,6 +101,21 @@ public final class DormantDisk {
 
     public long getFailedWriteCount() {
         return failedWriteCount.sum();
+    }
+
+    /** Returns the number of files that tables have written or reused. */
+    public long getOpenedFileCount() {
+        return openedFileCount.sum();
+    }
+
+    /** Returns whether a step or a loading copy waits for a file. */
+    public boolean hasPendingFile() {
+        return pendingBytes.get() > 0 || stagingFileCount.get() > 0;
+    }
+
+    /** Sets the error of each table that has none of its own. The empty string clears it. */
+    public void setStallError(String stallError) {
+        this.stallError = stallError;
     }
 
     /** Returns whether a read or a write is waiting or running. */
@@ -138,12 +157,24 @@ public final class DormantDisk {
         writtenBytes.add(byteCount);
     }
 
+    void addStagingFiles(int fileCount) {
+        stagingFileCount.addAndGet(fileCount);
+    }
+
+    void recordOpenedFile() {
+        openedFileCount.increment();
+    }
+
+    String getStallError() {
+        return stallError;
+    }
+
     void recordFailedWrite() {
         failedWriteCount.increment();
     }
 
     /** Returns whether the rows that wait for their files exceed {@link Limits#maxPendingBytes}. */
-    public boolean isBacklogged() {
+    boolean isBacklogged() {
         return pendingBytes.get() > limits.maxPendingBytes();
     }
 

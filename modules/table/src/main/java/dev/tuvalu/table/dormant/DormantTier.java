@@ -168,7 +168,7 @@ public final class DormantTier {
     public CompletableFuture<DormantImage> addRows(DormantImage image, boolean withOptimizerState) {
         Generation generation = getSegment(image.getSegment()).generation;
         return files.submitTask(
-                disk.getThreads().transfers(),
+                disk.getThreads().exports(),
                 () -> image.toBuilder()
                         .setRows(readRows(generation, RemovalLog.EMPTY, 0, DormantSegment.MAX_HASH)
                                 .convertRows(shape.withOptimizerState(withOptimizerState))
@@ -193,7 +193,8 @@ public final class DormantTier {
         if (staged != null && staged.getGeneration() == image.getGeneration()) {
             return completedFuture(true);
         }
-        return files.submitTask(disk.getThreads().transfers(), () -> {
+        disk.addStagingFiles(1);
+        CompletableFuture<?> result = files.submitTask(disk.getThreads().transfers(), () -> {
             DormantFile file = files.obtainFile(
                     image.getSegment(),
                     image.getGeneration(),
@@ -203,6 +204,8 @@ public final class DormantTier {
             Optional.ofNullable(stagedFiles.put(image.getSegment(), file)).ifPresent(files::deleteFile);
             return true;
         });
+        var _ = result.whenComplete((_, _) -> disk.addStagingFiles(-1));
+        return result;
     }
 
     /** Replaces a segment by a staged image, or by none if {@code image} is the default instance. */

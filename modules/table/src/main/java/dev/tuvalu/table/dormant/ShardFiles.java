@@ -143,7 +143,8 @@ final class ShardFiles {
     }
 
     String getError() {
-        return isDamaged() ? readError : writeError;
+        String error = isDamaged() ? readError : writeError;
+        return error.isEmpty() ? disk.getStallError() : error;
     }
 
     private void submitWrite(int segment, Generation generation, Generation.Pending pending) {
@@ -223,6 +224,7 @@ final class ShardFiles {
             }
         });
         openFiles.put(pages.name(), file);
+        disk.recordOpenedFile();
         if (isClosed) {
             closeFiles();
         }
