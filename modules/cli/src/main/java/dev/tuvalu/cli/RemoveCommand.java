@@ -23,7 +23,7 @@ import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "remove", description = "Makes the cluster forget nodes that are missing and will not return.")
+@Command(name = "remove", description = "Makes the cluster forget nodes that are missing, or drained and stopped, and will not return.")
 final class RemoveCommand extends Subcommand {
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
@@ -36,7 +36,7 @@ final class RemoveCommand extends Subcommand {
     @Parameters(
             paramLabel = "NODE",
             arity = "1..*",
-            description = "The name of a missing node other than a storage node.")
+            description = "The name of a missing or drained node other than a storage node.")
     private List<String> names = List.of();
 
     @Override
@@ -45,13 +45,21 @@ final class RemoveCommand extends Subcommand {
         ClientSettings settings = endpoint.createCommandSettings();
         List<ClusterHealth.Node> nodes =
                 NodeProbe.fetchHealth(endpoint.seedUrls(), settings).getNodesList();
-        names.forEach(name -> checkRemovable(name, nodes));
+        nodes.stream().filter(node -> names.contains(node.getName())).forEach(RemoveCommand::checkRemovable);
         String url = nodes.stream()
                 .filter(node -> !node.getUrl().isEmpty() && RESPONDING_STATES.contains(parseState(node)))
                 .map(ClusterHealth.Node::getUrl)
                 .findFirst()
                 .orElse(endpoint.seedUrls().getFirst());
         try (NodeClient client = NodeClient.connect(url, settings)) {
+            for (String name : names) {
+                // The health omits a drained node. Only an unknown name is removed at the first request.
+                checkArgument(
+                        nodes.stream().anyMatch(node -> node.getName().equals(name))
+                                || !client.removeNode(name).join().getRemoved(),
+                        "The cluster has no node named %s",
+                        name);
+            }
             // Every name is requested in each attempt, so that one placement removes them all.
             BooleanSupplier areRemoved = () -> names.stream()
                     .filter(name -> !client.removeNode(name).join().getRemoved())
@@ -67,11 +75,8 @@ final class RemoveCommand extends Subcommand {
         return ExitCode.OK;
     }
 
-    private static void checkRemovable(String name, List<ClusterHealth.Node> nodes) {
-        ClusterHealth.Node node = nodes.stream()
-                .filter(candidate -> candidate.getName().equals(name))
-                .findAny()
-                .orElseThrow(() -> new IllegalArgumentException("The cluster has no node named " + name));
+    private static void checkRemovable(ClusterHealth.Node node) {
+        String name = node.getName();
         checkArgument(
                 EnumNames.parseName(NodeRole.class, node.getRole()) != NodeRole.STORAGE,
                 "%s is a storage node; \"tuvalu drain\" replaces its copies and then forgets it, also when it is missing",

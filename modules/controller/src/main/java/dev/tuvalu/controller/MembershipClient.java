@@ -47,7 +47,7 @@ public final class MembershipClient {
     private final HeartbeatRequest.Builder heartbeat = HeartbeatRequest.newBuilder();
     private final Map<String, String> ownSettings;
     private final Set<String> removedMembers = new ConcurrentSkipListSet<>();
-    private Plan plan = Plan.EMPTY;
+    private volatile Plan plan = Plan.EMPTY;
     private ByteString storedPlan = ByteString.EMPTY;
     private long refusedVersion;
     private volatile long controllerResponseNanos;
@@ -108,7 +108,7 @@ public final class MembershipClient {
     }
 
     /**
-     * Makes the controller forget a missing member, and returns whether it has. The request lasts until then.
+     * Makes the controller forget a missing member, or a drained one that has stopped, and returns whether it has. The request lasts until then.
      *
      * @throws TuvaluException if the named node is alive, or this node has no placement
      */
@@ -118,10 +118,18 @@ public final class MembershipClient {
             throw new TuvaluException(
                     ErrorCode.INVALID_ARGUMENT, "Node %s is alive; drain it instead of removing it".formatted(name));
         }
-        if (view.isMissing(name)) {
+        boolean isRemovable = isRemovable(name, view);
+        if (isRemovable) {
             removedMembers.add(name);
         }
-        return !view.isMissing(name);
+        return !isRemovable;
+    }
+
+    /** A drained node is not missing, but still counts toward the row capacity. */
+    private boolean isRemovable(String name, ClusterView view) {
+        return view.isMissing(name)
+                || (view.findMember(name) == null
+                        && plan.nodeMemories().stream().anyMatch(node -> node.getName().equals(name)));
     }
 
     /**
@@ -208,7 +216,7 @@ public final class MembershipClient {
             config.updateConfig(SharedSettings.applyValues(config.getOwnConfig(), self.getRole(), clusterSettings));
         }
         var view = new ClusterView(decoded.placement());
-        removedMembers.removeIf(name -> !view.isMissing(name));
+        removedMembers.removeIf(name -> !isRemovable(name, view));
         // A replica that was paused is listed again within moments, and must not discard its shards meanwhile.
         boolean awaitsRejoin = self.getRole() == Role.REPLICA
                 && view.findMember(self.getName()) == null

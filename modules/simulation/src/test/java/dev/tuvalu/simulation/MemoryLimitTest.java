@@ -121,13 +121,17 @@ class MemoryLimitTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"restarted", "replaced", "removed"})
+    @ValueSource(strings = {"restarted", "replaced", "removed", "drained and removed"})
     void outageOfSeveralTrainersPausesTrainingInsteadOfEvicting(String resolution) {
         var scenario = Scenario.startIdle(
                 createSpec(4, 8, "cluster.shards=12").withOverrides("table.segments=1", "serving.copies=1"));
         SimulatedNode survivor = scenario.cluster.getNode("trainer-0");
         long capacity = survivor.getAdmin().getStatus().getRowCapacity();
         List<SimulatedNode> lost = scenario.cluster.listNodes(Role.TRAINER).subList(1, 4);
+        if (resolution.startsWith("drained")) {
+            lost.forEach(node -> scenario.cluster.runUntil(
+                    "the drain finishes", () -> node.getAdmin().drainNode().getDrained(), Scenario.TIMEOUT));
+        }
         lost.forEach(node -> node.getProcess().crash());
         scenario.simulator.runFor(ofSeconds(10));
 
@@ -159,7 +163,7 @@ class MemoryLimitTest {
         scenario.verifyConvergence();
 
         assertThat(countOwnedRows(scenario))
-                .isGreaterThanOrEqualTo(resolution.equals("removed") ? pausedRowCount : 4 * nextId);
+                .isGreaterThanOrEqualTo(resolution.endsWith("removed") ? pausedRowCount : 4 * nextId);
         assertThat(survivor.getAdmin().getStatus().getCapacityError()).isEmpty();
         assertWithinLimit(scenario, Role.TRAINER);
     }
