@@ -82,7 +82,7 @@ public final class CapacityReporter {
         }
         return "Training is paused, because the remaining trainers' table.max_memory holds only "
                 + placement.getShardGrowthLimit()
-                + " rows per shard. Start or add trainers, or run \"tuvalu remove\" for the absent ones, after which new rows evict idle ones";
+                + " rows per shard. Start or add trainers, or run \"tuvalu remove\" for the missing and the drained ones, after which new rows evict idle ones";
     }
 
     private long getShardCapacity() {
