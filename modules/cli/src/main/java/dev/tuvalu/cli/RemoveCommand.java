@@ -23,7 +23,9 @@ import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "remove", description = "Makes the cluster forget nodes that are missing, or drained and stopped, and will not return.")
+@Command(
+        name = "remove",
+        description = "Makes the cluster forget nodes that are missing, or drained and stopped, and will not return.")
 final class RemoveCommand extends Subcommand {
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
 

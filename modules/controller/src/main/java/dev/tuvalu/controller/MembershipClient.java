@@ -129,7 +129,8 @@ public final class MembershipClient {
     private boolean isRemovable(String name, ClusterView view) {
         return view.isMissing(name)
                 || (view.findMember(name) == null
-                        && plan.nodeMemories().stream().anyMatch(node -> node.getName().equals(name)));
+                        && plan.nodeMemories().stream()
+                                .anyMatch(node -> node.getName().equals(name)));
     }
 
     /**

@@ -137,7 +137,8 @@ class RowCapacityTest {
         for (int index = 1; index < 4; index++) {
             fixture.addNode("trainer-" + index).maxTableBytes = NODE_BYTES;
         }
-        fixture.converge(() -> assertThat(fixture.getPlacement().getShardGrowthLimit()).isZero());
+        fixture.converge(
+                () -> assertThat(fixture.getPlacement().getShardGrowthLimit()).isZero());
 
         assertThat(computeCapacity()).isGreaterThan(capacity);
     }

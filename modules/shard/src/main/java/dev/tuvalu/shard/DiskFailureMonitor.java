@@ -17,8 +17,8 @@ public final class DiskFailureMonitor {
     /** A longer interval is a pause of the whole process, which shows no fault of the disk. */
     private static final Duration MAX_SAMPLE_INTERVAL = WRITE_TIMEOUT.dividedBy(2);
 
-    private static final String STALL_ERROR =
-            "Cannot write the dormant rows: the disk has completed no file for %d s".formatted(WRITE_TIMEOUT.toSeconds());
+    private static final String STALL_ERROR = "Cannot write the dormant rows: the disk has completed no file for %d s"
+            .formatted(WRITE_TIMEOUT.toSeconds());
 
     private long failedWriteCount;
     private long openedFileCount;

@@ -23,7 +23,9 @@ final class FingerprintRepairTest {
     }
 
     @Test
-    @ExpectedToFail(value = "The repair takes the restored ends of the logs for the latest", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "The repair takes the restored ends of the logs for the latest",
+            withExceptions = AssertionError.class)
     void refusesRetriesAfterARollbackThatNoTrainerSurvived() throws Exception {
         try (var loop = new ThreadEventLoop("control")) {
             var repair = new ClusterRepair(createContext(loop), /* replacesEverything= */ true);
