@@ -38,7 +38,7 @@ public final class SimulatedLedgerStore {
         this.commitListener = commitListener;
     }
 
-    /** Sets what every client reports about the storage nodes, which a disconnected one reports as slow. It has no effect on the ledgers. */
+    /** Sets what every client reports about the storage nodes. It has no effect on the ledgers. */
     public void setStatus(StorageStatus status) {
         this.status = status;
     }
@@ -135,11 +135,7 @@ public final class SimulatedLedgerStore {
 
             @Override
             public StorageStatus getStatus() {
-                StorageStatus.Builder reported = status.toBuilder();
-                if (!conditions.isReachable(client)) {
-                    reported.getNodesBuilderList().forEach(node -> node.setSlow(true));
-                }
-                return reported.build();
+                return status;
             }
         };
     }

@@ -123,7 +123,7 @@ public final class StoreConditions {
                         () -> result.completeExceptionally(new SimulatedFailure("Storage operation timed out")));
     }
 
-    boolean isReachable(Client client) {
+    private boolean isReachable(Client client) {
         return !unavailable && !disconnectedNames.contains(client.name());
     }
 
