@@ -8,4 +8,6 @@
 
 **Cost.** The unused columns of such a file are decoded.
 
+**Open.** A later tester, a model, found that an unused Brotli column therefore fails the command. `ignoresTheCodecOfAnUnusedColumnBesideAnAmbiguousName` is expected to fail.
+
 **Test.** `ParquetRecordReaderTest.ignoresANestedFieldWithTheNameOfAUsedColumn`.

@@ -63,6 +63,7 @@ write_fixture("rounded-float", {"user": pa.array([2.0**24 - 1, 2.0**24], pa.floa
 write_fixture("rounded-double", {"user": pa.array([2.0**53 - 1, 2.0**60], pa.float64())})
 write_fixture("dotted-name", {"viewer.id": COLUMNS["user"]})
 write_fixture("brotli", {}, compression="brotli")
+write_fixture("unused-brotli", {"unused": pa.array([{"user": 1}, None])}, compression={"title": "brotli"})
 pq.write_table(
     pa.table({"user": ["ann"], "tags": [["surf", None, "jazz"]], "labels": [{"finish": 1, "unknown": 0}]}),
     Path(__file__).with_name("nested.parquet"),

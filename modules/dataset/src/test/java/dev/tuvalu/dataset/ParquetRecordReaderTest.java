@@ -20,6 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The fixtures come from another implementation of the format, through {@code parquet/generate.py}. */
 class ParquetRecordReaderTest {
@@ -75,6 +76,12 @@ class ParquetRecordReaderTest {
     @ValueSource(strings = {"unused-struct", "unused-structs"})
     void ignoresANestedFieldWithTheNameOfAUsedColumn(String fixture) throws IOException {
         assertThat(readEvents(FEATURES, locateFixture(fixture))).isEqualTo(EXPECTED_EVENTS);
+    }
+
+    @Test
+    @ExpectedToFail(value = "An ambiguous name disables the projection", withExceptions = IOException.class)
+    void ignoresTheCodecOfAnUnusedColumnBesideAnAmbiguousName() throws IOException {
+        assertThat(readEvents(FEATURES, locateFixture("unused-brotli"))).isEqualTo(EXPECTED_EVENTS);
     }
 
     @Test
