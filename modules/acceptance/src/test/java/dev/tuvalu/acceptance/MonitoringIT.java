@@ -9,7 +9,10 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.google.common.math.Quantiles;
+import dev.tuvalu.api.v1.ScoreRequest;
+import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.client.EventBatchBuilder;
+import dev.tuvalu.client.NodeClient;
 import dev.tuvalu.client.ScoreRequestBuilder;
 import dev.tuvalu.client.TuvaluClient;
 import dev.tuvalu.core.data.EnumNames;
@@ -26,6 +29,7 @@ import java.util.List;
 import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -151,6 +155,28 @@ class MonitoringIT {
         }
     }
 
+    @Test
+    void pageShowsAtLeastAQuarterOfTheMeasuredFreshness() throws Exception {
+        List<Double> shownMillis = new ArrayList<>();
+        List<Double> measuredMillis = new ArrayList<>();
+        try (var browser = new Browser();
+                NodeClient firstReplica = cluster.connectNode("replica-0");
+                NodeClient secondReplica = cluster.connectNode("replica-1")) {
+            browser.openPage(cluster.getNode("replica-0").url() + "/#token=" + getApiToken());
+            await().atMost(Duration.ofMinutes(3)).until(() -> {
+                readFreshnessMillis(browser).ifPresent(millis -> {
+                    shownMillis.add(millis);
+                    measuredMillis.add(measureFreshnessMillis(List.of(firstReplica, secondReplica)));
+                });
+                return shownMillis.size() == 80;
+            });
+        }
+
+        double minMillis = Quantiles.median().compute(measuredMillis) / 4;
+        assertThat(minMillis).isPositive();
+        assertThat(Quantiles.quartiles().index(1).compute(shownMillis)).isGreaterThanOrEqualTo(minMillis);
+    }
+
     /**
      * The benchmark's freshness includes the benchmark's own waits for a CPU, so it bounds the page's figure only from
      * above. FreshnessStagesTest checks both bounds in virtual time.
@@ -186,11 +212,31 @@ class MonitoringIT {
                     .allSatisfy(millis -> assertThat(millis).isPositive().isLessThanOrEqualTo(maxMillis));
             await().atMost(Duration.ofMinutes(1))
                     .until(() -> readFreshnessMillis(browser).isEmpty());
-            await().during(Duration.ofSeconds(8))
-                    .atMost(Duration.ofMinutes(1))
-                    .failFast(() -> readFreshnessMillis(browser).isPresent())
-                    .until(() -> true);
+            for (int sample = 0; sample < 80; sample++) {
+                Thread.sleep(100);
+                assertThat(readFreshnessMillis(browser)).isEmpty();
+            }
         }
+    }
+
+    /** Returns the time from an acknowledgement to the last replica, minus that of the same calls when they need not wait. */
+    private static double measureFreshnessMillis(List<NodeClient> replicas) {
+        ScoreRequest request = createScoreRequest()
+                .setMinToken(sendEvents(500).join().getToken(), Duration.ofSeconds(30))
+                .setAllowStale(true)
+                .build();
+        double waitingMillis = measureScoringMillis(replicas, request);
+        return waitingMillis - measureScoringMillis(replicas, request);
+    }
+
+    private static double measureScoringMillis(List<NodeClient> replicas, ScoreRequest request) {
+        long startNanos = System.nanoTime();
+        var calls = replicas.stream()
+                .map(replica -> replica.scoreCandidates(request))
+                .toList();
+        assertThat(calls)
+                .allSatisfy(call -> assertThat(call.join().getTokenReflected()).isTrue());
+        return (System.nanoTime() - startNanos) / 1e6;
     }
 
     private static OptionalDouble readFreshnessMillis(Browser browser) {
@@ -203,14 +249,22 @@ class MonitoringIT {
     }
 
     private static void sendEventsAndScore() {
+        var _ = sendEvents(20);
+        var _ = client.scoreCandidates(createScoreRequest().build());
+    }
+
+    private static CompletableFuture<TokenResponse> sendEvents(int eventCount) {
         var batch = new EventBatchBuilder(List.of("user", "clip", "author", "category"));
-        for (int clip = 0; clip < 20; clip++) {
+        for (int clip = 0; clip < eventCount; clip++) {
             batch.addEvent(clip % 2 == 0 ? "like" : "skip", 1, clip, 1, 1);
         }
-        var _ = client.sendEvents(batch.build(UUID.randomUUID().toString()));
-        var request = new ScoreRequestBuilder(List.of("clip", "author", "category"));
-        var _ = client.scoreCandidates(
-                request.addRequestId("user", 1).addCandidate(2, 1, 1).build());
+        return client.sendEvents(batch.build(UUID.randomUUID().toString()));
+    }
+
+    private static ScoreRequestBuilder createScoreRequest() {
+        return new ScoreRequestBuilder(List.of("clip", "author", "category"))
+                .addRequestId("user", 1)
+                .addCandidate(2, 1, 1);
     }
 
     private static String scrapeMetrics() throws IOException {

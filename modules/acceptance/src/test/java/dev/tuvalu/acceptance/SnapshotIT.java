@@ -20,7 +20,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -43,7 +42,6 @@ class SnapshotIT {
     private static final List<String> FEATURES = List.of("user", "clip", "author", "category");
     private static final int TRAINED_ID_COUNT = 500;
     private static final int MAX_ROWS = 4000;
-    private static final int SIGKILL_EXIT_STATUS = 137;
     private static final List<Long> IDS =
             LongStream.range(0, 2 * TRAINED_ID_COUNT).boxed().toList();
 
@@ -212,7 +210,14 @@ class SnapshotIT {
     @Test
     @Order(Order.DEFAULT + 2)
     void killedRestoreIsReportedAndPreventsSnapshotsUntilAnotherFinishes() throws Exception {
-        killRestoreMidway();
+        Process restore = CommandResult.prepareTuvalu("restore", snapshot, "--dir", directory.resolve("cluster"))
+                .start();
+        try (NodeClient trainer = cluster.connectNode("trainer-0")) {
+            await().atMost(Duration.ofMinutes(2))
+                    .until(() -> trainer.getStatus().join().getDense().getRestoreIncomplete());
+        } finally {
+            restore.destroyForcibly().waitFor();
+        }
 
         cluster.runCommand("snapshot", directory.resolve("partial")).assertFailure("restore_incomplete");
         await().atMost(Duration.ofMinutes(2))
@@ -236,27 +241,6 @@ class SnapshotIT {
         cluster.killNode("ingest-0");
         cluster.killNode("ingest-1");
         cluster.runCommand("restore", snapshot, "--timeout", 1).assertFailure("The model is unchanged");
-    }
-
-    /** Starts another restore if one has sent its last operation before the signal arrived. */
-    private static void killRestoreMidway() throws IOException, InterruptedException {
-        try (NodeClient trainer = cluster.connectNode("trainer-0")) {
-            BooleanSupplier isIncomplete =
-                    () -> trainer.getStatus().join().getDense().getRestoreIncomplete();
-            do {
-                Process restore = CommandResult.prepareTuvalu(
-                                "restore", snapshot, "--dir", directory.resolve("cluster"))
-                        .start();
-                try {
-                    await().atMost(Duration.ofMinutes(2))
-                            .until(() -> isIncomplete.getAsBoolean() || !restore.isAlive());
-                } finally {
-                    restore.destroyForcibly().waitFor();
-                }
-                assertThat(restore.exitValue()).isIn(0, SIGKILL_EXIT_STATUS);
-                readModel(cluster);
-            } while (!isIncomplete.getAsBoolean());
-        }
     }
 
     /** Replaces every row with one of a new ID. */

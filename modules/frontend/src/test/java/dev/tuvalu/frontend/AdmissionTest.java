@@ -163,26 +163,15 @@ class AdmissionTest {
     @Test
     void scoresWhileThousandsOfGrpcMessagesAreUnfinished() throws Exception {
         for (int connection = 0; connection < FLOOD_COUNT / 100; connection++) {
-            startUnfinishedGrpcCalls();
-        }
-        // A connection whose backlog has lasted for a second sheds its later calls, so those are replaced.
-        await().atMost(TIMEOUT).pollInSameThread().until(() -> {
-            boolean hasAllCalls = fixture.getInFlightBytes() >= FLOOD_COUNT * 4096L;
-            if (!hasAllCalls) {
-                startUnfinishedGrpcCalls();
+            var socket = connections.register(new RawGrpcSocket(fixture));
+            for (int stream = 0; stream < 100; stream++) {
+                socket.startCall(SCORE_METHOD, API_TOKEN);
+                socket.sendPartialMessage(100, 1);
             }
-            return hasAllCalls;
-        });
+        }
+        await().atMost(TIMEOUT).until(() -> fixture.getInFlightBytes() >= FLOOD_COUNT * 4096L);
 
         assertThat(fixture.postJson("/v1/score", SCORE_BODY).statusCode()).isEqualTo(200);
-    }
-
-    private void startUnfinishedGrpcCalls() throws IOException {
-        var socket = connections.register(new RawGrpcSocket(fixture));
-        for (int stream = 0; stream < 100; stream++) {
-            socket.startCall(SCORE_METHOD, API_TOKEN);
-            socket.sendPartialMessage(100, 1);
-        }
     }
 
     @Test

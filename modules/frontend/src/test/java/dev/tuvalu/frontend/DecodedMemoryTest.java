@@ -65,12 +65,12 @@ class DecodedMemoryTest {
 
         Future<ScoreBatchResponse> response = sendBatch(List.of(invalid, createRequest(1)));
 
-        await().atMost(ServerFixture.TIMEOUT).until(() -> !fixture.node.requests.isEmpty());
+        await().until(() -> !fixture.node.requests.isEmpty());
         // A string of one character has two objects of 24 bytes.
         assertThat(fixture.getInFlightBytes()).isGreaterThan(48L * CANDIDATE_COUNT * TAGS_PER_CANDIDATE);
         fixture.node.precondition.complete(null);
         assertThat(response.get().getResults(1).hasResponse()).isTrue();
-        await().atMost(ServerFixture.TIMEOUT).until(() -> fixture.getInFlightBytes() == 0);
+        await().until(() -> fixture.getInFlightBytes() == 0);
     }
 
     @ParameterizedTest

@@ -79,30 +79,20 @@ class TokenWaitsTest {
 
     @Test
     void servesOtherTokensDuringThousandsOfLongWaitsAndThenCompletesThose() {
-        var calls = Stream.generate(() -> getRowsRetryingShedCalls(createRequest(PENDING_TOKEN, 60_000)))
+        var calls = Stream.generate(() -> fixture.grpc.getRows(createRequest(PENDING_TOKEN, 60_000)))
                 .limit(3000)
                 .toList();
         await().atMost(RELEASE_TIMEOUT)
                 .until(() -> readCount.get() >= calls.size() && waitingCount.get() <= MAX_WAITING_READS / 4);
 
-        assertThat(getRowsRetryingShedCalls(createRequest(FakeNode.TOKEN, 5000))
+        assertThat(fixture.grpc
+                        .getRows(createRequest(FakeNode.TOKEN, 5000))
                         .join()
                         .getTokenReflected())
                 .isTrue();
         pendingTokenReflected.complete(true);
         assertThat(calls)
                 .allSatisfy(call -> assertThat(call.join().getTokenReflected()).isTrue());
-    }
-
-    /** A connection sheds the rest of a burst whose backlog lasts for a second, and the client then throttles its calls. */
-    private CompletableFuture<RowsResponse> getRowsRetryingShedCalls(RowsRequest request) {
-        return fixture.grpc
-                .getRows(request)
-                .exceptionallyComposeAsync(
-                        error -> error.getMessage().matches(".* are (queued|pending) on this connection.*")
-                                ? getRowsRetryingShedCalls(request)
-                                : CompletableFuture.failedFuture(error),
-                        CompletableFuture.delayedExecutor(200, MILLISECONDS));
     }
 
     /** Waits as a replica does: until the token is reflected or for max_wait_ms, whether or not the caller remains. */

@@ -4,12 +4,13 @@ import static dev.tuvalu.storage.TestCluster.HOST;
 import static dev.tuvalu.storage.TestCluster.waitUntil;
 import static dev.tuvalu.storage.TestLedgers.LABEL;
 import static dev.tuvalu.storage.TestLedgers.appendEntries;
-import static dev.tuvalu.storage.TestLedgers.assertReadSize;
 import static dev.tuvalu.storage.TestLedgers.assertRecoversEntries;
 import static dev.tuvalu.storage.TestLedgers.createEntry;
 import static dev.tuvalu.storage.TestLedgers.createLedger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tuvalu.core.storage.LedgerStore;
@@ -100,7 +101,7 @@ class ExternalServicesIT {
         LedgerStore ledgers = cluster.connect().ledgers();
         LedgerWriter writer = createLedger(ledgers, 10);
 
-        assertReadSize(() -> ledgers.read(writer.getLedgerId(), 0, 10, 1 << 20), 10);
+        assertThat(ledgers.read(writer.getLedgerId(), 0, 10, 1 << 20).join()).hasSize(10);
     }
 
     @Test
@@ -158,10 +159,12 @@ class ExternalServicesIT {
         // The client's SASL login is global, so it also admits the bookies to the coordinator.
         LedgerStore ledgers = cluster.connect().ledgers();
         startBookies(cluster, HOST + ":" + clientPort);
-        TestCluster.waitUntil(
-                () -> assertThatThrownBy(() -> ledgers.create(LABEL).join())
-                        .hasMessageContaining("fewer than 2 of its storage nodes"));
-        assertThatThrownBy(() -> ledgers.create(LABEL).join()).hasMessageContaining("Cannot create");
+        // Every attempt must fail. Those before the bookies' registration have another message.
+        await().atMost(TestCluster.TIMEOUT).dontCatchUncaughtExceptions().until(() -> {
+            Throwable error = catchThrowable(() -> ledgers.create(LABEL).join());
+            assertThat(error).hasMessageContaining("Cannot create");
+            return error.getMessage().contains("fewer than 2 of its storage nodes");
+        });
     }
 
     @Test

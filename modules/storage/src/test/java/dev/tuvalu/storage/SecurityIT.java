@@ -1,6 +1,5 @@
 package dev.tuvalu.storage;
 
-import static dev.tuvalu.storage.TestLedgers.assertReadSize;
 import static dev.tuvalu.storage.TestLedgers.assertRecoversEntries;
 import static dev.tuvalu.storage.TestLedgers.createLedger;
 import static java.nio.charset.StandardCharsets.US_ASCII;
@@ -107,8 +106,13 @@ class SecurityIT {
         LedgerStore ledgers = cluster.startAll().connect().ledgers();
         long ledgerId = createLedger(ledgers, 100).getLedgerId();
         assertRecoversEntries(ledgers, ledgerId, 100);
-        int maxBytes = 10 * TestLedgers.createEntry(0).size();
-        assertReadSize(() -> ledgers.read(ledgerId, 0, 100, maxBytes), 10);
+        assertThat(ledgers.read(
+                                ledgerId,
+                                0,
+                                100,
+                                10 * TestLedgers.createEntry(0).size())
+                        .join())
+                .hasSize(10);
 
         readWithPlainClient(ledgerId, _ -> {});
         assertBookiesRefuse(ledgerId, client -> client.setTLSProviderFactoryClass(null));

@@ -11,7 +11,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
-import dev.tuvalu.api.v1.StorageStatus;
 import dev.tuvalu.core.storage.LedgerStore.LedgerWriter;
 import dev.tuvalu.storage.bookkeeper.BookKeeperConfigurations;
 import io.netty.buffer.PooledByteBufAllocator;
@@ -20,7 +19,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -41,9 +39,8 @@ class StorageNodeFailureIT extends StorageNodeFixture {
         waitUntil(() -> assertThat(writer.isDegraded()).isTrue());
         assertRecoversEntries(ledgers, writer.getLedgerId(), 20);
         for (int index = 0; index < 10; index++) {
-            LedgerWriter laterWriter = createLedgerDuringSingleFault(paused);
-            appendEntries(laterWriter, 0, 1);
-            assertThat(cluster.readEnsemble(laterWriter.getLedgerId())).doesNotContain(paused);
+            assertThat(cluster.readEnsemble(createLedger(ledgers, 1).getLedgerId()))
+                    .doesNotContain(paused);
         }
     }
 
@@ -175,21 +172,6 @@ class StorageNodeFailureIT extends StorageNodeFixture {
         waitUntil(() -> assertThatThrownBy(() -> ledgers.create(LABEL).join())
                 .hasMessageContaining("different values of node.machine"));
         moved.kill();
-    }
-
-    /** Any node whose probe has taken 1 s degrades its ledgers, and ranks no higher than {@code faulty} for 5 s. */
-    private LedgerWriter createLedgerDuringSingleFault(NodeProcess faulty) {
-        Runnable assertSingleFault = () -> assertThat(ledgers.getStatus().getNodesList())
-                .filteredOn(node -> node.getSlow() || !node.getState().equals("writable"))
-                .extracting(StorageStatus.Node::getAddress)
-                .containsExactly(TestCluster.HOST + ":" + faulty.getPort());
-        var writer = new AtomicReference<LedgerWriter>();
-        waitUntil(() -> {
-            assertSingleFault.run();
-            writer.set(createLedger(ledgers, 0));
-            assertSingleFault.run();
-        });
-        return writer.get();
     }
 
     /** Keeps auto-recovery from moving a ledger's copies while its nodes restart. */

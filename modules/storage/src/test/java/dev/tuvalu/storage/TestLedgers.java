@@ -9,9 +9,7 @@ import dev.tuvalu.core.storage.LedgerStore.LedgerLabel;
 import dev.tuvalu.core.storage.LedgerStore.LedgerWriter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.awaitility.Awaitility;
 
 /** Writes and verifies ledgers whose entries are a function of their number. */
 public final class TestLedgers {
@@ -60,15 +58,6 @@ public final class TestLedgers {
         assertThat(TestCluster.retryUntilSuccess(() -> ledgers.recover(ledgerId)))
                 .isEqualTo(expectedCount);
         assertHasEntries(ledgers, ledgerId, expectedCount);
-    }
-
-    /** Repeats only a short read, because one of single entries starts no round after 1 s. An error or a longer result fails. */
-    static void assertReadSize(Supplier<CompletableFuture<List<ByteString>>> read, int expectedCount) {
-        List<ByteString> entries = Awaitility.await()
-                .atMost(TestCluster.TIMEOUT)
-                .dontCatchUncaughtExceptions()
-                .until(() -> read.get().join(), result -> result.size() >= expectedCount);
-        assertThat(entries).hasSize(expectedCount);
     }
 
     /** Checks each response at once, so that a later failed read cannot hide wrong contents. */

@@ -96,11 +96,10 @@ class AuthenticationTest extends TransportFixture {
         String address = startTransport(0, "secret", Optional.of(trusted)).getAddress();
         BytesValue message = createMessage(3 << 20);
 
-        NettyTransport client = startTransport(0, "secret", Optional.of(trusted));
-        BytesValue response = retryAfterPause(
-                () -> client.call(address, ECHO, message, LONG_TIMEOUT).get());
+        CompletableFuture<BytesValue> call =
+                startTransport(0, "secret", Optional.of(trusted)).call(address, ECHO, message, LONG_TIMEOUT);
 
-        assertThat(response.equals(message)).isTrue();
+        assertThat(call.get().equals(message)).isTrue();
         assertFailure(
                 callEcho(startTransport(0, "secret", Optional.of(untrusted)), address), ErrorCode.UNAVAILABLE, address);
         assertFailure(callEcho(startTransport(), address), ErrorCode.UNAVAILABLE, address);

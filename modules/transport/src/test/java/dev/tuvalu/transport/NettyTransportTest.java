@@ -39,8 +39,8 @@ class NettyTransportTest extends TransportFixture {
     void carriesMessagesOfAnySize(int payloadBytes) throws Exception {
         BytesValue message = createMessage(payloadBytes);
 
-        BytesValue response = retryAfterPause(() ->
-                client.call(server.getAddress(), ECHO, message, LONG_TIMEOUT).get());
+        BytesValue response =
+                client.call(server.getAddress(), ECHO, message, LONG_TIMEOUT).get();
 
         assertThat(response.equals(message)).isTrue();
     }
@@ -49,14 +49,10 @@ class NettyTransportTest extends TransportFixture {
     void matchesConcurrentResponsesToTheirRequests() throws Exception {
         server.register(CUSTOM, request -> CompletableFuture.supplyAsync(() -> request));
 
-        List<CompletableFuture<BytesValue>> calls = retryAfterPause(() -> {
-            List<CompletableFuture<BytesValue>> started = IntStream.range(0, 5000)
-                    .parallel()
-                    .mapToObj(index -> client.call(server.getAddress(), CUSTOM, createMessage(index), LONG_TIMEOUT))
-                    .toList();
-            CompletableFuture.allOf(started.toArray(CompletableFuture[]::new)).get();
-            return started;
-        });
+        List<CompletableFuture<BytesValue>> calls = IntStream.range(0, 5000)
+                .parallel()
+                .mapToObj(index -> client.call(server.getAddress(), CUSTOM, createMessage(index), LONG_TIMEOUT))
+                .toList();
 
         for (int index = 0; index < calls.size(); index++) {
             assertThat(calls.get(index).get()).isEqualTo(createMessage(index));

@@ -1,6 +1,5 @@
 package dev.tuvalu.transport;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -9,7 +8,6 @@ import com.google.protobuf.BytesValue;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
-import dev.tuvalu.core.runtime.PauseDetector;
 import dev.tuvalu.core.runtime.RpcMethod;
 import dev.tuvalu.core.runtime.RpcMethod.TrafficClass;
 import dev.tuvalu.core.security.SecretFiles;
@@ -21,10 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,9 +33,6 @@ abstract class TransportFixture {
     static final Duration LONG_TIMEOUT = Duration.ofMinutes(10);
 
     static final BytesValue SMALL_MESSAGE = createMessage(100);
-
-    /** Just below the 2 s after which the kernel drops a connection whose receive window is closed. */
-    private static final Duration MAX_PAUSE = Duration.ofMillis(1500);
 
     @TempDir
     Path directory;
@@ -63,27 +55,6 @@ abstract class TransportFixture {
 
     static CompletableFuture<BytesValue> callEcho(NettyTransport caller, String address) {
         return caller.call(address, ECHO, SMALL_MESSAGE, LONG_TIMEOUT);
-    }
-
-    /** Repeats {@code transfer} only if it failed with UNAVAILABLE and the JVM was paused for over {@link #MAX_PAUSE} meanwhile. */
-    static <T> T retryAfterPause(Callable<T> transfer) throws Exception {
-        var detector = new PauseDetector(System::nanoTime, System::currentTimeMillis, () -> MAX_PAUSE);
-        try (var timer = Executors.newSingleThreadScheduledExecutor()) {
-            var _ = timer.scheduleWithFixedDelay(
-                    detector::recordTick, 0, PauseDetector.TICK_INTERVAL.toNanos(), NANOSECONDS);
-            while (true) {
-                long startNanos = System.nanoTime();
-                try {
-                    return transfer.call();
-                } catch (ExecutionException error) {
-                    boolean isUnavailable = error.getCause() instanceof TuvaluException failure
-                            && failure.getCode() == ErrorCode.UNAVAILABLE;
-                    if (!isUnavailable || !detector.hasPausedSince(startNanos)) {
-                        throw error;
-                    }
-                }
-            }
-        }
     }
 
     static void assertFailure(CompletableFuture<?> call, ErrorCode expectedCode, String expectedText) {

@@ -1,4 +1,4 @@
-package dev.tuvalu.acceptance;
+package dev.tuvalu.testkit;
 
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
