@@ -2,5 +2,6 @@
 
 - **Found by** a model, in a simulation with 2 shards, 2 segments and `table.max_disk = 1MiB`. At 97% of the row capacity, a trainer reported `The files have 843776 bytes and need 217088 more`, and no batch was trained for a minute. With 64 MiB, training continues.
 - **Cause:** A file is written before its predecessor is deleted. The capacity leaves a tenth of the disk free, which is less than one of up to eight files.
-- **Open:** No fix was tried. `RowCapacityPlanner.computeUsableDiskBytes` must reserve one file, which lowers the capacity of such clusters.
-- **Test:** `DiskPlacementTest.diskWithFourFilesHasSpaceToRewriteOneAtTheRowCapacity` is expected to fail.
+- **Fix:** `CapacityCalculator.computeRewritableDiskBytes` leaves space for 1.1 times a mean file, where that exceeds the tenth.
+- **Cost:** A node with up to nine files has a lower capacity on disk: by 13% with four, and by 47% with one. Default clusters keep theirs.
+- **Test:** `DiskPlacementTest.diskWithFourFilesHasSpaceToRewriteOneAtTheRowCapacity`.

@@ -36,6 +36,9 @@ record CapacityCalculator(
     /** The part of a node's limit that tables take at the capacity; below every threshold for dropping a copy. */
     private static final int CAPACITY_PERCENT = 90;
 
+    /** The size of a node's largest file, divided by the mean size. */
+    private static final double MAX_FILE_SIZE_RATIO = 1.1;
+
     record Capacity(long shardRowCount, String reason) {}
 
     /** Returns the capacity whichever nodes are alive, or empty if no node has a limit. */
@@ -48,6 +51,20 @@ record CapacityCalculator(
     /** The same, but at most what the owners of {@code placement} hold. */
     Optional<Capacity> computeCurrentCapacity(List<NodeMemory> nodes, Placement placement) {
         return selectLower(computeCapacity(nodes), computeOwnerCapacity(filterByRole(nodes, Role.TRAINER), placement));
+    }
+
+    /**
+     * Returns the part of {@code node}'s disk from which to compute the capacity. A file is written before its predecessor is deleted,
+     * and one of fewer than ten files exceeds the space that {@link #CAPACITY_PERCENT} leaves.
+     */
+    double computeRewritableDiskBytes(NodeMemory node, List<NodeMemory> nodes) {
+        List<NodeMemory> peers = filterByRole(nodes, node.getRole());
+        int copyCount = node.getRole() == Role.TRAINER
+                ? countTrainerShards(peers, trainerCopies)
+                : Math.ceilDiv(shardCount, servingCopies == 0 ? 1 : peers.size());
+        double fileCount = (double) copyCount * trainerLayout.segmentCount();
+        double maxUsedPercent = 100 * fileCount / (fileCount + MAX_FILE_SIZE_RATIO);
+        return node.getMaxDiskBytes() * Math.min(1, maxUsedPercent / CAPACITY_PERCENT);
     }
 
     static Optional<Capacity> selectLower(Optional<Capacity> first, Optional<Capacity> second) {

@@ -97,7 +97,9 @@ final class RowCapacityPlanner {
                 /* trainerCopies= */ 1,
                 (layout, bytes) -> countSummarizedRows(layout, bytes, liveNodes));
         return CapacityCalculator.selectLower(
-                files.computeCapacity(replaceLimits(diskNodes, this::computeUsableDiskBytes)),
+                files.computeCapacity(replaceLimits(
+                        diskNodes,
+                        node -> computeUsableDiskBytes(node, files.computeRewritableDiskBytes(node, diskNodes)))),
                 summaries.computeCapacity(diskNodes));
     }
 
@@ -167,12 +169,11 @@ final class RowCapacityPlanner {
         }
     }
 
-    private long computeUsableDiskBytes(NodeMemory node) {
+    private long computeUsableDiskBytes(NodeMemory node, double diskBytes) {
         if (node.getMaxTableBytes() == 0) {
-            return node.getMaxDiskBytes();
+            return (long) diskBytes;
         }
-        return (long) Math.min(
-                (double) node.getMaxDiskBytes(), (computeSummaryBytes(node) + 1) * getFileBytesPerSummaryByte(node));
+        return (long) Math.min(diskBytes, (computeSummaryBytes(node) + 1) * getFileBytesPerSummaryByte(node));
     }
 
     /** Returns the part of a node's memory that is kept for the summaries of its files. */

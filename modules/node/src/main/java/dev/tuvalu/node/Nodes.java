@@ -15,7 +15,7 @@ import dev.tuvalu.frontend.NodeServices;
 import dev.tuvalu.frontend.PublicServer;
 import dev.tuvalu.log.Orphans;
 import dev.tuvalu.node.disk.LocalDisk;
-import dev.tuvalu.node.disk.PeakFileBytes;
+import dev.tuvalu.node.disk.PeakFileSampler;
 import dev.tuvalu.node.warmup.ThreadPriorities;
 import dev.tuvalu.node.warmup.WarmUp;
 import dev.tuvalu.storage.CoordinatorServer;
@@ -32,7 +32,6 @@ import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -120,9 +119,8 @@ public final class Nodes implements AutoCloseable {
         }
         NodeServices services = switch (settings.role()) {
             case INGEST -> startIngest(assembler, connectStorage(cluster, metrics), warmUp);
-            case TRAINER ->
-                startTrainer(assembler, connectStorage(cluster, metrics), createTableMemory(context), warmUp);
-            default -> startReplica(assembler, createTableMemory(context), warmUp, metrics);
+            case TRAINER -> startTrainer(assembler, connectStorage(cluster, metrics), context, warmUp);
+            default -> startReplica(assembler, new TableMemory(openDisk(context)), warmUp, metrics);
         };
         var frontend = FrontendSettings.fromConfig(config, settings.listenHost(), settings.getPublicPort());
         resources.addResource(PublicServer.start(frontend, context.schema(), metrics, services));
@@ -131,16 +129,11 @@ public final class Nodes implements AutoCloseable {
         return assembler.getStarted();
     }
 
-    private TableMemory createTableMemory(NodeContext context) {
-        DormantDisk disk = resources
+    private DormantDisk openDisk(NodeContext context) {
+        return resources
                 .addResource(
                         LocalDisk.fromConfig(config, context.getShardLoops().getFirst()))
                 .getDisk();
-        if (settings.role() == Role.TRAINER && disk.getMaxBytes() > 0) {
-            resources.addResource(PeakFileBytes.startSampling(
-                    Path.of(config.getString("node.data_directory")), config.getDuration("checkpoint.interval")));
-        }
-        return new TableMemory(disk);
     }
 
     private static NodeServices startIngest(RoleAssembler assembler, Storage storage, WarmUp warmUp) {
@@ -150,9 +143,13 @@ public final class Nodes implements AutoCloseable {
         return services;
     }
 
-    private NodeServices startTrainer(RoleAssembler assembler, Storage storage, TableMemory memory, WarmUp warmUp) {
+    private NodeServices startTrainer(RoleAssembler assembler, Storage storage, NodeContext context, WarmUp warmUp) {
+        DormantDisk disk = openDisk(context);
+        if (disk.getMaxBytes() > 0) {
+            resources.addResource(new PeakFileSampler(context, storage, disk));
+        }
         var isWarm = new AtomicBoolean();
-        NodeServices services = assembler.startTrainer(storage, memory, isWarm::get);
+        NodeServices services = assembler.startTrainer(storage, new TableMemory(disk), isWarm::get);
         var _ = warmUp.compileTrainingPath(
                         () -> assembler.getCluster().getView().isWriterOrWorker(settings.name()))
                 .whenComplete((_, _) -> isWarm.set(true));

@@ -222,11 +222,10 @@ class DiskPlacementTest {
         assertEveryReplicaReadsEveryShard(scenario);
     }
 
+    /** Until those checkpoints, a real node refuses the limit at its start, which is not simulated. */
     @Test
-    @ExpectedToFail(value = "The log since the checkpoint has dormant rows", withExceptions = AssertionError.class)
-    void modelThatHasJustShrunkIntoMemoryLoadsWithoutDisks() {
-        var scenario =
-                Scenario.startIdle(TWO_TRAINERS.withOverrides("checkpoint.interval=1h", "feature_defaults.ttl=20s"));
+    void modelThatHasShrunkIntoMemoryLoadsWithoutDisksAfterTwoCheckpoints() {
+        var scenario = Scenario.startIdle(TWO_TRAINERS.withOverrides("feature_defaults.ttl=20s"));
         trainIds(scenario, 0, 1200);
         scenario.simulator.runFor(ofSeconds(30));
 
@@ -236,7 +235,6 @@ class DiskPlacementTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A file exceeds the free tenth of table.max_disk", withExceptions = AssertionError.class)
     void diskWithFourFilesHasSpaceToRewriteOneAtTheRowCapacity() {
         var scenario = Scenario.startIdle(TWO_TRAINERS.withOverrides("table.max_disk=1MiB"));
 

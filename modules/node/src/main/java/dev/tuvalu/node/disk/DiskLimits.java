@@ -76,7 +76,7 @@ public final class DiskLimits {
         checkArgument(
                 limitBytes >= peakBytes,
                 "%s is %s, but %s recently had %s bytes of dormant rows, which a checkpoint may still have."
-                        + " Run the node with the previous value for three times checkpoint.interval",
+                        + " Run the node with the previous value until each shard has committed three more checkpoints, one per checkpoint.interval",
                 LocalDisk.MAX_DISK_KEY,
                 limitBytes,
                 dataDirectory.resolve(LocalDisk.DIRECTORY_NAME),

@@ -1,42 +1,46 @@
 package dev.tuvalu.node.disk;
 
-import dev.tuvalu.storage.common.PeriodicTask;
+import com.google.common.primitives.Longs;
 import java.nio.file.Path;
-import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /**
- * Records the recent peak size of a trainer's dormant rows for {@link DiskLimits#checkLimit}. A checkpoint or a retained step can
- * have rows that the files no longer have, and a restore must write them. Not thread-safe.
+ * Records for {@link DiskLimits#checkLimit} the peak size of a trainer's dormant rows that a checkpoint or a retained step can still
+ * have, because a restore must write them. Thread-safe.
+ *
+ * <p>A <i>window</i> ends when every sparse shard has committed a checkpoint in it. That checkpoint may have begun before the window,
+ * but the next one has not. So a sample counts in its own window and in the next two.
  */
-public final class PeakFileBytes {
-    private static final int SAMPLES_PER_CHECKPOINT = 10;
-
-    /** A sample counts for one to two windows, and a checkpoint replaces older rows within one and a half intervals. */
-    static final int SAMPLES_PER_WINDOW = 15;
+final class PeakFileBytes {
+    private static final int WINDOW_COUNT = 3;
 
     private final Path dataDirectory;
-    private long previousWindowBytes;
-    private long currentWindowBytes;
-    private int sampleCount;
+
+    /** The peak of each window, the current one first. */
+    private final long[] windowBytes = new long[WINDOW_COUNT];
+
+    /** By shard, the checkpoint's version at the start of the current window. Empty until the first is recorded. */
+    private List<Long> startVersions = List.of();
 
     PeakFileBytes(Path dataDirectory) {
         this.dataDirectory = dataDirectory;
-        this.previousWindowBytes = DiskLimits.readPeakBytes(dataDirectory);
+        windowBytes[0] = Math.max(DiskLimits.readPeakBytes(dataDirectory), DiskLimits.sumRowFileBytes(dataDirectory));
     }
 
-    public static PeriodicTask startSampling(Path dataDirectory, Duration checkpointInterval) {
-        return PeriodicTask.start(
-                "peak-file-bytes",
-                checkpointInterval.dividedBy(SAMPLES_PER_CHECKPOINT),
-                new PeakFileBytes(dataDirectory)::recordSample);
+    synchronized void recordSample(long fileBytes) {
+        windowBytes[0] = Math.max(windowBytes[0], fileBytes);
+        DiskLimits.recordPeakBytes(dataDirectory, Longs.max(windowBytes));
     }
 
-    void recordSample() {
-        currentWindowBytes = Math.max(currentWindowBytes, DiskLimits.sumRowFileBytes(dataDirectory));
-        DiskLimits.recordPeakBytes(dataDirectory, Math.max(previousWindowBytes, currentWindowBytes));
-        if (++sampleCount % SAMPLES_PER_WINDOW == 0) {
-            previousWindowBytes = currentWindowBytes;
-            currentWindowBytes = 0;
+    /** Records the oldest version of each sparse shard's committed checkpoint, as read after the latest sample. */
+    synchronized void recordCheckpoints(List<Long> versions) {
+        if (startVersions.isEmpty()
+                || IntStream.range(0, versions.size())
+                        .noneMatch(shard -> versions.get(shard).equals(startVersions.get(shard)))) {
+            startVersions = versions;
+            System.arraycopy(windowBytes, 0, windowBytes, 1, WINDOW_COUNT - 1);
+            windowBytes[0] = 0;
         }
     }
 }

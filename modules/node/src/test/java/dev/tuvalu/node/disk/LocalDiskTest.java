@@ -74,18 +74,21 @@ class LocalDiskTest {
         Path rowDirectory = Files.createDirectory(directory.resolve("dormant-rows"));
         Path rowFile = Files.write(rowDirectory.resolve("0-0-0000000000000001-0.rows"), new byte[4000]);
         DiskLimits.recordLimit(directory, 100_000);
-        new PeakFileBytes(directory).recordSample();
+        new PeakFileBytes(directory).recordSample(4000);
         Files.delete(rowFile);
         var afterRestart = new PeakFileBytes(directory);
 
-        for (int sample = 0; sample < PeakFileBytes.SAMPLES_PER_WINDOW; sample++) {
-            afterRestart.recordSample();
+        // The checkpoints of shard 1 fail after one, which may have begun before the deletion.
+        for (long version = 0; version < 100; version++) {
+            afterRestart.recordCheckpoints(List.of(version, Math.min(version, 1)));
+            afterRestart.recordSample(0);
             assertThatIllegalArgumentException()
                     .isThrownBy(() -> DiskLimits.checkLimit(directory, 0))
                     .withMessageContainingAll("recently had 4000 bytes", "checkpoint.interval");
         }
         DiskLimits.checkLimit(directory, 4000);
-        afterRestart.recordSample();
+        afterRestart.recordCheckpoints(List.of(100L, 2L));
+        afterRestart.recordSample(0);
         DiskLimits.checkLimit(directory, 0);
     }
 
