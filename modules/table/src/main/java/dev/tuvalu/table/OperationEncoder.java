@@ -36,8 +36,10 @@ public final class OperationEncoder {
      * @param omittedCount the new rows that did not fit
      * @param isLast false if the step only deletes a part of the replaced range, so that the operation must be encoded
      *     again after it
+     * @param relocatesExpiredRow whether the expiry scan needs {@link StepEncoder#grantFullCycle}
      */
-    public record Result(EncodedStep step, int deletedCount, int omittedCount, boolean isLast) {}
+    public record Result(
+            EncodedStep step, int deletedCount, int omittedCount, boolean isLast, boolean relocatesExpiredRow) {}
 
     /** Bounds the bytes that the dormant rows of a replaced range add to one step. */
     private static final int MAX_DROPPED_ROWS_PER_STEP = 1 << 18;
@@ -45,6 +47,7 @@ public final class OperationEncoder {
     private final long maxRowCount;
     private final TombstoneSelector tombstoneSelector;
     private final EvictionSelector evictionSelector;
+    private final SegmentCompactor compactor;
     private final KeyLookup lookup = new KeyLookup();
     private final StepWriter writer;
     private long memoryCapacity = Long.MAX_VALUE;
@@ -53,6 +56,7 @@ public final class OperationEncoder {
         maxRowCount = settings.getMaxShardRows(schema.shardCount());
         tombstoneSelector = new TombstoneSelector(schema);
         evictionSelector = new EvictionSelector(tombstoneSelector);
+        compactor = new SegmentCompactor(tombstoneSelector);
         writer = new StepWriter(UpdateCodec.createCodec(
                 settings.createLayout(schema, true).dimension(),
                 settings.updateEncoding().getBitsPerWeight()));
@@ -105,7 +109,8 @@ public final class OperationEncoder {
                     finishStep(table, rows, edit, 0, 0, 0, random),
                     tombstoneSelector.getTombstoneCount() + edit.getDroppedCount(),
                     0,
-                    false);
+                    /* isLast= */ false,
+                    /* relocatesExpiredRow= */ false);
         }
         deleteKeys(table, RowOperations.decodeKeys(operation.getDeletedKeys()), keys, edit);
         int deletedCount = tombstoneSelector.getTombstoneCount() + edit.getDroppedCount();
@@ -124,9 +129,11 @@ public final class OperationEncoder {
         newIndexes.removeAll(Set.copyOf(crowdedIndexes));
         boolean allowsEviction = operation.getAllowEviction();
         int previousTombstoneCount = tombstoneSelector.getTombstoneCount();
-        // A restore that fits must lose no row to a segment's limit. With disks, a segment's excess becomes dormant.
-        boolean limitsSegments = memoryCapacity == Long.MAX_VALUE
-                && (operation.getRestoreId() == 0 ? allowsEviction : operation.getExceedsCapacity());
+        // A restore that fits must lose no row to a segment's limit.
+        // An oversized restore always has that limit, because the rows of its later segments get later update times.
+        boolean limitsSegments = operation.getRestoreId() == 0
+                ? allowsEviction && SegmentEvictor.isRequired(store, rowCapacity, memoryCapacity)
+                : operation.getExceedsCapacity() && memoryCapacity == Long.MAX_VALUE;
         IntToLongFunction getNewRank =
                 index -> EvictionSelector.computeRank(clockMillis - rows.getIdleMillis(index), Long.MAX_VALUE);
         List<Integer> excessIndexes = limitsSegments
@@ -154,23 +161,30 @@ public final class OperationEncoder {
         Set<Integer> unwrittenIndexes = ImmutableSet.copyOf(Iterables.concat(
                 crowdedIndexes, excessIndexes, newIndexes.subList(insertedCount - evictions.newCount(), newCount)));
         int[] freeCounts = countFreeRows(table);
+        var insertedSegments = new IntList();
         for (int index : rowIndexes) {
             if (unwrittenIndexes.contains(index)) {
                 continue;
             }
             boolean isResident = positions[index] != RowStore.NO_POSITION;
-            if (isResident || freeCounts[store.getPages().getSegment(keys.getHash(index))]-- > 0) {
+            int segment = store.getPages().getSegment(keys.getHash(index));
+            if (isResident || freeCounts[segment]-- > 0) {
                 writer.writeWholeRow(rows, index, isResident);
+                if (!isResident) {
+                    insertedSegments.addValue(segment);
+                }
             } else {
                 edit.addRow(convertRow(table.getLayout().getRowShape(), rows, index, clockMillis));
             }
         }
+        compactor.writeRelocations(store, insertedSegments, Math.min(rowCapacity, memoryCapacity), writer);
         return new Result(
                 finishStep(
                         table, rows, edit, insertedCount + excessIndexes.size(), replacedCount, evictedCount, random),
                 deletedCount,
                 newCount - insertedCount + crowdedIndexes.size(),
-                true);
+                /* isLast= */ true,
+                compactor.relocatesExpiredRow(store, clockMillis));
     }
 
     /** Returns those of {@code newIndexes} whose segment is full. A restore fills one segment after another, so no skew is refused. */

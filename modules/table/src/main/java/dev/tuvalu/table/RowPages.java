@@ -1,14 +1,13 @@
 package dev.tuvalu.table;
 
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
 
 /**
  * Maps row positions to addresses. A <i>run</i> is {@link #ROWS_PER_RUN} consecutive rows of one segment, and a
- * <i>page</i> holds the same run of each segment of a group. Pages never move. One thread writes; {@link #getAddress} is
- * safe on any thread and for any position.
- *
- * <p>Larger groups make the page table small enough to stay in the cache, but every segment then takes the memory of the
- * largest in its group. See journal/table-layout.md.
+ * <i>page</i> is its memory. The page of a released run stays in the table, for the next run of any segment. One thread writes;
+ * {@link #getAddress} is safe on any thread and for any position.
  */
 final class RowPages {
     private static final int RUN_BITS = 7;
@@ -19,9 +18,9 @@ final class RowPages {
     private final int rowBytes;
     private final int segmentBits;
     private final int segmentMask;
-    private final int groupBits;
-    private final int groupMask;
-    /** Page addresses at {@code runIndex * groupCount + group}; 0 where a group has no such page. */
+    /** The addresses of the released pages, which are zeroed. */
+    private final Deque<Long> releasedPages = new ArrayDeque<>();
+    /** Page addresses at {@code runIndex * segmentCount + segment}; 0 where a segment has no such page. */
     private volatile long[] pages = NO_PAGES;
 
     RowPages(TableLayout layout, TableAllocator allocator) {
@@ -29,8 +28,16 @@ final class RowPages {
         this.rowBytes = layout.getRowBytes();
         this.segmentBits = Integer.numberOfTrailingZeros(layout.segmentCount());
         this.segmentMask = layout.segmentCount() - 1;
-        this.groupBits = Integer.numberOfTrailingZeros(layout.getSegmentsPerPage());
-        this.groupMask = layout.getSegmentsPerPage() - 1;
+    }
+
+    /** Returns the number of runs that {@code rowCount} consecutive rows of one segment take. */
+    static int countRuns(int rowCount) {
+        return Math.ceilDiv(rowCount, ROWS_PER_RUN);
+    }
+
+    /** Returns the number of pages, released ones included. Safe on any thread. */
+    long getPageCount() {
+        return allocator.getAllocatedBytes() / getPageBytes();
     }
 
     int getPosition(int segment, int rowIndex) {
@@ -62,7 +69,7 @@ final class RowPages {
 
     /** Returns the index of a position's page in the page table. */
     int getEntry(int position) {
-        return getPosition(getSegment(position), getRowIndex(position) >>> RUN_BITS) >>> groupBits;
+        return getPosition(getSegment(position), getRowIndex(position) >>> RUN_BITS);
     }
 
     /** Returns a page's address, or 0 if it is not allocated. */
@@ -71,7 +78,7 @@ final class RowPages {
     }
 
     long getAddressInPage(long page, int position) {
-        int rowInPage = (position & groupMask) << RUN_BITS | (getRowIndex(position) & (ROWS_PER_RUN - 1));
+        int rowInPage = getRowIndex(position) & (ROWS_PER_RUN - 1);
         return page == 0 ? RowFormat.ABSENT_ROW : page + (long) rowInPage * rowBytes;
     }
 
@@ -80,11 +87,10 @@ final class RowPages {
         int position = getPosition(segment, rowIndex);
         int entry = getEntry(position);
         if (entry >= pages.length) {
-            pages = Arrays.copyOf(
-                    pages, Math.max((entry | segmentMask >>> groupBits) + 1, pages.length + pages.length / 4));
+            pages = Arrays.copyOf(pages, Math.max((entry | segmentMask) + 1, pages.length + pages.length / 4));
         }
         if (pages[entry] == 0) {
-            pages[entry] = allocator.allocateBlock(getPageBytes());
+            pages[entry] = releasedPages.isEmpty() ? allocator.allocateBlock(getPageBytes()) : releasedPages.pop();
         }
         return getAddress(position);
     }
@@ -96,13 +102,24 @@ final class RowPages {
         }
     }
 
+    /** Releases the zeroed runs that a segment no longer needs after its row index limit fell from {@code previousLimit}. */
+    void releaseRuns(int segment, int rowIndexLimit, int previousLimit) {
+        for (int run = countRuns(rowIndexLimit); run < countRuns(previousLimit); run++) {
+            int entry = getEntry(getPosition(segment, run * ROWS_PER_RUN));
+            releasedPages.push(pages[entry]);
+            pages[entry] = 0;
+        }
+    }
+
     void freePages() {
         long[] freedPages = pages;
         pages = NO_PAGES;
         Arrays.stream(freedPages).filter(page -> page != 0).forEach(page -> allocator.freeBlock(page, getPageBytes()));
+        releasedPages.forEach(page -> allocator.freeBlock(page, getPageBytes()));
+        releasedPages.clear();
     }
 
     private long getPageBytes() {
-        return (long) (ROWS_PER_RUN << groupBits) * rowBytes;
+        return (long) ROWS_PER_RUN * rowBytes;
     }
 }

@@ -68,9 +68,9 @@ final class RowStore {
         return indexAllocator.getAllocatedBytes();
     }
 
-    /** Returns the memory of the pages if every segment had as many rows of {@code rowBytes} as the largest. Safe on any thread. */
-    long computeMaxPageBytes(int rowBytes) {
-        return TableLayout.computeRunBytes(maxRowIndexLimit, rowBytes) * segments.length;
+    /** Returns the memory of the pages if their rows had {@code rowBytes}. Safe on any thread. */
+    long computePageBytes(int rowBytes) {
+        return pages.getPageCount() * RowPages.ROWS_PER_RUN * rowBytes;
     }
 
     long getEventCount(int feature) {
@@ -195,6 +195,7 @@ final class RowStore {
         int rowIndexLimit = segments[number].getRowIndexLimit();
         segments[number].clearRows();
         pages.clearRuns(number, rowIndexLimit);
+        pages.releaseRuns(number, 0, rowIndexLimit);
     }
 
     void clearSegments() {

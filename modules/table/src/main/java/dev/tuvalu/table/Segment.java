@@ -14,6 +14,9 @@ import java.util.BitSet;
  * changed. The count has no "in progress" value, so a descheduled writer cannot make a reader wait.
  */
 final class Segment {
+    /** An index is rebuilt at this multiple of its rebuilt capacity, which a demotion of a quarter of the rows does not reach. */
+    private static final double MAX_INDEX_CAPACITY_RATIO = 1.4;
+
     private final int number;
     private final RowFormat format;
     private final RowPages rowPages;
@@ -56,7 +59,7 @@ final class Segment {
         return rowCount;
     }
 
-    /** Returns one more than the highest row index that was ever used. */
+    /** Returns one more than the highest row index that was used since {@link #releaseUnusedMemory}. */
     int getRowIndexLimit() {
         return rowIndexLimit;
     }
@@ -64,6 +67,11 @@ final class Segment {
     /** Returns the lowest index from {@code rowIndex} that is not free, which is at least the row index limit if there is no row. */
     int findUsedRow(int rowIndex) {
         return freeRows.nextClearBit(rowIndex);
+    }
+
+    /** Returns whether the row at {@code rowIndex}, which is below the row index limit, is free. */
+    boolean isRowFree(int rowIndex) {
+        return freeRows.get(rowIndex);
     }
 
     int getReclaimCount() {
@@ -108,6 +116,18 @@ final class Segment {
         freeRows.set(rowIndex);
         lowestFreeRow = Math.min(lowestFreeRow, rowIndex);
         rowCount--;
+    }
+
+    /** Releases the runs after the last row, and shrinks an oversized index. No later position depends on either. */
+    void releaseUnusedMemory() {
+        int previousLimit = rowIndexLimit;
+        rowIndexLimit = freeRows.previousClearBit(previousLimit - 1) + 1;
+        freeRows.clear(rowIndexLimit, previousLimit);
+        rowPages.releaseRuns(number, rowIndexLimit, previousLimit);
+        if (SegmentIndex.getCapacity(descriptors.getDescriptor(number))
+                > MAX_INDEX_CAPACITY_RATIO * computeIndexCapacity(rowCount)) {
+            replaceIndex();
+        }
     }
 
     /** Indexes the rows below {@code limit}, which the caller has written to the pages of this empty segment. */

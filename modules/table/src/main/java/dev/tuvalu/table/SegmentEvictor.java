@@ -12,13 +12,18 @@ import java.util.stream.IntStream;
 
 /**
  * Evicts rows of the segments that a step would grow beyond their part of the memory. A snapshot or an exported file fills one segment
- * after another, so their rows also become the idlest in that order, and a table never frees the pages of a segment's highest row count.
+ * after another, so their rows also become the idlest in that order.
  */
 record SegmentEvictor(RowStore store, TombstoneSelector tombstones, long rowCapacity) {
     /** A training step samples a segment, because half of all segments can be at their limit in every step. */
     private static final int MIN_SAMPLE_COUNT = 256;
 
     private static final int SAMPLES_PER_EVICTION = 64;
+
+    /** Returns false if a segment's excess can become dormant, or can take the pages of other segments. */
+    static boolean isRequired(RowStore store, long rowCapacity, long memoryCapacity) {
+        return memoryCapacity == Long.MAX_VALUE && !SegmentCompactor.fitsUnevenSegments(store, rowCapacity);
+    }
 
     /**
      * Selects the idlest rows of each such segment, and returns those of {@code newIndexes} that still do not fit.

@@ -34,12 +34,19 @@ final class SegmentSpace {
         this.growths = new int[isNearLimit ? table.getLayout().segmentCount() : 0];
     }
 
-    /** Returns the most rows that training gives one segment. Segments share pages on a replica, so a crowded one multiplies its memory. */
-    static int computeTrainingLimit(ShardTable table, long residentCapacity) {
+    /** Returns the most rows that training gives one segment. If it can use the others' pages, that is at least what one message holds. */
+    static int computeTrainingLimit(ShardTable table, long rowCapacity, long memoryCapacity) {
         int segmentCount = table.getLayout().segmentCount();
         int addressableCount = Segment.getMaxRowCount(segmentCount);
-        long meanCount = Math.max(residentCapacity, table.getStore().getRowCount()) / segmentCount;
-        return (int) Math.min(addressableCount, MAX_SKEW * Math.min(meanCount, addressableCount) + MIN_ROW_LIMIT);
+        long meanCount =
+                Math.max(Math.min(rowCapacity, memoryCapacity), table.getStore().getRowCount()) / segmentCount;
+        long maxCount = MAX_SKEW * Math.min(meanCount, addressableCount) + MIN_ROW_LIMIT;
+        if (memoryCapacity == Long.MAX_VALUE && SegmentCompactor.fitsUnevenSegments(table.getStore(), rowCapacity)) {
+            maxCount = Math.max(
+                    maxCount,
+                    FileLayout.computeSegmentCapacity(table.getLayout().getRowShape()));
+        }
+        return (int) Math.min(addressableCount, maxCount);
     }
 
     /** Takes space in memory for the row of {@code hash}, or returns false if its segment has none. */

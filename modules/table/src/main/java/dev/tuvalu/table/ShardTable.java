@@ -166,7 +166,10 @@ public final class ShardTable implements AutoCloseable {
         SegmentImage image = SegmentImage.parseSegment(bytes, getLayout());
         FrameFormat.SEGMENT.checkRange("number of rows", image.rowIndexLimit(), activeRegion.getRowLimit());
         publisher.invalidateReadView();
-        changeRowsOrClose(() -> image.restoreSegment(store));
+        changeRowsOrClose(() -> {
+            image.restoreSegment(store);
+            applier.releaseUnusedMemory(image.number());
+        });
         activeRegion.recordChange(image.number(), image.version());
         segmentVersions.setVersion(image.number(), image.version());
         publishState();
@@ -252,7 +255,7 @@ public final class ShardTable implements AutoCloseable {
 
     /** Returns the memory that a copy without optimizer state takes, or slightly more. Safe on any thread. */
     public long getReplicaSizeBytes() {
-        return store.computeMaxPageBytes(store.getFormat().replicaRowBytes())
+        return store.computePageBytes(store.getFormat().replicaRowBytes())
                 + store.getIndexBytes()
                 + estimateSummaryBytes();
     }
@@ -263,8 +266,7 @@ public final class ShardTable implements AutoCloseable {
         long presentCount = IntStream.range(0, segmentCount)
                 .filter(segment -> getSegmentVersion(segment) != NO_VERSION)
                 .count();
-        return store.computeMaxPageBytes(store.getFormat().rowBytes())
-                + store.getIndexBytes() * segmentCount / Math.max(1, presentCount);
+        return store.getSizeBytes() * segmentCount / Math.max(1, presentCount);
     }
 
     /** Returns the sum of the event counts of a feature's resident rows; 0 without optimizer state. */

@@ -51,7 +51,7 @@ final class StepApplier {
                 + 2 * columns.getActivatedKeys().getSize();
     }
 
-    /** Applies the prepared step. Tombstones precede insertions, so a full table reuses rows instead of growing. */
+    /** Applies the prepared step. Tombstones and relocations precede insertions, so a full table reuses rows and pages instead of growing. */
     void applyStep(UndoLog undoLog, long clockMillis) {
         KeyLookup.forEachBlock(
                 skipDormantRows(columns.getUpdatePositions()),
@@ -59,10 +59,32 @@ final class StepApplier {
         KeyLookup.forEachBlock(
                 skipDormantRows(columns.getTombstonePositions()),
                 (start, count) -> applyTombstones(undoLog, start, count));
+        int relocationCount = columns.countRelocations();
+        KeyLookup.forEachBlock(relocationCount, (start, count) -> applyActivations(undoLog, start, count));
+        for (int index = 0; index < columns.getTombstonePositions().getSize(); index++) {
+            releaseIfSelected(columns.getTombstonePositions().getValue(index));
+        }
+        for (int index = 0; index < relocationCount; index++) {
+            releaseIfSelected(columns.getActivationTarget(index));
+        }
         KeyLookup.forEachBlock(
                 columns.getKeys().getSize(), (start, count) -> applyKeyedRows(undoLog, clockMillis, start, count));
         KeyLookup.forEachBlock(
-                columns.getActivatedKeys().getSize(), (start, count) -> applyActivations(undoLog, start, count));
+                columns.getActivatedKeys().getSize() - relocationCount,
+                (start, count) -> applyActivations(undoLog, relocationCount + start, count));
+    }
+
+    /** A scorer keeps its pages, because an activation may target a free row after the last one that it stores. */
+    void releaseUnusedMemory(int position) {
+        if (activeRegion.getRowLimit() == ShardTable.ALL_ROWS) {
+            store.selectSegment(position).releaseUnusedMemory();
+        }
+    }
+
+    private void releaseIfSelected(int position) {
+        if (isSelected(position)) {
+            releaseUnusedMemory(position);
+        }
     }
 
     /** Applies the part of a step that concerns the disks, after its row column. A scorer has no {@code tier}. */

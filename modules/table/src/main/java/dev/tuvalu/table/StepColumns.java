@@ -25,7 +25,9 @@ import java.nio.ByteBuffer;
  * </pre>
  *
  * <p>From format version 2 on, the feature's highest bit is set if the key had a row before the step. Activations apply
- * last and in order; each exchanges the row with the contents of its target position.
+ * last and in order; each exchanges the row with the contents of its target position. From format version 3 on, the leading
+ * activations may lack that bit. These <i>relocations</i> apply after the tombstones and before the keyed rows, and have the value at
+ * that point.
  *
  * <p>The positions of updates and tombstones ascend; a gap is the number of positions skipped. The optimizer column:
  *
@@ -130,6 +132,15 @@ final class StepColumns {
 
     KeyBatch getActivatedKeys() {
         return activatedKeys;
+    }
+
+    /** Returns the number of leading activations that are relocations. */
+    int countRelocations() {
+        int count = 0;
+        while (count < activatedKeys.getSize() && (rowColumn.get(getActivationOffset(count)) & RESIDENT_FLAG) == 0) {
+            count++;
+        }
+        return count;
     }
 
     int getActivationTarget(int index) {

@@ -33,6 +33,7 @@ public final class StepEncoder {
     private final long maxRowCount;
     private final TombstoneSelector tombstoneSelector;
     private final EvictionSelector evictionSelector;
+    private final SegmentCompactor compactor;
     private final ActivationSelector activationSelector;
     private final DemotionSelector demotionSelector = new DemotionSelector();
     private final KeyLookup lookup = new KeyLookup();
@@ -62,6 +63,7 @@ public final class StepEncoder {
         maxRowCount = settings.getMaxShardRows(schema.shardCount());
         tombstoneSelector = new TombstoneSelector(schema);
         evictionSelector = new EvictionSelector(tombstoneSelector);
+        compactor = new SegmentCompactor(tombstoneSelector);
         activationSelector = new ActivationSelector(schema.shardCount());
         writer = new StepWriter(UpdateCodec.createCodec(schema.getTableDimension(), encoding.getBitsPerWeight()));
         dimension = schema.getTableDimension();
@@ -87,7 +89,7 @@ public final class StepEncoder {
         this.activeRowLimit = activeRowLimit;
     }
 
-    /** While set, a full segment evicts even below the row capacity, because the restore has yet to fill the others. */
+    /** While set, a {@link SegmentEvictor} evicts even below the row capacity, because the restore has yet to fill the other segments. */
     public void setRestoreIncomplete(boolean isRestoreIncomplete) {
         this.isRestoreIncomplete = isRestoreIncomplete;
     }
@@ -102,6 +104,11 @@ public final class StepEncoder {
     /** Returns the scan's progress after the step that was encoded last. */
     public ExpiryScan getExpiryScan() {
         return proposedScan;
+    }
+
+    /** Returns {@code scan} with the credit to visit every run at once, so that it finds an expired row that was relocated. */
+    public static ExpiryScan grantFullCycle(ExpiryScan scan) {
+        return scan.toBuilder().setRunCredit(Integer.MAX_VALUE).build();
     }
 
     /** Encodes the next step of a table without dormant rows. */
@@ -142,10 +149,7 @@ public final class StepEncoder {
         var limit = new RowLimit(table.getRowCount(), maxRowCount, rowCapacity);
         BitSet omittedKeys = selectOmittedKeys(store, updates, edit, limit);
         var space = new SegmentSpace(
-                table,
-                keyCount,
-                SegmentSpace.computeTrainingLimit(table, Math.min(rowCapacity, memoryCapacity)),
-                memoryCapacity);
+                table, keyCount, SegmentSpace.computeTrainingLimit(table, rowCapacity, memoryCapacity), memoryCapacity);
         KeyLookup.forEachBlock(keyCount, (start, count) -> {
             lookup.findRows(singleStore, store.getFormat(), updates.getKeys(), start, count);
             for (int from = 0; from < count; from += BLOCK_ROWS) {
@@ -169,8 +173,7 @@ public final class StepEncoder {
         int expiredCount = expireRows(store, updates.getKeys(), edit, version, clockMillis);
         long maxEvictedCount =
                 isRestoreIncomplete ? insertedCount : limit.countExcessRows(insertedCount, updatedCount, expiredCount);
-        // With disks, a segment's excess becomes dormant.
-        int evictedCount = maxEvictedCount > 0 && memoryCapacity == Long.MAX_VALUE
+        int evictedCount = maxEvictedCount > 0 && SegmentEvictor.isRequired(store, rowCapacity, memoryCapacity)
                 ? new SegmentEvictor(store, tombstoneSelector, rowCapacity)
                         .selectSampledRows(insertedSegments, maxEvictedCount, random)
                 : 0;
@@ -180,8 +183,13 @@ public final class StepEncoder {
         if (keyCount + expiredCount + evictedCount + dormant.getRewrittenSegmentsCount() == 0) {
             return EMPTY_STEP;
         }
-        activationSelector.writeActivations(
-                store, row -> tombstoneSelector.isExpired(store.getFormat(), row, clockMillis), random, writer);
+        if (!compactor.writeRelocations(store, insertedSegments, Math.min(rowCapacity, memoryCapacity), writer)) {
+            // After a relocation, the target of an activation could be in a released run.
+            activationSelector.writeActivations(
+                    store, row -> tombstoneSelector.isExpired(store.getFormat(), row, clockMillis), random, writer);
+        } else if (compactor.relocatesExpiredRow(store, clockMillis)) {
+            proposedScan = grantFullCycle(proposedScan);
+        }
         StepWriter.Columns columns =
                 writer.finishStep(table.getLayout(), version, tombstoneSelector.getSortedTombstones());
         return new EncodedStep(

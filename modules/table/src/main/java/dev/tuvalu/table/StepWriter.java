@@ -22,6 +22,8 @@ final class StepWriter {
     /** Copies and varints are written in whole vectors and words, which may extend this far past their end. */
     private static final int PADDING_BYTES = BYTES.length();
 
+    private static final int NO_CHANGE = -1;
+
     private final UpdateCodec codec;
     private final UpdateRounder rounder;
     private final int keyedRowBytes;
@@ -106,20 +108,50 @@ final class StepWriter {
 
     /** Moves the resident {@code row}, whose change has been written, to {@code targetPosition}. */
     void writeActivation(int change, int targetPosition, RowFormat format, long row) {
-        int offset = activationCount++ * getActivationBytes();
-        if (offset == activations.length) {
-            activations = Arrays.copyOf(activations, 2 * activationCount * getActivationBytes());
-        }
-        Bytes.putInt(activations, offset + keyedRowBytes, targetPosition);
+        int offset = startActivation(targetPosition);
         int keyedIndex = Arrays.binarySearch(keyedChanges, 0, keyedCount, change);
         if (keyedIndex >= 0) {
             System.arraycopy(keyedRows, keyedIndex * keyedRowBytes, activations, offset, keyedRowBytes);
             return;
         }
+        copyActivatedRow(offset, change, format, row);
+        activations[offset] |= (byte) StepColumns.RESIDENT_FLAG;
+    }
+
+    /** Moves the row at each of {@code sourcePositions} to the corresponding target. Follows the updates, and precedes any activation. */
+    void writeRelocations(RowStore store, IntList sourcePositions, IntList targetPositions) {
+        Arrays.sort(updateOrder, 0, updateCount);
+        for (int index = 0; index < sourcePositions.getSize(); index++) {
+            int position = sourcePositions.getValue(index);
+            // No change has the number -1, so this is the last update at or before the position.
+            int updateIndex = -Arrays.binarySearch(updateOrder, 0, updateCount, joinHalves(position, -1)) - 2;
+            boolean isUpdated = updateIndex >= 0 && updateOrder[updateIndex] >>> Integer.SIZE == position;
+            copyActivatedRow(
+                    startActivation(targetPositions.getValue(index)),
+                    isUpdated ? (int) updateOrder[updateIndex] : NO_CHANGE,
+                    store.getFormat(),
+                    store.getAddress(position));
+        }
+    }
+
+    /** Writes the target of the next activation, and returns the offset of its row. */
+    private int startActivation(int targetPosition) {
+        int offset = activationCount++ * getActivationBytes();
+        if (offset == activations.length) {
+            activations = Arrays.copyOf(activations, 2 * activationCount * getActivationBytes());
+        }
+        Bytes.putInt(activations, offset + keyedRowBytes, targetPosition);
+        return offset;
+    }
+
+    /** Writes {@code row} with the quantized update of {@code change}, unless that is {@link #NO_CHANGE}. */
+    private void copyActivatedRow(int offset, int change, RowFormat format, long row) {
         int weightBytes = keyedRowBytes - StepColumns.KEY_BYTES;
         NativeMemory.copyBytes(row + RowFormat.WEIGHTS_OFFSET, activatedWeights.address(), weightBytes);
-        codec.applyUpdate(updateSlots, change * updateBytes, activatedWeights.address());
-        activations[offset] = (byte) (format.getFeature(row) | StepColumns.RESIDENT_FLAG);
+        if (change != NO_CHANGE) {
+            codec.applyUpdate(updateSlots, change * updateBytes, activatedWeights.address());
+        }
+        activations[offset] = (byte) format.getFeature(row);
         Bytes.putLong(activations, offset + Byte.BYTES, format.getId(row));
         MemorySegment.copy(activatedWeights, JAVA_BYTE, 0, activations, offset + StepColumns.KEY_BYTES, weightBytes);
     }

@@ -10,7 +10,6 @@ import dev.tuvalu.table.dormant.RowShape;
  */
 public record TableLayout(int dimension, int featureCount, int segmentCount, boolean hasOptimizerState) {
     static final int MAX_DIMENSION = 1024;
-    private static final int MAX_SEGMENTS_PER_PAGE = 32;
     private static final int MAX_FEATURE_COUNT = 127;
     private static final int MAX_SEGMENT_COUNT = 1 << SegmentIndex.SEGMENT_HASH_BITS;
 
@@ -19,9 +18,6 @@ public record TableLayout(int dimension, int featureCount, int segmentCount, boo
      * this many standard deviations above the mean after a thousand replacements of every row.
      */
     static final double PEAK_DEVIATIONS = 4;
-
-    /** The same for segments that share their pages, and so keep those of the highest count among them. */
-    private static final double GROUP_PEAK_DEVIATIONS = 5;
 
     public TableLayout {
         checkArgument(
@@ -51,9 +47,8 @@ public record TableLayout(int dimension, int featureCount, int segmentCount, boo
      */
     public long computeRowCapacity(long maxBytes) {
         int peakRowCount = computeSegmentCapacity(maxBytes);
-        double peakDeviations = getSegmentsPerPage() == 1 ? PEAK_DEVIATIONS : GROUP_PEAK_DEVIATIONS;
-        // Solves mean + peakDeviations * sqrt(mean) = peakRowCount for sqrt(mean).
-        double deviation = Math.sqrt(peakRowCount + peakDeviations * peakDeviations / 4) - peakDeviations / 2;
+        // Solves mean + PEAK_DEVIATIONS * sqrt(mean) = peakRowCount for sqrt(mean).
+        double deviation = Math.sqrt(peakRowCount + PEAK_DEVIATIONS * PEAK_DEVIATIONS / 4) - PEAK_DEVIATIONS / 2;
         long meanRowCount = (long) (deviation * deviation);
         return meanRowCount * segmentCount;
     }
@@ -90,20 +85,12 @@ public record TableLayout(int dimension, int featureCount, int segmentCount, boo
                 + (hasOptimizerState ? RowFormat.OPTIMIZER_BYTES : 0);
     }
 
-    /**
-     * Returns the number of segments that share each page. A replica's memory budget has the 2% that a large group costs,
-     * and a trainer's does not.
-     */
-    int getSegmentsPerPage() {
-        return Math.min(segmentCount, hasOptimizerState ? 1 : MAX_SEGMENTS_PER_PAGE);
-    }
-
     /** Returns the memory of the whole runs that {@code rowCount} rows of one segment take. */
     static long computeRunBytes(int rowCount, int rowBytes) {
-        return (long) Math.ceilDiv(rowCount, RowPages.ROWS_PER_RUN) * RowPages.ROWS_PER_RUN * rowBytes;
+        return (long) RowPages.countRuns(rowCount) * RowPages.ROWS_PER_RUN * rowBytes;
     }
 
-    private long computeSegmentBytes(int rowCount) {
+    long computeSegmentBytes(int rowCount) {
         return computeRunBytes(rowCount, getRowBytes())
                 + SegmentIndex.computeSizeBytes(Segment.computeIndexCapacity(rowCount));
     }

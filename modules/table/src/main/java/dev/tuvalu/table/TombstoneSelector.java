@@ -142,7 +142,11 @@ final class TombstoneSelector {
             retainedPositions.sortValues();
             retainedPositionsSorted = true;
         }
-        return (tombstoneBits[position >>> 6] >>> position & 1) != 0 || retainedPositions.containsSorted(position);
+        return hasTombstone(position) || retainedPositions.containsSorted(position);
+    }
+
+    boolean hasTombstone(int position) {
+        return (tombstoneBits[position >>> 6] >>> position & 1) != 0;
     }
 
     private void addTombstone(int position) {

@@ -46,12 +46,13 @@ class AtomicReadStressTest {
     private volatile boolean finished;
 
     @ParameterizedTest
-    @CsvSource({"INT4, 0", "ABSOLUTE, 0", "INT4, 200"})
-    void readsExactlyOneVersionDuringUpdateGrowthExpiryReuseAndClose(UpdateEncoding encoding, int activeRowLimit)
-            throws Exception {
+    @CsvSource({"INT4, 0, false", "ABSOLUTE, 0, false", "INT4, 200, false", "INT4, 0, true"})
+    void readsExactlyOneVersionDuringUpdateGrowthExpiryReuseAndClose(
+            UpdateEncoding encoding, int activeRowLimit, boolean hasRelocations) throws Exception {
         try (var shard = new TestShard(16, new TableSettings(2, 0, 0, encoding))) {
             shard.getEncoder().setActiveRowLimit(ShardTable.decodeActiveRowLimit(activeRowLimit));
-            recordHistory(shard);
+            shard.getEncoder().setRowCapacity(hasRelocations ? 1500 : Long.MAX_VALUE);
+            recordHistory(shard, hasRelocations);
             currentTable.set(shard.createUnloadedCopy(true));
             List<Future<?>> readers = new ArrayList<>();
             for (int batch = 0; batch < batches.size(); batch++) {
@@ -103,7 +104,7 @@ class AtomicReadStressTest {
         }
     }
 
-    private void recordHistory(TestShard shard) {
+    private void recordHistory(TestShard shard, boolean alternatesSegments) {
         var random = new SplittableRandom(3);
         List<List<Key>> keyLists = new ArrayList<>();
         for (int size : new int[] {16, 400, 5000}) {
@@ -123,6 +124,8 @@ class AtomicReadStressTest {
             Set<Key> keys = new LinkedHashSet<>();
             random.ints(random.nextInt(50 + 4 * steps.size()), 0, ID_COUNT)
                     .forEach(id -> keys.add(new Key(random.nextInt(4) / 3, id)));
+            keys.removeIf(key ->
+                    alternatesSegments && (KeyBatch.hashKey(key.feature(), key.id()) & 1) == steps.size() / 20 % 2);
             steps.add(shard.commitStep(keys, _ -> random.nextInt(-50, 50)));
         }
     }

@@ -62,9 +62,9 @@ class CorruptInputTest {
     @Test
     void rejectsNewerFormatVersions() {
         verifyStepRejected(
-                replaceChecksum(ByteString.copyFrom(new byte[] {3}).concat(rows.substring(1))),
+                replaceChecksum(ByteString.copyFrom(new byte[] {4}).concat(rows.substring(1))),
                 optimizer,
-                "format version is 3; expected 1 to 2");
+                "format version is 4; expected 1 to 3");
         verifySegmentRejected(replaceChecksum(flipByte(segment, 0)), "format version is 3; expected 1");
     }
 

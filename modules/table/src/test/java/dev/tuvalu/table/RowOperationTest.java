@@ -27,7 +27,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class RowOperationTest {
     private static final int ROW_LENGTH = 17;
 
-    private final TestShard shard = new TestShard(UpdateEncoding.INT4);
+    private TestShard shard = new TestShard(UpdateEncoding.INT4);
 
     @AfterEach
     void closeShard() {
@@ -163,16 +163,16 @@ class RowOperationTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"3600, 300", "12000, 300", "12000, 3000"})
-    void importInTheOrderOfTheSegmentsKeepsEachWithinItsPartOfTheCapacity(int importedCount, int rowsPerOperation) {
+    @CsvSource({"4, 3600, 300", "4, 12000, 300", "4, 12000, 3000", "8, 3600, 300", "8, 12000, 300", "8, 12000, 3000"})
+    void importInTheOrderOfTheSegmentsStaysWithinTheMemory(int segmentCount, int importedCount, int rowsPerOperation) {
+        replaceShard(segmentCount);
         shard.commitStep(TestShard.createKeys(1, 0, 4000));
         shard.clockMillis += 1000;
         int endId = 4000 + importedCount;
 
         importInSegmentOrder(endId, rowsPerOperation, /* intervalMillis= */ 0);
 
-        assertThat(shard.replica.getStore().getMaxRowIndexLimit())
-                .isLessThanOrEqualTo(new MemoryShare(4000, 4).getPeakCount());
+        assertMemoryWithinCapacity();
         assertThat(shard.owner.getRowCount()).isEqualTo(4000);
         assertThat(Booleans.countTrue(TestShard.readRows(shard.replica, TestShard.createKeys(1, 4000, endId))
                         .getPresence()))
@@ -180,8 +180,9 @@ class RowOperationTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {5, 400})
-    void trainingAfterAnImportInTheOrderOfTheSegmentsKeepsEachWithinItsPartOfTheCapacity(int rowsPerStep) {
+    @CsvSource({"4, 5", "4, 400", "8, 5", "8, 400"})
+    void trainingAfterAnImportInTheOrderOfTheSegmentsStaysWithinTheMemory(int segmentCount, int rowsPerStep) {
+        replaceShard(segmentCount);
         importInSegmentOrder(7800, 300, /* intervalMillis= */ 10);
         shard.getEncoder().setRowCapacity(4000);
         List<Key> keys = TestShard.createKeys(1, 10_000, 12_800);
@@ -192,8 +193,7 @@ class RowOperationTest {
             evictedCount += shard.commitStep(part).columns().evictedCount();
         }
 
-        assertThat(shard.replica.getStore().getMaxRowIndexLimit())
-                .isLessThanOrEqualTo(new MemoryShare(4000, 4).getPeakCount());
+        assertMemoryWithinCapacity();
         assertThat(shard.owner.getRowCount()).isEqualTo(4000);
         assertThat(evictedCount).isEqualTo(2600);
         assertThat(Booleans.countTrue(TestShard.readRows(shard.replica, keys).getPresence()))
@@ -201,13 +201,27 @@ class RowOperationTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A full segment evicts its own idlest rows", withExceptions = AssertionError.class)
     void trainingAfterAnImportInTheOrderOfTheSegmentsEvictsAmongTheOldestThreePercent() {
+        verifyEvictionOrderAfterImport();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A full segment of a small table evicts its own idlest rows",
+            withExceptions = AssertionError.class)
+    void trainingAfterAnImportIntoSmallSegmentsEvictsAmongTheOldestThreePercent() {
+        replaceShard(8);
+
+        verifyEvictionOrderAfterImport();
+    }
+
+    private void verifyEvictionOrderAfterImport() {
         importInSegmentOrder(8000, 100, /* intervalMillis= */ 10);
         shard.getEncoder().setRowCapacity(4000);
         // These are the most recent quarter of the import, and training evicts only a quarter.
         List<Key> lastSegmentKeys = TestShard.createKeys(1, 4000, 8000).stream()
-                .filter(key -> shard.owner.getStore().getPages().getSegment(KeyBatch.hashKey(1, key.id())) == 3)
+                .filter(key -> shard.owner.getStore().getPages().getSegment(KeyBatch.hashKey(1, key.id()))
+                        >= shard.settings.segmentCount() / 4 * 3)
                 .toList();
 
         Lists.partition(TestShard.createKeys(1, 10_000, 11_000), 20).forEach(shard::commitStep);
@@ -240,18 +254,70 @@ class RowOperationTest {
     }
 
     @Test
-    void trainingDuringAnIncompleteRestoreKeepsARestoredSegmentWithinItsPartOfTheCapacity() {
+    void restoreThatExceedsTheCapacityKeepsTheMostRecentRowsWithinTheMemory() {
+        for (List<Integer> part : Lists.partition(listIdsInSegmentOrder(0, 12_000), 300)) {
+            var rows = new RowValuesBuilder(ROW_LENGTH);
+            part.forEach(id -> rows.addRow(1, id, createWeights(1), 0, 0, id));
+            var operation = RowOperation.newBuilder()
+                    .setWrittenRows(rows.takeRows())
+                    .setRestoreId(1)
+                    .setExceedsCapacity(true);
+            applyOperation(shard, operation.setAllowEviction(true).build(), 4000);
+        }
+
+        assertMemoryWithinCapacity();
+        assertThat(TestShard.readRows(shard.replica, TestShard.createKeys(1, 0, 4000 * 97 / 100))
+                        .getPresence())
+                .containsOnly(true);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {4, 8})
+    void trainingDuringAnIncompleteRestoreStaysWithinTheMemory(int segmentCount) {
+        replaceShard(segmentCount);
         shard.getEncoder().setRestoreIncomplete(true);
 
         verifyTrainingBesideOneFullSegment();
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Below the capacity, training adds rows to a full segment",
-            withExceptions = AssertionError.class)
-    void trainingAfterAPartialImportKeepsEachSegmentWithinItsPartOfTheCapacity() {
+    void trainingAfterAPartialImportStaysWithinTheMemory() {
         verifyTrainingBesideOneFullSegment();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Each segment needs a whole page, so none is free for a larger one",
+            withExceptions = AssertionError.class)
+    void trainingAfterAPartialImportIntoSmallSegmentsStaysWithinTheMemory() {
+        shard.getEncoder().setRowCapacity(360);
+        shard.commitStep(Lists.transform(listIdsOfFirstSegment(360), id -> new Key(1, id)));
+
+        shard.commitStep(TestShard.createKeys(1, 1000, 1250));
+
+        assertThat(shard.replica.getStore().getPages().getPageCount()).isEqualTo(4);
+    }
+
+    /** A capacity of 4000 rows is enough for {@link SegmentCompactor#fitsUnevenSegments} with 4 segments, but not with 8. */
+    private void replaceShard(int segmentCount) {
+        shard.close();
+        shard = new TestShard(16, new TableSettings(segmentCount, 0, 0, UpdateEncoding.INT4));
+    }
+
+    private void assertMemoryWithinCapacity() {
+        int segmentCount = shard.settings.segmentCount();
+        int peakCount = new MemoryShare(4000, segmentCount).getPeakCount();
+        for (ShardTable table : List.of(shard.owner, shard.replica)) {
+            assertThat(table.getSizeBytes() - table.getStore().getIndexBytes())
+                    .isLessThanOrEqualTo(segmentCount
+                            * TableLayout.computeRunBytes(
+                                    peakCount, table.getLayout().getRowBytes()));
+            assertThat(table.getSizeBytes())
+                    .isLessThanOrEqualTo(segmentCount * table.getLayout().computeSegmentBytes(peakCount));
+        }
+        if (segmentCount == 8) {
+            assertThat(shard.replica.getStore().getMaxRowIndexLimit()).isLessThanOrEqualTo(peakCount);
+        }
     }
 
     private void verifyTrainingBesideOneFullSegment() {
@@ -261,10 +327,19 @@ class RowOperationTest {
                 shard, RowOperation.newBuilder().setWrittenRows(rows.takeRows()).build(), 4000);
         shard.getEncoder().setRowCapacity(4000);
 
-        Lists.partition(TestShard.createKeys(1, 4000, 6000), 100).forEach(shard::commitStep);
+        Lists.partition(TestShard.createKeys(1, 4000, 12_000), 100).forEach(keys -> {
+            shard.clockMillis++;
+            shard.commitStep(keys);
+            assertMemoryWithinCapacity();
+        });
+    }
 
-        assertThat(shard.replica.getStore().getMaxRowIndexLimit())
-                .isLessThanOrEqualTo(new MemoryShare(4000, 4).getPeakCount());
+    private List<Integer> listIdsInSegmentOrder(int startId, int endId) {
+        return IntStream.range(startId, endId)
+                .boxed()
+                .sorted(Comparator.comparingInt(
+                        id -> shard.owner.getStore().getPages().getSegment(KeyBatch.hashKey(1, id))))
+                .toList();
     }
 
     private List<Integer> listIdsOfFirstSegment(int endId) {
@@ -309,13 +384,7 @@ class RowOperationTest {
 
     /** Imports the IDs from 4000 into a table with a capacity of 4000 rows. */
     private void importInSegmentOrder(int endId, int rowsPerOperation, int intervalMillis) {
-        List<Integer> ids = IntStream.range(4000, endId)
-                .boxed()
-                .sorted(Comparator.comparingInt(
-                        id -> shard.owner.getStore().getPages().getSegment(KeyBatch.hashKey(1, id))))
-                .toList();
-
-        for (List<Integer> part : Lists.partition(ids, rowsPerOperation)) {
+        for (List<Integer> part : Lists.partition(listIdsInSegmentOrder(4000, endId), rowsPerOperation)) {
             var rows = new RowValuesBuilder(ROW_LENGTH);
             part.forEach(id -> rows.addRow(1, id, createWeights(1), 0, 0, 0));
             applyOperation(

@@ -147,6 +147,9 @@ final class SparseStepBuilder implements StepBuilder {
                 getRowCapacity(step),
                 loop.getRandom());
         setColumns(step, result.step());
+        if (result.relocatesExpiredRow()) {
+            step.setExpiryScan(StepEncoder.grantFullCycle(step.getExpiryScan()));
+        }
         countRows("deleted", result.deletedCount());
         loader.finishOperationStep(dormantInput.resultNow(), result.isLast());
         if (result.isLast()) {
