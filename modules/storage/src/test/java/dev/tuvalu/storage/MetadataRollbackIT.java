@@ -3,6 +3,10 @@ package dev.tuvalu.storage;
 import static dev.tuvalu.storage.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tuvalu.core.runtime.FatalErrors;
+import dev.tuvalu.core.storage.MetadataStore;
+import dev.tuvalu.storage.bookkeeper.StorageMembership;
+import dev.tuvalu.storage.disk.MetadataRollbacks;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -33,6 +37,33 @@ class MetadataRollbackIT {
             cluster.getStorageNodes().get(1).start();
 
             waitForWritableCount(client, 1);
+        }
+    }
+
+    @Test
+    void acceptedNodeThatJoinedAfterTheBackupIsListedUntilItIsReplaced(
+            @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
+        try (var cluster = new TestCluster(directory, 1, 2)) {
+            NodeProcess coordinator = cluster.startCoordinators().getFirst();
+            cluster.getStorageNodes().get(0).start().waitUntilReady();
+            coordinator.pause();
+            coordinator.backUpDisk();
+            coordinator.resume();
+            NodeProcess addedNode = cluster.getStorageNodes().get(1);
+            addedNode.start().waitUntilReady();
+            cluster.killAll();
+            coordinator.restoreBackup();
+            coordinator.start();
+            assertThat(addedNode.start().waitForExit()).isEqualTo(FatalErrors.EXIT_STATUS);
+            MetadataStore metadata = cluster.connectClient().getStorage().metadata();
+            var membership = new StorageMembership(metadata);
+
+            waitUntil(() -> new MetadataRollbacks(metadata).acceptRollbacks());
+
+            assertThat(membership.listAcceptedNames()).containsExactly("storage-1");
+            addedNode.wipeDisk();
+            addedNode.start().waitUntilReady();
+            waitUntil(() -> assertThat(membership.listAcceptedNames()).isEmpty());
         }
     }
 

@@ -167,6 +167,12 @@ public final class BookieDisk {
         long recordedCounter = DiskCounter.readRecordedCounter(metadata, record.node());
         var rollbacks = new MetadataRollbacks(metadata);
         if (record.counter() > recordedCounter + 1 && !rollbacks.isAccepted(record.node())) {
+            // A repair waits only for members, and the metadata can be older than this node's first start.
+            var membership = new StorageMembership(metadata);
+            if (membership.listMembers().stream()
+                    .noneMatch(member -> member.getBookieId().equals(record.node()))) {
+                joinMembership(membership, record.node());
+            }
             rollbacks.reportRollback(
                     record.node(), DiskCounter.INTERVAL.multipliedBy(record.counter() - recordedCounter));
             throw new IOException(("The coordinators' data is older than %s: their counter is %d, expected at least %d."
