@@ -44,7 +44,7 @@ final class AppendMonitor extends AppendInterceptor {
     /** Returns for how long appends have been pending or failing without any success. A queue that advances is no stall. */
     synchronized Duration getStall() {
         return Comparators.min(
-                Duration.ofNanos(clockNanos.getAsLong() - succeededAtNanos),
+                getTimeSinceSuccess(),
                 Comparators.max(
                         getAge(failedAppend), getAge(pendingAppends.isEmpty() ? null : pendingAppends.getFirst())));
     }
@@ -52,6 +52,10 @@ final class AppendMonitor extends AppendInterceptor {
     /** Returns the peak latency of successful appends, which decays linearly to zero. */
     synchronized Duration getRecentLatency() {
         return Duration.ofNanos(computeDecayedPeak(clockNanos.getAsLong()));
+    }
+
+    synchronized Duration getTimeSinceSuccess() {
+        return Duration.ofNanos(clockNanos.getAsLong() - succeededAtNanos);
     }
 
     /** Returns whether the append that completed last has failed. */

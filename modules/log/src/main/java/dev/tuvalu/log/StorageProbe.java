@@ -1,10 +1,13 @@
 package dev.tuvalu.log;
 
+import dev.tuvalu.api.v1.StorageStatus;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.LoopFutures;
+import dev.tuvalu.core.storage.LedgerStore;
 import dev.tuvalu.core.storage.LedgerStore.LedgerLabel;
 import dev.tuvalu.core.storage.MetadataStore;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -14,11 +17,13 @@ import org.slf4j.LoggerFactory;
  * process can write logs, and loads the storage client's classes before a log is waiting for them.
  *
  * <p>The probe runs again while appends fail, because a process that has lost its logs has no other append with which
- * to show that it reaches the storage again.
+ * to show that it reaches the storage again. An idle process has none that could fail, so it also runs the probe while its
+ * client suspects nearly all storage nodes.
  */
 final class StorageProbe {
     private static final Logger LOGGER = LoggerFactory.getLogger(StorageProbe.class);
     private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+    private static final Duration MIN_IDLE_TIME = Duration.ofSeconds(2);
     private static final int FAILURES_PER_LOG_LINE = 60;
 
     /** The path is never written, so {@link LedgerCollector} treats the ledger of an interrupted probe as an orphan. */
@@ -47,7 +52,7 @@ final class StorageProbe {
     }
 
     private void runProbe() {
-        if (succeeded && !monitor.isFailing()) {
+        if (succeeded && !monitor.isFailing() && !mayBeCutOffWhileIdle()) {
             scheduleProbe();
             return;
         }
@@ -66,6 +71,16 @@ final class StorageProbe {
                             }
                             scheduleProbe();
                         });
+    }
+
+    private boolean mayBeCutOffWhileIdle() {
+        List<StorageStatus.Node> nodes = monitor.getStatus().getNodesList();
+        return monitor.getTimeSinceSuccess().compareTo(MIN_IDLE_TIME) > 0
+                && nodes.stream().anyMatch(StorageStatus.Node::getSlow)
+                && nodes.stream()
+                                .filter(node -> node.getState().equals("writable") && !node.getSlow())
+                                .count()
+                        <= LedgerStore.COPY_COUNT / 2;
     }
 
     private void scheduleProbe() {

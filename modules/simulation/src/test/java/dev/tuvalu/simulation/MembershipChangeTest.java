@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.api.v1.StatusResponse;
+import dev.tuvalu.api.v1.StorageStatus;
 import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.core.proto.ShardAssignment;
 import dev.tuvalu.core.service.AdminService;
@@ -17,7 +18,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MembershipChangeTest {
     private static final ClusterSpec SPEC = ClusterSpec.DEFAULT.withReplicas(6).withOverrides("cluster.shards=8");
@@ -74,11 +74,13 @@ class MembershipChangeTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A node without logs probes the storage nodes only after a failed append",
-            withExceptions = AssertionError.class)
     void drainWaitsWhileTheOnlySuccessorWasCutOffWhenIdle() {
         var scenario = Scenario.startWithTraffic(ClusterSpec.DEFAULT.withOverrides("cluster.partitions=1"));
+        var status = StorageStatus.newBuilder();
+        for (int index = 0; index < 3; index++) {
+            status.addNodesBuilder().setName("storage-" + index).setState("writable");
+        }
+        scenario.simulator.getLedgerStore().setStatus(status.build());
         String leader =
                 scenario.cluster.getView().getPlacement().getPartitions(0).getLeader();
         var successor = scenario.cluster

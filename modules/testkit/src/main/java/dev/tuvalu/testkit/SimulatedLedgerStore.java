@@ -38,7 +38,7 @@ public final class SimulatedLedgerStore {
         this.commitListener = commitListener;
     }
 
-    /** Sets what every client reports about the storage nodes. It has no effect on the ledgers. */
+    /** Sets what every client reports about the storage nodes, which a disconnected one reports as slow. It has no effect on the ledgers. */
     public void setStatus(StorageStatus status) {
         this.status = status;
     }
@@ -92,11 +92,15 @@ public final class SimulatedLedgerStore {
         return new LedgerStore() {
             @Override
             public CompletableFuture<LedgerWriter> create(LedgerLabel label) {
-                return conditions.submitOperation(client, () -> {
+                CompletableFuture<LedgerWriter> created = conditions.submitOperation(client, () -> {
                     var ledger = new SimulatedLedger(simulator, ledgers.size(), label);
                     ledgers.add(ledger);
                     return new SimulatedLedgerWriter(ledger, conditions, client);
                 });
+                return conditions.isDisconnected(client)
+                        ? created.exceptionallyCompose(_ -> CompletableFuture.failedFuture(
+                                new EnsembleUnreachableException("Storage operation timed out")))
+                        : created;
             }
 
             @Override
@@ -135,7 +139,11 @@ public final class SimulatedLedgerStore {
 
             @Override
             public StorageStatus getStatus() {
-                return status;
+                StorageStatus.Builder reported = status.toBuilder();
+                if (conditions.isDisconnected(client)) {
+                    reported.getNodesBuilderList().forEach(node -> node.setSlow(true));
+                }
+                return reported.build();
             }
         };
     }

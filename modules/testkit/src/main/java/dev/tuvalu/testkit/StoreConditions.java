@@ -123,8 +123,12 @@ public final class StoreConditions {
                         () -> result.completeExceptionally(new SimulatedFailure("Storage operation timed out")));
     }
 
+    boolean isDisconnected(Client client) {
+        return disconnectedNames.contains(client.name());
+    }
+
     private boolean isReachable(Client client) {
-        return !unavailable && !disconnectedNames.contains(client.name());
+        return !unavailable && !isDisconnected(client);
     }
 
     private long drawDelayNanos() {
