@@ -1,5 +1,7 @@
-# A coordinator outside the quorum leaves the verdict healthy (open)
+# A coordinator outside the quorum left the verdict healthy
 
 - **Found by** a tester of the fixes, a model. With the link between a follower and the leader cut, the verdict had no cause. The restart of the third coordinator then left no controller for 37 s.
-- **Cause:** A coordinator is ready while its disk counter advances, and it writes that counter through any server.
-- **Open:** No fix was tried, and no test shows it. Readiness must also require membership in the quorum, apart from short elections.
+- **Cause:** A coordinator was ready while its disk counter advanced, and it writes that counter through any server.
+- **Fix:** It is not ready after five polls in which a counter has advanced while its own server was outside the quorum. No counter advances during an election or without a quorum, so those do not count.
+- **Cost:** None known. A restart within the first 5 s is still unprotected.
+- **Test:** `DiskStallsTest.reportsTheOwnDiskFromTheFifthPollOutsideTheQuorumUntilItRejoins`.

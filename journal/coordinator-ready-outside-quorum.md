@@ -8,6 +8,6 @@
 
 **Cost.** A coordinator becomes ready only after its election.
 
-**Not covered.** A coordinator that leaves the quorum later, and still reaches the others' client ports, stays ready.
+A coordinator that [leaves the quorum later](coordinator-outside-the-quorum.md) needed a further fix.
 
 **Test.** `FixedSettingsGuardTest`.

@@ -9,7 +9,10 @@ import java.util.Map;
 
 /**
  * Finds the servers whose {@link DiskCounter} has stopped, although they may respond to probes and send heartbeats. Only a poll
- * in which another counter has advanced counts, so a loss of the quorum reports no server. Thread-safe.
+ * in which another counter has advanced counts, so a loss of the quorum reports no server.
+ *
+ * <p>A coordinator outside the quorum writes its counter through another server, but its disk receives no transaction, so it
+ * counts as stalled too. Thread-safe.
  */
 public final class DiskStalls {
     public static final Duration POLL_INTERVAL = DiskCounter.INTERVAL.multipliedBy(2);
@@ -19,20 +22,25 @@ public final class DiskStalls {
 
     private static final int MIN_STALLED_POLLS = 10;
 
+    /** Longer than the absence of a leader that has resigned. */
+    private static final int MIN_POLLS_OUTSIDE_QUORUM = 5;
+
     private Map<String, Long> previousCounters = Map.of();
     private Map<String, Integer> stalledPollCounts = Map.of();
+    private int pollCountOutsideQuorum;
 
-    /** {@code counters} are the recorded values by node name. */
-    public synchronized void recordPoll(Map<String, Long> counters) {
+    /** {@code counters} are the recorded values by node name. {@code isInQuorum} describes the polling coordinator. */
+    public synchronized void recordPoll(Map<String, Long> counters, boolean isInQuorum) {
         var difference = Maps.difference(previousCounters, counters);
         int increment = difference.entriesDiffering().isEmpty() ? 0 : 1;
         stalledPollCounts = Maps.toMap(
                 difference.entriesInCommon().keySet(), name -> stalledPollCounts.getOrDefault(name, 0) + increment);
+        pollCountOutsideQuorum = isInQuorum ? 0 : pollCountOutsideQuorum + increment;
         previousCounters = ImmutableMap.copyOf(counters);
     }
 
-    public boolean isOwnDiskStalled() {
-        return isStalled(OWN_NAME);
+    public synchronized boolean isOwnDiskStalled() {
+        return isStalled(OWN_NAME) || pollCountOutsideQuorum >= MIN_POLLS_OUTSIDE_QUORUM;
     }
 
     /** Returns {@code status} with a replication error if a writable node is stalled, because its new copies are not durable. */

@@ -273,7 +273,7 @@ public final class QuorumMember {
             stallTask = PeriodicTask.start("disk-stalls", DiskStalls.POLL_INTERVAL, () -> {
                 var counters = new HashMap<>(storageCounters.readCounters(metadata));
                 counters.put(DiskStalls.OWN_NAME, DiskCounter.readPossiblyStaleCounter(metadata, record.node()));
-                diskStalls.recordPoll(counters);
+                diskStalls.recordPoll(counters, peer.getZabState() == QuorumPeer.ZabState.BROADCAST);
             });
         }
     }

@@ -18,12 +18,33 @@ class DiskStallsTest {
     @Test
     void reportsTheOwnDiskFromTheTenthStalledPollUntilItsCounterAdvances() {
         for (long poll = 0; poll <= 10; poll++) {
-            stalls.recordPoll(Map.of(OWN_NAME, 0L, "storage-0", poll));
+            stalls.recordPoll(Map.of(OWN_NAME, 0L, "storage-0", poll), /* isInQuorum= */ true);
             assertThat(stalls.isOwnDiskStalled()).isEqualTo(poll == 10);
         }
         assertThat(stalls.addReplicationError(STATUS)).isEqualTo(STATUS);
 
-        stalls.recordPoll(Map.of(OWN_NAME, 1L, "storage-0", 10L));
+        stalls.recordPoll(Map.of(OWN_NAME, 1L, "storage-0", 10L), /* isInQuorum= */ true);
+
+        assertThat(stalls.isOwnDiskStalled()).isFalse();
+    }
+
+    @Test
+    void reportsTheOwnDiskFromTheFifthPollOutsideTheQuorumUntilItRejoins() {
+        for (long poll = 0; poll <= 5; poll++) {
+            stalls.recordPoll(Map.of(OWN_NAME, poll, "storage-0", poll), /* isInQuorum= */ poll == 0);
+            assertThat(stalls.isOwnDiskStalled()).isEqualTo(poll == 5);
+        }
+
+        stalls.recordPoll(Map.of(OWN_NAME, 6L, "storage-0", 6L), /* isInQuorum= */ true);
+
+        assertThat(stalls.isOwnDiskStalled()).isFalse();
+    }
+
+    @Test
+    void reportsNothingWhileNoQuorumExists() {
+        for (int poll = 0; poll < 100; poll++) {
+            stalls.recordPoll(Map.of(OWN_NAME, 0L, "storage-0", 0L), /* isInQuorum= */ false);
+        }
 
         assertThat(stalls.isOwnDiskStalled()).isFalse();
     }
@@ -31,7 +52,7 @@ class DiskStallsTest {
     @Test
     void namesOnlyTheStalledStorageNodesThatAreWritable() {
         for (long poll = 0; poll <= 10; poll++) {
-            stalls.recordPoll(Map.of(OWN_NAME, poll, "storage-0", 0L, "storage-1", 0L));
+            stalls.recordPoll(Map.of(OWN_NAME, poll, "storage-0", 0L, "storage-1", 0L), /* isInQuorum= */ true);
         }
 
         assertThat(stalls.addReplicationError(STATUS).getReplicationError()).endsWith(": storage-0");
@@ -40,7 +61,7 @@ class DiskStallsTest {
     @Test
     void reportsNothingWhileNoCounterAdvances() {
         for (int poll = 0; poll < 100; poll++) {
-            stalls.recordPoll(Map.of(OWN_NAME, 0L, "storage-0", 0L));
+            stalls.recordPoll(Map.of(OWN_NAME, 0L, "storage-0", 0L), /* isInQuorum= */ true);
         }
 
         assertThat(stalls.isOwnDiskStalled()).isFalse();
