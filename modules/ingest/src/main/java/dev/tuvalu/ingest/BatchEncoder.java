@@ -45,6 +45,7 @@ public final class BatchEncoder {
                 .setSourceStartOffset(request.getSource().getStartOffset())
                 .setSourceEndOffset(request.getSource().getEndOffset())
                 .addAllSourceExcludedOffsets(request.getSource().getExcludedOffsetsList())
+                .addAllSourceExcludedChecksums(request.getSource().getExcludedChecksumsList())
                 .setIds(encodeIds(columns))
                 .setIdCounts(encodeIdCounts(schema, columns, EventOutcomes.countEvents(request)))
                 .setWeights(encodeWeights(request));

@@ -3,22 +3,28 @@ package dev.tuvalu.ingest;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.SetMultimap;
 import dev.tuvalu.api.Fingerprint;
+import dev.tuvalu.core.data.Exclusion;
 import dev.tuvalu.core.proto.StoredBatch;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 
-/** The committed {@code SourceRange.excluded_offsets} that the sources of one partition have not yet passed. */
+/**
+ * The committed {@code SourceRange.excluded_offsets} that the sources of one partition have not yet passed. After a truncation of a
+ * source's log, an offset can have several exclusions, each with the checksum of another record.
+ */
 final class ExcludedOffsets {
-    /** Keeps them below 3 MB of the checkpoint's header. */
+    /** Keeps them below 3.5 MB of the checkpoint's header. */
     static final int MAX_OFFSET_COUNT = 1 << 18;
 
-    private final SetMultimap<Fingerprint, Long> offsetsBySource =
-            MultimapBuilder.linkedHashKeys().treeSetValues().build();
+    private final SetMultimap<Fingerprint, Exclusion> offsetsBySource = MultimapBuilder.linkedHashKeys()
+            .treeSetValues(Comparator.comparingLong(Exclusion::offset).thenComparingInt(Exclusion::checksum))
+            .build();
 
-    /** Returns the excluded offsets that {@code batch} does not pass itself. */
-    static List<Long> selectLoggedOffsets(StoredBatch batch) {
-        return batch.getSourceExcludedOffsetsList().stream()
-                .filter(offset -> offset >= batch.getSourceEndOffset())
+    /** Returns the exclusions that {@code batch} does not pass itself. */
+    static List<Exclusion> selectLoggedOffsets(StoredBatch batch) {
+        return listExclusions(batch).stream()
+                .filter(exclusion -> exclusion.offset() >= batch.getSourceEndOffset())
                 .toList();
     }
 
@@ -26,37 +32,41 @@ final class ExcludedOffsets {
         return offsetsBySource.size();
     }
 
-    List<Long> listOffsets(Fingerprint source) {
+    List<Exclusion> listOffsets(Fingerprint source) {
         return List.copyOf(offsetsBySource.get(source));
     }
 
-    /** Returns the offsets in the range of {@code batch} whose events it may have, although they are excluded. */
-    List<Long> findUnlistedOffsets(Fingerprint source, StoredBatch batch) {
+    /** Returns the exclusions in the range of {@code batch} whose events it may have. */
+    List<Exclusion> findUnlistedOffsets(Fingerprint source, StoredBatch batch) {
         if (batch.getLabels().isEmpty() || !offsetsBySource.containsKey(source)) {
             return List.of();
         }
-        Set<Long> listedOffsets = Set.copyOf(batch.getSourceExcludedOffsetsList());
+        Set<Exclusion> listed = Set.copyOf(listExclusions(batch));
         return offsetsBySource.get(source).stream()
-                .filter(offset -> offset < batch.getSourceEndOffset() && !listedOffsets.contains(offset))
+                .filter(exclusion -> exclusion.offset() < batch.getSourceEndOffset() && !exclusion.isCoveredBy(listed))
                 .toList();
     }
 
-    /** Returns how many offsets the commit of {@code batch} would add. */
+    /** Returns how many exclusions the commit of {@code batch} would add. */
     long countAddedOffsets(Fingerprint source, StoredBatch batch) {
         return selectLoggedOffsets(batch).stream()
-                .filter(offset -> !offsetsBySource.containsEntry(source, offset))
+                .filter(exclusion -> !offsetsBySource.containsEntry(source, exclusion))
                 .count();
     }
 
-    /** Also removes the offsets below {@code sourceOffset}. */
-    void addOffsets(Fingerprint source, List<Long> offsets, long sourceOffset) {
-        offsetsBySource.putAll(source, offsets);
+    /** Also removes the exclusions below {@code sourceOffset}. */
+    void addOffsets(Fingerprint source, List<Exclusion> exclusions, long sourceOffset) {
+        offsetsBySource.putAll(source, exclusions);
         if (offsetsBySource.containsKey(source)) {
-            offsetsBySource.get(source).removeIf(offset -> offset < sourceOffset);
+            offsetsBySource.get(source).removeIf(exclusion -> exclusion.offset() < sourceOffset);
         }
     }
 
     void removeSource(Fingerprint source) {
         offsetsBySource.removeAll(source);
+    }
+
+    private static List<Exclusion> listExclusions(StoredBatch batch) {
+        return Exclusion.zipLists(batch.getSourceExcludedOffsetsList(), batch.getSourceExcludedChecksumsList());
     }
 }

@@ -11,7 +11,7 @@ import java.util.List;
 /** Encodes and decodes the chunks of a fingerprint checkpoint, which {@code ingest.proto} specifies. */
 final class FingerprintCheckpointCodec {
     private static final String FORMAT = "fingerprint checkpoint";
-    static final int FORMAT_VERSION = 4;
+    static final int FORMAT_VERSION = 5;
     private static final int CHUNK_BYTES = 256 << 10;
 
     private FingerprintCheckpointCodec() {}

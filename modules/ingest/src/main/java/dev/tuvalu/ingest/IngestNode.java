@@ -244,7 +244,9 @@ public final class IngestNode implements IngestService {
             if (appended.getFenced()) {
                 TokenResponse.Builder fenced = FENCED_RESPONSE.toBuilder();
                 if (appended.getExcludedOffsetsCount() > 0) {
-                    fenced.getExclusionsBuilder().addAllOffsets(appended.getExcludedOffsetsList());
+                    fenced.getExclusionsBuilder()
+                            .addAllOffsets(appended.getExcludedOffsetsList())
+                            .addAllChecksums(appended.getExcludedChecksumsList());
                 }
                 return actionError == null
                         ? CompletableFuture.completedFuture(fenced.build())

@@ -10,6 +10,7 @@ import dev.tuvalu.api.SourceNames;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.Source;
 import dev.tuvalu.api.v1.UpdateSourcesRequest;
+import dev.tuvalu.core.data.Exclusion;
 import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.core.runtime.Scope;
 import dev.tuvalu.core.runtime.Timing;
@@ -145,11 +146,12 @@ final class PartitionLeader {
             return CompletableFuture.completedFuture(
                     AppendBatchResponse.newBuilder().setFenced(true).build());
         }
-        List<Long> unlistedOffsets = state.sources().getExcludedOffsets().findUnlistedOffsets(fingerprint, batch);
+        List<Exclusion> unlistedOffsets = state.sources().getExcludedOffsets().findUnlistedOffsets(fingerprint, batch);
         if (!unlistedOffsets.isEmpty()) {
             return CompletableFuture.completedFuture(AppendBatchResponse.newBuilder()
                     .setFenced(true)
-                    .addAllExcludedOffsets(unlistedOffsets)
+                    .addAllExcludedOffsets(Exclusion.listOffsets(unlistedOffsets))
+                    .addAllExcludedChecksums(Exclusion.listChecksums(unlistedOffsets))
                     .build());
         }
         List<Source> expectedSources = batch.getSourceUpdate().getExpectedSourcesList();
@@ -174,8 +176,11 @@ final class PartitionLeader {
             builder.getSourceUpdateBuilder().clearExpectedSources();
         }
         if (batch.getSourceExcludedOffsetsCount() > 0) {
+            List<Exclusion> exclusions = ExcludedOffsets.selectLoggedOffsets(batch);
             builder.clearSourceExcludedOffsets()
-                    .addAllSourceExcludedOffsets(ExcludedOffsets.selectLoggedOffsets(batch));
+                    .clearSourceExcludedChecksums()
+                    .addAllSourceExcludedOffsets(Exclusion.listOffsets(exclusions))
+                    .addAllSourceExcludedChecksums(Exclusion.listChecksums(exclusions));
         }
         state.deletions().applyAnnouncement(fingerprint, builder);
         StoredBatch logged = builder.build();

@@ -7,6 +7,7 @@ import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.Source;
 import dev.tuvalu.api.v1.SourceList;
 import dev.tuvalu.api.v1.UpdateSourcesRequest;
+import dev.tuvalu.core.data.Exclusion;
 import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.ingest.proto.PartitionHeader;
 import dev.tuvalu.ingest.proto.PartitionHeader.SourceOffset;
@@ -33,7 +34,10 @@ final class SourceOffsets {
         isExhaustive = header.getExhaustiveSources();
         for (SourceOffset source : header.getSourceOffsetsList()) {
             var fingerprint = new Fingerprint(source.getFingerprintHigh(), source.getFingerprintLow());
-            excludedOffsets.addOffsets(fingerprint, source.getExcludedOffsetsList(), source.getOffset());
+            excludedOffsets.addOffsets(
+                    fingerprint,
+                    Exclusion.zipLists(source.getExcludedOffsetsList(), source.getExcludedChecksumsList()),
+                    source.getOffset());
             putSource(fingerprint, source.getName(), source.getOffset(), source.hasEpoch() ? source.getEpoch() : null);
         }
     }
@@ -125,12 +129,12 @@ final class SourceOffsets {
             if (hasSource(batch)) {
                 Fingerprint fingerprint = BatchEncoder.getFingerprint(batch);
                 excludedOffsets.addOffsets(
-                        fingerprint, batch.getSourceExcludedOffsetsList(), batch.getSourceEndOffset());
+                        fingerprint, ExcludedOffsets.selectLoggedOffsets(batch), batch.getSourceEndOffset());
                 putSource(
                         fingerprint,
                         batch.getSourceName(),
                         batch.getSourceEndOffset(),
-                        batch.hasSourceEpoch() ? batch.getSourceEpoch() : null);
+                        selectEpoch(fingerprint, batch));
             } else if (batch.hasSourceUpdate()) {
                 UpdateSourcesRequest update = batch.getSourceUpdate();
                 update.getSourcesList()
@@ -151,12 +155,14 @@ final class SourceOffsets {
     void writeHeader(PartitionHeader.Builder header) {
         header.setExhaustiveSources(isExhaustive);
         sources.forEach((fingerprint, source) -> {
+            List<Exclusion> exclusions = excludedOffsets.listOffsets(fingerprint);
             SourceOffset.Builder stored = header.addSourceOffsetsBuilder()
                     .setFingerprintHigh(fingerprint.high())
                     .setFingerprintLow(fingerprint.low())
                     .setName(source.getName())
                     .setOffset(source.getOffset())
-                    .addAllExcludedOffsets(excludedOffsets.listOffsets(fingerprint));
+                    .addAllExcludedOffsets(Exclusion.listOffsets(exclusions))
+                    .addAllExcludedChecksums(Exclusion.listChecksums(exclusions));
             if (source.hasEpoch()) {
                 stored.setEpoch(source.getEpoch());
             }
@@ -169,6 +175,17 @@ final class SourceOffsets {
                         .filter(source -> !SourceNames.isHold(source.getName()))
                         .count()
                 + uncommittedSources.size();
+    }
+
+    /** A batch that only excludes offsets keeps the stored epoch, unless it has its own. */
+    private @Nullable Integer selectEpoch(Fingerprint fingerprint, StoredBatch batch) {
+        if (batch.hasSourceEpoch()) {
+            return batch.getSourceEpoch();
+        }
+        Source stored = sources.getOrDefault(fingerprint, Source.getDefaultInstance());
+        boolean isExclusion =
+                batch.getSourceExcludedOffsetsCount() > 0 && batch.getSourceEndOffset() == stored.getOffset();
+        return isExclusion && stored.hasEpoch() ? stored.getEpoch() : null;
     }
 
     private void putSource(Fingerprint fingerprint, String name, long offset, @Nullable Integer epoch) {

@@ -135,6 +135,49 @@ final class SourceOffsetsTest {
                 .containsExactly(7L);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 30_000})
+    void batchMustListEachChecksumOfAnOffsetAfterFailoverFromLogOrCheckpoint(int delayMillis) {
+        startCluster(1);
+        Node node = cluster.nodes.getLast();
+        for (int checksum : List.of(11, 12)) {
+            SendEventsRequest.Builder exclusion = createExclusion("a", List.of(0L, 1L)).toBuilder();
+            exclusion.getSourceBuilder().addAllExcludedChecksums(List.of(checksum, -checksum));
+            cluster.awaitValue(node.ingest.sendEvents(exclusion.build()));
+        }
+        cluster.runForMillis(delayMillis);
+        cluster.failOver(node);
+
+        SendEventsRequest.Builder batch = createBatch("a", 0, 1).toBuilder();
+        batch.getSourceBuilder().addExcludedOffsets(0).addExcludedChecksums(11);
+        assertThat(cluster.awaitValue(node.ingest.sendEvents(batch.build())).getExclusions())
+                .isEqualTo(TokenResponse.Exclusions.newBuilder()
+                        .addOffsets(0)
+                        .addChecksums(12)
+                        .build());
+        batch.getSourceBuilder().addExcludedOffsets(0).addExcludedChecksums(12);
+        assertThat(cluster.awaitValue(node.ingest.sendEvents(batch.build())).getSourceOffset())
+                .isEqualTo(1);
+        SendEventsRequest.Builder wildcardBatch = createBatch("a", 1, 3).toBuilder();
+        wildcardBatch.getSourceBuilder().addExcludedOffsets(1);
+        assertThat(cluster.awaitValue(node.ingest.sendEvents(wildcardBatch.build()))
+                        .getSourceOffset())
+                .isEqualTo(3);
+    }
+
+    @Test
+    void exclusionWithoutAnEpochKeepsTheStoredOne() {
+        startCluster(1);
+        Node leader = cluster.nodes.getFirst();
+        Source source = createSource("a", 0).setEpoch(4).build();
+        cluster.awaitValue(leader.ingest.updateSources(createUpdate(source).build()));
+
+        cluster.awaitValue(leader.ingest.sendEvents(createExclusion("a", List.of(0L))));
+
+        assertThat(cluster.awaitValue(leader.ingest.listSources()).getSourcesList())
+                .containsExactly(source);
+    }
+
     @Test
     void uncommittedExclusionFencesALaterBatchUntilTheSourceIsUpdated() {
         startCluster(1);

@@ -1,5 +1,6 @@
 package dev.tuvalu.kafka;
 
+import com.google.common.hash.Hashing;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tuvalu.api.ErrorCode;
@@ -11,11 +12,13 @@ import dev.tuvalu.api.v1.SourceRange;
 import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.client.CallListener;
 import dev.tuvalu.client.ResendDetector;
+import dev.tuvalu.core.data.Exclusion;
 import dev.tuvalu.kafka.DeadLetterWriter.InvalidRecord;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
@@ -61,7 +64,7 @@ final class RecordSink {
     /**
      * Returns whether the source's offset is now the end of the range. If not, it has moved by another cause.
      *
-     * <p>The cluster excludes an offset before its dead letter is written, and the dead letter is written before the source passes it.
+     * <p>The cluster excludes a record before its dead letter is written, and the dead letter is written before the source passes it.
      * So no consumer trains that record, whichever actions it knows, and none omits its dead letter.
      *
      * @param decoded the first result of {@code decoder} for {@code records}
@@ -80,7 +83,7 @@ final class RecordSink {
             DecodedRecords decoded,
             DecodedRecords.Decoder decoder,
             Consumer<String> onFenced) {
-        var excludedOffsets = new TreeSet<Long>();
+        var exclusions = new LinkedHashSet<Exclusion>();
         var resends = new ResendDetector();
         while (true) {
             SourceRange range = decoded.request().getSource();
@@ -88,15 +91,14 @@ final class RecordSink {
             List<InvalidRecord> invalidRecords = decoded.invalidRecords();
             checkInvalidRecords(invalidRecords, eventCount);
             if (!invalidRecords.isEmpty()) {
-                invalidRecords.forEach(
-                        invalid -> excludedOffsets.add(invalid.original().offset()));
-                if (!tryExcludeOffsets(range, excludedOffsets, decoder)) {
+                invalidRecords.forEach(invalid -> exclusions.add(createExclusion(invalid.original())));
+                if (!tryExcludeOffsets(range, exclusions, decoder)) {
                     return false;
                 }
                 writeDeadLetters(invalidRecords);
             }
             SendEventsRequest request = decoded.request().toBuilder()
-                    .setSource(range.toBuilder().addAllExcludedOffsets(excludedOffsets))
+                    .setSource(addExclusions(range, exclusions))
                     .build();
             try {
                 TokenResponse response = sendBatch(request, resends);
@@ -111,10 +113,12 @@ final class RecordSink {
                     }
                     return isSaved;
                 }
-                if (excludedOffsets.addAll(response.getExclusions().getOffsetsList())) {
+                List<Exclusion> stored = Exclusion.zipLists(
+                        response.getExclusions().getOffsetsList(),
+                        response.getExclusions().getChecksumsList());
+                if (exclusions.addAll(stored)) {
                     // The consumer that excluded them may have ended before it wrote their dead letters.
-                    writeDeadLetters(selectExcludedRecords(
-                            records, Set.copyOf(response.getExclusions().getOffsetsList())));
+                    writeDeadLetters(selectExcludedRecords(records, Set.copyOf(stored)));
                 } else {
                     onFenced.accept(range.getObservedToken());
                 }
@@ -124,28 +128,45 @@ final class RecordSink {
             decoded = decoder.decodeRecords(
                     range,
                     records.stream()
-                            .filter(record -> !excludedOffsets.contains(record.offset()))
+                            .filter(record -> !createExclusion(record).isCoveredBy(exclusions))
                             .toList());
         }
     }
 
     /** Returns false if the source's offset is no longer the start of {@code range}. */
-    private boolean tryExcludeOffsets(SourceRange range, Set<Long> offsets, DecodedRecords.Decoder decoder) {
+    private boolean tryExcludeOffsets(SourceRange range, Set<Exclusion> exclusions, DecodedRecords.Decoder decoder) {
         TokenResponse response = sendBatch(
                 decoder.decodeRecords(range, List.of()).request().toBuilder()
-                        .setSource(range.toBuilder()
+                        .setSource(addExclusions(range, exclusions)
                                 .setEndOffset(range.getStartOffset())
-                                .clearObservedToken()
-                                .addAllExcludedOffsets(offsets))
+                                .clearEpoch()
+                                .clearObservedToken())
                         .build(),
                 new ResendDetector());
         return response != null && response.getSourceOffset() == range.getStartOffset();
     }
 
+    private static SourceRange.Builder addExclusions(SourceRange range, Set<Exclusion> exclusions) {
+        return range.toBuilder()
+                .addAllExcludedOffsets(Exclusion.listOffsets(exclusions))
+                .addAllExcludedChecksums(Exclusion.listChecksums(exclusions));
+    }
+
+    /** The checksum distinguishes the records that have one offset before and after a truncation. Clusters store it, so it must never change. */
+    private static Exclusion createExclusion(ConsumerRecord<byte[], byte[]> record) {
+        int checksum = Hashing.crc32c()
+                .newHasher()
+                .putLong(record.timestamp())
+                .putBytes(Objects.requireNonNullElse(record.value(), new byte[0]))
+                .hash()
+                .asInt();
+        return new Exclusion(record.offset(), checksum);
+    }
+
     private static List<InvalidRecord> selectExcludedRecords(
-            List<ConsumerRecord<byte[], byte[]>> records, Set<Long> offsets) {
+            List<ConsumerRecord<byte[], byte[]>> records, Set<Exclusion> exclusions) {
         return records.stream()
-                .filter(record -> offsets.contains(record.offset()))
+                .filter(record -> createExclusion(record).isCoveredBy(exclusions))
                 .map(record -> new InvalidRecord(
                         record, "was invalid at an earlier read, such as before its action was added"))
                 .toList();

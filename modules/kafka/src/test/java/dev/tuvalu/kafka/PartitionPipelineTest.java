@@ -17,6 +17,7 @@ import dev.tuvalu.api.v1.SourceRange;
 import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.core.data.DeletionSet;
+import dev.tuvalu.core.data.Exclusion;
 import dev.tuvalu.core.data.RowOperations;
 import dev.tuvalu.core.data.Schema;
 import java.util.ArrayDeque;
@@ -44,7 +45,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each valid record's user is its offset. Unless a response is queued, the cluster saves every batch. */
 class PartitionPipelineTest {
@@ -68,7 +68,8 @@ class PartitionPipelineTest {
     private PartitionPipeline pipeline = createPipeline(Long.MAX_VALUE, false, Runnable::run);
     private final Queue<Topology> topologies = new ArrayDeque<>();
     private Optional<Topology> staleTopology = Optional.empty();
-    private final List<Long> excludedOffsets = new ArrayList<>();
+    private final List<Exclusion> excludedOffsets = new ArrayList<>();
+    private final List<SourceRange> exclusionRanges = new ArrayList<>();
     private long clusterOffset;
     private int expiredWriteCount;
     private Runnable duringWrite = () -> {};
@@ -221,7 +222,6 @@ class PartitionPipelineTest {
     }
 
     @Test
-    @ExpectedToFail(value = "An exclusion names an offset without its epoch", withExceptions = AssertionError.class)
     void trainsAValidRecordThatReplacesAnExcludedOneAfterATruncation() {
         producer.sendException = new KafkaException("refused");
         pipeline.addRecords(List.of(createRecord(0, "{}")), new OffsetAndMetadata(1, Optional.of(1), ""));
@@ -233,6 +233,15 @@ class PartitionPipelineTest {
         submitRecords(1);
 
         assertThat(metrics.getCounts().eventCount()).isEqualTo(1);
+    }
+
+    @Test
+    void exclusionDoesNotStoreTheEpochOfUnsavedRecords() {
+        pipeline.addRecords(List.of(createRecord(0, "{}")), new OffsetAndMetadata(1, Optional.of(7), ""));
+
+        submitRecords(1);
+
+        assertThat(exclusionRanges).hasSize(1).noneMatch(SourceRange::hasEpoch);
     }
 
     @Test
@@ -433,9 +442,11 @@ class PartitionPipelineTest {
 
     private CompletableFuture<TokenResponse> sendEvents(SendEventsRequest request) {
         SourceRange range = request.getSource();
+        List<Exclusion> listed = Exclusion.zipLists(range.getExcludedOffsetsList(), range.getExcludedChecksumsList());
         if (range.getStartOffset() == range.getEndOffset() && range.getExcludedOffsetsCount() > 0) {
             if (range.getStartOffset() == clusterOffset) {
-                excludedOffsets.addAll(range.getExcludedOffsetsList());
+                excludedOffsets.addAll(listed);
+                exclusionRanges.add(range);
             }
             return createResponse(clusterOffset);
         }
@@ -447,10 +458,12 @@ class PartitionPipelineTest {
         if (!responses.isEmpty()) {
             return responses.remove();
         }
-        if (!request.getActions().isEmpty() && !range.getExcludedOffsetsList().containsAll(excludedOffsets)) {
+        if (!request.getActions().isEmpty() && !listed.containsAll(excludedOffsets)) {
             return CompletableFuture.completedFuture(TokenResponse.newBuilder()
                     .setFenced(true)
-                    .setExclusions(TokenResponse.Exclusions.newBuilder().addAllOffsets(excludedOffsets))
+                    .setExclusions(TokenResponse.Exclusions.newBuilder()
+                            .addAllOffsets(Exclusion.listOffsets(excludedOffsets))
+                            .addAllChecksums(Exclusion.listChecksums(excludedOffsets)))
                     .build());
         }
         excludedOffsets.clear();

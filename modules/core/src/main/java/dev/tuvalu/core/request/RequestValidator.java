@@ -157,6 +157,13 @@ public final class RequestValidator {
             source.getExcludedOffsetsList()
                     .forEach(offset -> validateRange("source.excluded_offsets", offset, Long.MAX_VALUE));
         }
+        if (source.getExcludedChecksumsCount() > 0
+                && source.getExcludedChecksumsCount() != source.getExcludedOffsetsCount()) {
+            throw createInvalidArgument(
+                    "source.excluded_checksums",
+                    "has %d elements; expected 0 or %d, one per excluded offset"
+                            .formatted(source.getExcludedChecksumsCount(), source.getExcludedOffsetsCount()));
+        }
         validateLength("source.name", source.getName(), Limits.MAX_SOURCE_NAME_LENGTH);
         if (SourceNames.isPlaceholder(source.getName())) {
             throw createInvalidArgument("source.name", "is \"#\" and 32 hexadecimal digits, which is reserved");

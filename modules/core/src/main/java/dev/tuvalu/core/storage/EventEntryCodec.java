@@ -9,7 +9,7 @@ import java.util.List;
 /** Encodes and decodes the entries of an event log, which {@code events.proto} specifies. */
 public final class EventEntryCodec {
     private static final String FORMAT = "event log entry";
-    private static final int FORMAT_VERSION = 6;
+    private static final int FORMAT_VERSION = 7;
 
     private EventEntryCodec() {}
 

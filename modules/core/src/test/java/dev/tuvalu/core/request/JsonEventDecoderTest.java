@@ -97,6 +97,19 @@ class JsonEventDecoderTest {
         assertThatThrownBy(() -> validator.validateEvents(request)).hasMessageStartingWith(expectedField);
     }
 
+    @Test
+    void excludedChecksumsOfAnotherLengthAreRefused() {
+        SendEventsRequest request = decodeEvents(SKIPPED).events().toBuilder()
+                .setSource(SourceRange.newBuilder()
+                        .setName("a")
+                        .setEndOffset(1)
+                        .addAllExcludedOffsets(List.of(1L, 2L))
+                        .addExcludedChecksums(7))
+                .build();
+
+        assertThatThrownBy(() -> validator.validateEvents(request)).hasMessageStartingWith("source.excluded_checksums");
+    }
+
     private JsonEventDecoder.Result decodeEvents(String... documents) {
         return decoder.decodeEvents(
                 Stream.of(documents).map(JsonEventDecoderTest::encodeDocument).toList());
