@@ -164,8 +164,9 @@ public final class FileReplayer {
                 && new BatchChecker(hash, isSampled).findKnownBatches().isEmpty()) {
             return _ -> false;
         }
+        long absentAtMillis = progress.getFirstSendMillis(progress.getEarlierAcknowledgedCount());
         BitSet known = new BatchChecker(hash, index -> !progress.wasAcknowledgedEarlier(index)).findKnownBatches();
-        progress.markUnrecordedBatches(known.length());
+        progress.recordLookup(known, absentAtMillis);
         return index -> known.get(Math.toIntExact(index));
     }
 

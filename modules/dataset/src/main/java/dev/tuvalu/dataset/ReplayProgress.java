@@ -13,18 +13,21 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.BitSet;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Records in a local file which batches of one replay were sent and acknowledged, because the cluster forgets them after its retry
- * horizon. The file holds a format version and the fields of {@link State}, as big-endian int64 values. Not thread-safe.
+ * horizon. The file holds a format version and the fields of {@link State} and {@link Lookup}, as big-endian int64 values. Not thread-safe.
  */
 public final class ReplayProgress implements Closeable {
-    private static final long FORMAT_VERSION = 2;
-    private static final int FILE_BYTES = 7 * Long.BYTES;
+    private static final long FORMAT_VERSION = 3;
+    private static final int FILE_BYTES = 10 * Long.BYTES;
+    private static final int VERSION_2_FILE_BYTES = 7 * Long.BYTES;
     private static final int VERSION_1_FILE_BYTES = 6 * Long.BYTES;
 
     /** An acknowledged batch is skipped in the last tenth of the horizon, in which its repetition could miss the deadline. */
@@ -63,6 +66,21 @@ public final class ReplayProgress implements Closeable {
             long horizonMillis,
             long incarnationHash) {}
 
+    /**
+     * The batches that a lookup did not find: all from {@code endIndex} on, and {@code endIndex - 1 - i} for each bit {@code i} of
+     * {@code absentMask}. None of them was saved before {@code absentAtMillis}. Another replay has at most 64 batches in flight, so it leaves no
+     * earlier gap. Versions 1 and 2 lack these fields.
+     */
+    private record Lookup(long endIndex, long absentMask, long absentAtMillis) {
+        static final Lookup NONE = new Lookup(0, 0, UNKNOWN_MILLIS);
+
+        long getFirstSendMillis(long batchIndex) {
+            long bit = endIndex - 1 - batchIndex;
+            boolean wasAbsent = bit < 0 || (bit < Long.SIZE && (absentMask & (1L << bit)) != 0);
+            return wasAbsent ? absentAtMillis : UNKNOWN_MILLIS;
+        }
+    }
+
     private final Settings settings;
     private final @Nullable FileChannel file;
     private final State earlier;
@@ -74,6 +92,7 @@ public final class ReplayProgress implements Closeable {
     /** The number of batches that a replay without this file may have sent, at unknown times. */
     private long unrecordedCount;
 
+    private Lookup lookup;
     private LongPredicate wasNeverSaved = _ -> false;
 
     private ReplayProgress(Settings settings, @Nullable FileChannel file) throws IOException {
@@ -88,7 +107,9 @@ public final class ReplayProgress implements Closeable {
                     "Nothing was sent, because this input's progress file in %s has format version %d; expected at most %d. Use the release that wrote it"
                             .formatted(settings.directory(), version, FORMAT_VERSION));
         }
-        earlier = (version == FORMAT_VERSION && byteCount == FILE_BYTES)
+        boolean isCurrentVersion = version == FORMAT_VERSION && byteCount == FILE_BYTES;
+        earlier = isCurrentVersion
+                        || (version == 2 && byteCount == VERSION_2_FILE_BYTES)
                         || (version == 1 && byteCount == VERSION_1_FILE_BYTES)
                 ? new State(
                         bytes.getLong(),
@@ -98,6 +119,7 @@ public final class ReplayProgress implements Closeable {
                         bytes.getLong(),
                         bytes.getLong())
                 : new State(settings.clock().millis(), 0, 0, 0, 0, 0);
+        lookup = isCurrentVersion ? new Lookup(bytes.getLong(), bytes.getLong(), bytes.getLong()) : Lookup.NONE;
         incarnationHash =
                 Hashing.murmur3_128().hashUnencodedChars(settings.incarnation()).asLong();
         horizonMillis = LongStream.of(
@@ -134,6 +156,20 @@ public final class ReplayProgress implements Closeable {
     /** Keeps later runs from sending the first {@code batchCount} batches, whose fingerprints may expire at any time. */
     void markUnrecordedBatches(long batchCount) {
         unrecordedCount = Math.max(unrecordedCount, batchCount);
+    }
+
+    /** Marks the {@code known} batches as unrecorded, and lets later runs send the others within the horizon of {@code absentAtMillis}. */
+    void recordLookup(BitSet known, long absentAtMillis) {
+        int endIndex = known.length();
+        markUnrecordedBatches(endIndex);
+        // A batch that the earlier lookup has found may have expired since.
+        if (!hasPendingUnrecordedBatches()) {
+            long absentMask = IntStream.range(0, Math.min(Long.SIZE, endIndex))
+                    .filter(bit -> !known.get(endIndex - 1 - bit))
+                    .mapToLong(bit -> 1L << bit)
+                    .sum();
+            lookup = new Lookup(endIndex, absentMask, absentAtMillis);
+        }
     }
 
     /** Lets this run send the selected batches, even if an earlier one has marked them as unrecorded. */
@@ -181,10 +217,10 @@ public final class ReplayProgress implements Closeable {
         if (wasAcknowledgedEarlier(batchIndex)) {
             return earlier.startMillis();
         }
-        boolean isFirstAttempt = earlier.pendingSinceMillis() == UNKNOWN_MILLIS && wasNeverSaved.test(batchIndex);
-        return wasSentEarlier(batchIndex) && !isFirstAttempt
-                ? earlier.pendingSinceMillis()
-                : settings.clock().millis();
+        if (!wasSentEarlier(batchIndex) || (hasPendingUnrecordedBatches() && wasNeverSaved.test(batchIndex))) {
+            return settings.clock().millis();
+        }
+        return hasPendingUnrecordedBatches() ? lookup.getFirstSendMillis(batchIndex) : earlier.pendingSinceMillis();
     }
 
     /** This call and {@link #syncFile} must precede the sending of batch {@code sentCount - 1}. */
@@ -204,7 +240,10 @@ public final class ReplayProgress implements Closeable {
                     .putLong(
                             wasAcknowledgedEarlier(acknowledgedCount) && !settings.trustsOtherIncarnations()
                                     ? earlier.incarnationHash()
-                                    : incarnationHash);
+                                    : incarnationHash)
+                    .putLong(lookup.endIndex())
+                    .putLong(lookup.absentMask())
+                    .putLong(lookup.absentAtMillis());
             file.write(bytes.flip(), 0);
         }
     }

@@ -28,6 +28,7 @@ import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FileReplayerTest {
@@ -370,27 +371,28 @@ class FileReplayerTest {
         try (var files = Files.list(directory.resolve("progress"))) {
             Path file = files.findFirst().orElseThrow();
             byte[] content =
-                    ByteBuffer.wrap(Files.readAllBytes(file)).putLong(3).array();
+                    ByteBuffer.wrap(Files.readAllBytes(file)).putLong(4).array();
             Files.write(file, content);
             passRetryHorizon();
 
-            assertThatThrownBy(() -> replayText(REPEATED_EVENTS, "")).hasMessageContaining("format version 3");
+            assertThatThrownBy(() -> replayText(REPEATED_EVENTS, "")).hasMessageContaining("format version 4");
 
             assertThat(file).hasBinaryContent(content);
         }
         assertThat(savedEventCount).isEqualTo(2_200);
     }
 
-    @Test
-    void readsAProgressFileOfVersion1() throws IOException {
+    @ParameterizedTest
+    @CsvSource({"1, 48", "2, 56"})
+    void readsAProgressFileOfAnEarlierVersion(int version, int byteCount) throws IOException {
         replayText(REPEATED_EVENTS, "");
         try (var files = Files.list(directory.resolve("progress"))) {
             Path file = files.findFirst().orElseThrow();
             Files.write(
                     file,
-                    ByteBuffer.allocate(48)
-                            .putLong(1)
-                            .put(Files.readAllBytes(file), 8, 40)
+                    ByteBuffer.allocate(byteCount)
+                            .putLong(version)
+                            .put(Files.readAllBytes(file), 8, byteCount - 8)
                             .array());
         }
         trustsProgress = true;
@@ -514,6 +516,39 @@ class FileReplayerTest {
         replayText(REPEATED_EVENTS, "");
 
         assertThat(result).isEqualTo(new FileReplayer.Result(2_200, 0));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {30, 88})
+    void resumesAtAnUnsavedBatchBetweenThoseOfAnotherMachine(int unsavedIndex) throws IOException {
+        String text = removeTimestamps(saveLegacyReplay(100, index -> index < 90 && index != unsavedIndex, 0));
+        interruptReplay(text);
+        interruptReplay(text);
+        now = now.plus(RETRY_HORIZON).minusSeconds(1);
+
+        replayText(text, "");
+
+        assertThat(savedUsers).hasSize(50_000).doesNotHaveDuplicates();
+        assertThat(savedDeadlines.get(89)).isEqualTo(RETRY_HORIZON.toMillis());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"59, 2000, first 1000 events", "61, 1500, first 500 events"})
+    void refusesABatchThatMayHaveExpiredSinceTheLookup(
+            int delayMinutes, long expectedEventCount, String expectedMessage) throws IOException {
+        String text = removeTimestamps(saveLegacyReplay(4, index -> index != 1, 0));
+        interruptReplay(text);
+        now = now.plus(Duration.ofMinutes(delayMinutes));
+        savedBatches.clear();
+
+        assertThatIOException().isThrownBy(() -> replayText(text, "")).withMessageContaining(expectedMessage);
+        assertThat(savedEventCount).isEqualTo(expectedEventCount);
+    }
+
+    private void interruptReplay(String text) {
+        batchLimit = 0;
+        assertThatThrownBy(() -> replayText(text, "")).isInstanceOf(CompletionException.class);
+        batchLimit = Integer.MAX_VALUE;
     }
 
     /** Returns an input of {@code batchCount} batches. The fingerprints of the first {@code expiredCount} have expired. */
