@@ -4,10 +4,8 @@
 
 **Cause.** The library's projection resolves a name to a nested field too.
 
-**Fix.** If a nested field has the name of a used column, the file is read without a projection, as for a name with a dot.
+**Fix.** The projection names each column by its path from the root. The first fix read such a file without a projection, and so [decoded its unused columns](unused-parquet-columns-decoded.md).
 
-**Cost.** The unused columns of such a file are decoded.
-
-**Open.** A later tester, a model, found that an unused Brotli column therefore fails the command. `ignoresTheCodecOfAnUnusedColumnBesideAnAmbiguousName` is expected to fail.
+**Cost.** None.
 
 **Test.** `ParquetRecordReaderTest.ignoresANestedFieldWithTheNameOfAUsedColumn`.

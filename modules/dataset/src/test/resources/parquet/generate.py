@@ -62,6 +62,7 @@ write_fixture("list-id", {"user": pa.array([[7], [8]])})
 write_fixture("rounded-float", {"user": pa.array([2.0**24 - 1, 2.0**24], pa.float32())})
 write_fixture("rounded-double", {"user": pa.array([2.0**53 - 1, 2.0**60], pa.float64())})
 write_fixture("dotted-name", {"viewer.id": COLUMNS["user"]})
+write_fixture("dotted-name-brotli", {"viewer.id": COLUMNS["user"]}, compression={"title": "brotli"})
 write_fixture("brotli", {}, compression="brotli")
 write_fixture("unused-brotli", {"unused": pa.array([{"user": 1}, None])}, compression={"title": "brotli"})
 pq.write_table(

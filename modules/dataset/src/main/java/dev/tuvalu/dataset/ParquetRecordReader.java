@@ -85,21 +85,21 @@ final class ParquetRecordReader implements RecordReader {
                 .mapToObj(position -> position < rootNodes.size() ? columnNames.get(position) : labelsStructName)
                 .distinct()
                 .toArray(String[]::new);
-        // A projection takes a name with a dot for a path, and resolves any other name at every depth.
-        boolean hasAmbiguousName = Arrays.stream(usedNames)
-                .anyMatch(
-                        name -> name.contains(".") || rootNodes.stream().anyMatch(node -> hasNestedField(node, name)));
         // The library misreads the page offset of a list in an empty row group, and has no filter for such groups.
         file.getFileMetaData().rowGroups().removeIf(rowGroup -> rowGroup.numRows() == 0);
-        rows = watchdog.runCall(() -> file.buildRowReader()
-                .projection(hasAmbiguousName ? ColumnProjection.all() : ColumnProjection.columns(usedNames))
-                .build());
+        rows = watchdog.runCall(() ->
+                file.buildRowReader().projection(createProjection(usedNames)).build());
     }
 
-    private static boolean hasNestedField(SchemaNode node, String name) {
-        return node instanceof SchemaNode.GroupNode group
-                && group.children().stream()
-                        .anyMatch(child -> child.name().equals(name) || hasNestedField(child, name));
+    /**
+     * The library resolves a plain name at every depth, and one with a dot as a path from the root. So a trailing dot selects the top-level
+     * column, and no path selects one whose own name has a dot.
+     */
+    private static ColumnProjection createProjection(String[] names) {
+        return Arrays.stream(names).anyMatch(name -> name.contains("."))
+                ? ColumnProjection.all()
+                : ColumnProjection.columns(
+                        Arrays.stream(names).map(name -> name + ".").toArray(String[]::new));
     }
 
     static ParquetRecordReader openFile(Path path, Columns columns, Duration stallTimeout) throws IOException {

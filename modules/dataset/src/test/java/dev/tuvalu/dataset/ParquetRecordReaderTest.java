@@ -79,9 +79,15 @@ class ParquetRecordReaderTest {
     }
 
     @Test
-    @ExpectedToFail(value = "An ambiguous name disables the projection", withExceptions = IOException.class)
     void ignoresTheCodecOfAnUnusedColumnBesideAnAmbiguousName() throws IOException {
         assertThat(readEvents(FEATURES, locateFixture("unused-brotli"))).isEqualTo(EXPECTED_EVENTS);
+    }
+
+    @Test
+    @ExpectedToFail(value = "A used name with a dot disables the projection", withExceptions = IOException.class)
+    void ignoresTheCodecOfAnUnusedColumnBesideANameWithADot() throws IOException {
+        assertThat(readEvents(List.of("viewer.id", "clip"), locateFixture("dotted-name-brotli")))
+                .isEqualTo(EXPECTED_EVENTS);
     }
 
     @Test
