@@ -6,9 +6,9 @@
 
 **Fix.** If an unacknowledged event has a removed action, the command sends nothing. The error names the action, which must be added until the replay has finished.
 
-**Open.** The replay cannot finish without the action. Omitting those events, or sending another action with the same label, would change the fingerprints of batches that may have been saved.
-Checking the original batch first does not suffice: after the action's return, a repetition would not find the changed batch, and would train its events twice.
+**Second fix.** Even `--skip-invalid` could not finish without the action. The command cannot omit those events, because that would change the fingerprints of batches that may have been saved.
+It now names the removed actions in `skipped_actions`, and ingest omits their events after it has computed the fingerprint.
 
-**Cost.** One more pass over the events after a removal.
+**Cost.** One field in the API. Without `--skip-invalid`, one more pass over the events after a removal.
 
-**Test.** `ReplayActionsTest.sendsNothingWhileTheActionOfARemainingEventIsRemoved`. `resumedReplaySkipsTheEventsOfARemovedAction` is expected to fail.
+**Tests.** `ReplayActionsTest.sendsNothingWhileTheActionOfARemainingEventIsRemoved` and `resumedReplaySkipsTheEventsOfARemovedAction`, and `BatchEncoderTest.omitsTheEventsOfASkippedActionAndKeepsTheIdentity`.

@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -86,8 +87,15 @@ final class ReplayCommand extends Subcommand {
                             || history.getSummary().timestampUnit() == null
                             || connection.getTopology().getRetryHorizonMs() != 0,
                     "The cluster runs release 0.2.0 or earlier, and cannot tell whether that release has replayed this input. Pass --resume-legacy for its batch IDs, which ignore timestamps");
+            // Release 0.2.0, which publishes no horizon, cannot skip an action.
+            Set<String> skippedActions = input.skipsInvalidRows()
+                            && connection.getTopology().getRetryHorizonMs() != 0
+                    ? ReplayActions.findRemovedActions(schema, EventSchema.fromTopology(connection.getTopology()))
+                    : Set.of();
             FileReplayer.Result result = new FileReplayer(
-                            history, batch -> ReplaySender.sendBatch(listener -> connection.sendBatch(batch, listener)))
+                            history,
+                            skippedActions,
+                            batch -> ReplaySender.sendBatch(listener -> connection.sendBatch(batch, listener)))
                     .replayEvents(
                             replayId,
                             resumesLegacyReplay,
@@ -97,7 +105,8 @@ final class ReplayCommand extends Subcommand {
                                 actions.prepareSending(
                                         history,
                                         acknowledgedEventCount,
-                                        EventSchema.fromTopology(connection.getTopology()));
+                                        EventSchema.fromTopology(connection.getTopology()),
+                                        skippedActions);
                                 order.recordOrder();
                             });
             new Visibility(connection).waitForAcknowledgedEvents(VISIBILITY_TIMEOUT);
@@ -105,7 +114,7 @@ final class ReplayCommand extends Subcommand {
             getOutput()
                     .printf(
                             "%d events are saved, and visible on every ready replica.%n",
-                            summary.eventCount() - result.duplicateCount());
+                            summary.eventCount() - result.duplicateCount() - result.skippedCount());
             if (result.resentCount() > 0) {
                 getOutput()
                         .printf(
@@ -120,7 +129,7 @@ final class ReplayCommand extends Subcommand {
                                 result.duplicateCount());
             }
             if (input.skipsInvalidRows()) {
-                getOutput().printf("%d invalid rows were skipped.%n", summary.skippedCount());
+                getOutput().printf("%d invalid rows were skipped.%n", summary.skippedCount() + result.skippedCount());
             }
         }
     }

@@ -16,6 +16,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -53,8 +54,8 @@ public final class FileReplayer {
         ABSENT
     }
 
-    /** The numbers of events by {@link Delivery}. */
-    public record Result(long duplicateCount, long resentCount) {}
+    /** The numbers of events by {@link Delivery}. An event with a skipped action counts as skipped, unless its batch is a duplicate. */
+    public record Result(long duplicateCount, long resentCount, long skippedCount) {}
 
     /** Runs after the checks for a legacy replay, and before the first batch. An exception refuses the replay. */
     @FunctionalInterface
@@ -65,18 +66,29 @@ public final class FileReplayer {
     private final SortedEvents history;
     private final EventSchema schema;
     private final Function<SendEventsRequest, CompletableFuture<Delivery>> sender;
+    private final Set<String> skippedActions;
     private final Consumer<Duration> sleep;
 
     /** The sender's future completes when the batch is acknowledged, or fails when the sender stops retrying. */
     public FileReplayer(SortedEvents history, Function<SendEventsRequest, CompletableFuture<Delivery>> sender) {
-        this(history, sender, Uninterruptibles::sleepUninterruptibly);
+        this(history, Set.of(), sender);
+    }
+
+    /** Ingest omits the events with {@code skippedActions}. Omitting them here would change the fingerprints of their batches. */
+    public FileReplayer(
+            SortedEvents history,
+            Set<String> skippedActions,
+            Function<SendEventsRequest, CompletableFuture<Delivery>> sender) {
+        this(history, skippedActions, sender, Uninterruptibles::sleepUninterruptibly);
     }
 
     FileReplayer(
             SortedEvents history,
+            Set<String> skippedActions,
             Function<SendEventsRequest, CompletableFuture<Delivery>> sender,
             Consumer<Duration> sleep) {
         this.sleep = sleep;
+        this.skippedActions = skippedActions;
         this.history = history;
         this.schema = history.getSchema();
         this.sender = sender;
@@ -99,7 +111,7 @@ public final class FileReplayer {
         HashedInput input = hashEvents(replayId);
         if (resumesLegacyReplay && !input.isInLegacyOrder()) {
             try (SortedEvents legacyHistory = history.sortInLegacyOrder()) {
-                return new FileReplayer(legacyHistory, sender, sleep)
+                return new FileReplayer(legacyHistory, skippedActions, sender, sleep)
                         .replayEvents(replayId, resumesLegacyReplay, eventsPerSecond, progressSettings, startListener);
             }
         }
@@ -131,7 +143,7 @@ public final class FileReplayer {
             throws IOException {
         if (!input.isInLegacyOrder()) {
             try (SortedEvents legacyHistory = history.sortInLegacyOrder()) {
-                var legacyReplayer = new FileReplayer(legacyHistory, sender, sleep);
+                var legacyReplayer = new FileReplayer(legacyHistory, skippedActions, sender, sleep);
                 legacyReplayer.checkNoLegacyReplay(legacyReplayer.hashEvents(replayId), replayId, progressSettings);
             }
             return;
@@ -270,7 +282,9 @@ public final class FileReplayer {
     private SendEventsRequest.Builder encodeBatch(String hash, long batchIndex, List<Event> events) {
         var outcomes = new EventOutcomes();
         events.forEach(event -> addOutcome(outcomes, event.getOutcome()));
-        SendEventsRequest.Builder batch = outcomes.buildRequest().setBatchId("replay-" + hash + "-" + batchIndex);
+        SendEventsRequest.Builder batch = outcomes.buildRequest()
+                .setBatchId("replay-" + hash + "-" + batchIndex)
+                .addAllSkippedActions(skippedActions);
         var nextIdIndexes = new int[events.size()];
         for (int feature = 0; feature < schema.features().size(); feature++) {
             Column.Builder column = Column.newBuilder()
@@ -286,6 +300,14 @@ public final class FileReplayer {
                     column.getIdCountsList().stream().allMatch(count -> count == 1) ? column.clearIdCounts() : column);
         }
         return batch;
+    }
+
+    private long countSkippedEvents(List<Event> events) {
+        return events.stream()
+                .mapToInt(event -> event.getOutcome().actionIndex())
+                .filter(action -> action >= 0
+                        && skippedActions.contains(schema.getActionNames().get(action)))
+                .count();
     }
 
     private void addOutcome(EventOutcomes outcomes, Event.Outcome outcome) {
@@ -358,7 +380,11 @@ public final class FileReplayer {
     }
 
     private record PendingBatch(
-            long index, int eventCount, long firstSendMillis, CompletableFuture<Delivery> delivery) {}
+            long index,
+            int eventCount,
+            long skippedCount,
+            long firstSendMillis,
+            CompletableFuture<Delivery> delivery) {}
 
     private final class Batcher {
         private final String hash;
@@ -370,6 +396,7 @@ public final class FileReplayer {
         private long batchCount;
         private long duplicateCount;
         private long resentCount;
+        private long skippedCount;
 
         Batcher(String hash, RateLimiter rateLimiter, ReplayProgress progress, LongPredicate wasSavedByOtherReplay) {
             this.hash = hash;
@@ -392,7 +419,7 @@ public final class FileReplayer {
             waitForBatches(0);
             // The last batches may have been skipped.
             progress.recordProgress(batchCount, batchCount, progress.getFirstSendMillis(batchCount));
-            return new Result(duplicateCount, resentCount);
+            return new Result(duplicateCount, resentCount, skippedCount);
         }
 
         private void sendBatch() throws IOException {
@@ -416,6 +443,7 @@ public final class FileReplayer {
                 pendingBatches.add(new PendingBatch(
                         index,
                         events.size(),
+                        countSkippedEvents(events),
                         firstSendMillis,
                         sender.apply(encodeBatch(hash, index, events)
                                 .setDeadlineUnixMs(progress.getDeadlineMillis(index))
@@ -465,8 +493,9 @@ public final class FileReplayer {
                 if (delivery == Delivery.DUPLICATE
                         || (delivery == Delivery.RESENT && progress.wasSavedEarlier(batch.index()))) {
                     duplicateCount += batch.eventCount();
-                } else if (delivery == Delivery.RESENT) {
-                    resentCount += batch.eventCount();
+                } else {
+                    skippedCount += batch.skippedCount();
+                    resentCount += delivery == Delivery.RESENT ? batch.eventCount() - batch.skippedCount() : 0;
                 }
                 progress.recordProgress(
                         batch.index() + 1,

@@ -5,6 +5,7 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import dev.tuvalu.api.v1.Topology;
@@ -60,20 +61,31 @@ public final class ReplayActions {
         return schema;
     }
 
+    /** Returns the actions that {@code current} lacks. {@code selected} is the result of {@link #selectSchema}. */
+    public static Set<String> findRemovedActions(EventSchema selected, EventSchema current) {
+        return Sets.difference(
+                        selected.actionLabels().keySet(), current.actionLabels().keySet())
+                .immutableCopy();
+    }
+
     /** Must directly precede the first batch, so that a run which sends nothing does not decide the actions of later ones. */
-    public void prepareSending(SortedEvents history, long acknowledgedEventCount, EventSchema current)
+    public void prepareSending(
+            SortedEvents history, long acknowledgedEventCount, EventSchema current, Set<String> skippedActions)
             throws IOException {
-        checkRemainingEvents(history, acknowledgedEventCount, current);
+        checkRemainingEvents(
+                history,
+                acknowledgedEventCount,
+                Sets.union(current.actionLabels().keySet(), skippedActions));
         if (history.getSummary().eventCount() > 0) {
             recordActions(history.getSchema());
         }
     }
 
-    /** Ingest would refuse each batch with an action that {@code current} lacks, and save the batches between those. */
-    private static void checkRemainingEvents(SortedEvents history, long acknowledgedEventCount, EventSchema current)
-            throws IOException {
+    /** Ingest would refuse each batch with an action that {@code acceptedNames} lacks, and save the batches between those. */
+    private static void checkRemainingEvents(
+            SortedEvents history, long acknowledgedEventCount, Set<String> acceptedNames) throws IOException {
         List<String> names = history.getSchema().getActionNames();
-        if (current.actionLabels().keySet().containsAll(names)) {
+        if (acceptedNames.containsAll(names)) {
             return;
         }
         Set<String> removedNames = new TreeSet<>();
@@ -84,11 +96,12 @@ public final class ReplayActions {
                 removedNames.add(names.get(event.getOutcome().actionIndex()));
             }
         });
-        removedNames.removeAll(current.actionLabels().keySet());
+        removedNames.removeAll(acceptedNames);
         if (!removedNames.isEmpty()) {
             throw new IOException(
                     ("Nothing was sent. An earlier replay of this input saved at least its first %d events in time order, and later ones have the"
-                                    + " actions %s, which the cluster no longer has. Add them to its configuration until this command has finished")
+                                    + " actions %s, which the cluster no longer has. Add them to its configuration until this command has finished,"
+                                    + " or pass --skip-invalid to skip those events")
                             .formatted(acknowledgedEventCount, removedNames));
         }
     }

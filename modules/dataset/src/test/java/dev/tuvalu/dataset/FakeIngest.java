@@ -28,7 +28,12 @@ final class FakeIngest {
             return CompletableFuture.failedFuture(new IOException("unreachable"));
         }
         savedBatches.add(fingerprint);
-        savedUsers.addAll(batch.getColumns(0).getIdsList());
+        for (int event = 0; event < batch.getActions().size(); event++) {
+            if (!batch.getSkippedActionsList()
+                    .contains(batch.getActionNames(batch.getActions().byteAt(event)))) {
+                savedUsers.add(batch.getColumns(0).getIds(event));
+            }
+        }
         return CompletableFuture.completedFuture(Delivery.SAVED);
     }
 }

@@ -46,7 +46,7 @@ class FileReplayerTest {
     private boolean losesResponses;
     private boolean resumesLegacyReplay;
     private final List<Long> savedDeadlines = new ArrayList<>();
-    private FileReplayer.Result result = new FileReplayer.Result(0, 0);
+    private FileReplayer.Result result = new FileReplayer.Result(0, 0, 0);
     private final Set<Fingerprint> savedBatches = new HashSet<>();
     private final List<Long> savedUsers = new ArrayList<>();
     private final List<String> savedBatchIds = new ArrayList<>();
@@ -74,7 +74,7 @@ class FileReplayerTest {
         replayText(REPEATED_EVENTS, "");
 
         assertThat(savedEventCount).isEqualTo(2_200);
-        assertThat(result).isEqualTo(new FileReplayer.Result(2_200, 0));
+        assertThat(result).isEqualTo(new FileReplayer.Result(2_200, 0, 0));
     }
 
     @Test
@@ -85,7 +85,7 @@ class FileReplayerTest {
         replayText(REPEATED_EVENTS, "");
 
         assertThat(savedEventCount).isEqualTo(2_200);
-        assertThat(result).isEqualTo(new FileReplayer.Result(2_200, 0));
+        assertThat(result).isEqualTo(new FileReplayer.Result(2_200, 0, 0));
     }
 
     @Test
@@ -117,9 +117,9 @@ class FileReplayerTest {
         losesResponses = true;
 
         replayText(REPEATED_EVENTS, "");
-        assertThat(result).isEqualTo(new FileReplayer.Result(0, 2_200));
+        assertThat(result).isEqualTo(new FileReplayer.Result(0, 2_200, 0));
         replayText(REPEATED_EVENTS, "");
-        assertThat(result).isEqualTo(new FileReplayer.Result(2_200, 0));
+        assertThat(result).isEqualTo(new FileReplayer.Result(2_200, 0, 0));
     }
 
     @Test
@@ -258,7 +258,7 @@ class FileReplayerTest {
         resumesLegacyReplay = true;
 
         replayText(text, "");
-        assertThat(result).isEqualTo(new FileReplayer.Result(44_500, 0));
+        assertThat(result).isEqualTo(new FileReplayer.Result(44_500, 0, 0));
         replayText(text, "");
 
         assertThat(savedEventCount).isEqualTo(50_000);
@@ -338,7 +338,7 @@ class FileReplayerTest {
         replayText(REPEATED_EVENTS, "");
 
         assertThat(savedEventCount).isEqualTo(2_200);
-        assertThat(result).isEqualTo(new FileReplayer.Result(2_200, 0));
+        assertThat(result).isEqualTo(new FileReplayer.Result(2_200, 0, 0));
     }
 
     @Test
@@ -424,7 +424,7 @@ class FileReplayerTest {
 
         replayText(text, "");
 
-        assertThat(result).isEqualTo(new FileReplayer.Result(2_000, 0));
+        assertThat(result).isEqualTo(new FileReplayer.Result(2_000, 0, 0));
         resumesLegacyReplay = false;
         assertThatIOException().isThrownBy(() -> replayText(text, "")).withMessageContaining("pass --resume-legacy");
         assertThat(savedEventCount).isEqualTo(2_000);
@@ -515,7 +515,7 @@ class FileReplayerTest {
 
         replayText(REPEATED_EVENTS, "");
 
-        assertThat(result).isEqualTo(new FileReplayer.Result(2_200, 0));
+        assertThat(result).isEqualTo(new FileReplayer.Result(2_200, 0, 0));
     }
 
     @ParameterizedTest
@@ -602,7 +602,7 @@ class FileReplayerTest {
 
     private long replayText(String text, String replayId) throws IOException {
         try (SortedEvents history = loadText(text)) {
-            result = new FileReplayer(history, this::saveBatch, _ -> duringSleep.run())
+            result = new FileReplayer(history, Set.of(), this::saveBatch, _ -> duringSleep.run())
                     .replayEvents(
                             replayId,
                             resumesLegacyReplay,

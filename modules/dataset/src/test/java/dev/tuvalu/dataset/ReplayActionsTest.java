@@ -16,13 +16,13 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReplayActionsTest {
     private static final ImmutableSortedMap<String, Boolean> FIRST_ACTIONS =
@@ -35,6 +35,7 @@ class ReplayActionsTest {
     private final FakeIngest ingest = new FakeIngest();
     private final List<String> notes = new ArrayList<>();
     private Function<SendEventsRequest, CompletableFuture<FileReplayer.Delivery>> sender = ingest::saveBatch;
+    private boolean skipsRemovedActions = true;
 
     @TempDir
     Path directory;
@@ -73,6 +74,7 @@ class ReplayActionsTest {
 
     @Test
     void sendsNothingWhileTheActionOfARemainingEventIsRemoved() throws IOException {
+        skipsRemovedActions = false;
         String rows = "1,like\n".repeat(500) + "2,buy\n" + "1,like\n".repeat(999);
         ingest.batchLimit = 1;
         assertThatThrownBy(() -> replayRows(rows, "", LATER_ACTIONS)).hasRootCauseMessage("unreachable");
@@ -88,17 +90,16 @@ class ReplayActionsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A batch without the events of a removed action would have another fingerprint",
-            withExceptions = IOException.class)
     void resumedReplaySkipsTheEventsOfARemovedAction() throws IOException {
         String rows = "1,like\n".repeat(500) + "2,buy\n" + "1,like\n".repeat(499);
         ingest.batchLimit = 1;
         assertThatThrownBy(() -> replayRows(rows, "", LATER_ACTIONS)).hasRootCauseMessage("unreachable");
         ingest.batchLimit = Integer.MAX_VALUE;
 
-        replayRows(rows, "", FIRST_ACTIONS);
+        assertThat(replayRows(rows, "", FIRST_ACTIONS)).isEqualTo(new FileReplayer.Result(500, 0, 1));
 
+        assertThat(ingest.savedUsers).hasSize(999);
+        replayRows(rows, "", LATER_ACTIONS);
         assertThat(ingest.savedUsers).hasSize(999);
     }
 
@@ -128,8 +129,8 @@ class ReplayActionsTest {
         assertThat(ingest.savedUsers).containsExactly(1L, 2L);
     }
 
-    private void replayRows(String rows, String replayId, ImmutableSortedMap<String, Boolean> actionLabels)
-            throws IOException {
+    private FileReplayer.Result replayRows(
+            String rows, String replayId, ImmutableSortedMap<String, Boolean> actionLabels) throws IOException {
         List<Path> files = List.of(Files.writeString(directory.resolve("events.csv"), "user,action\n" + rows));
         var settings = new ReplayProgress.Settings(
                 directory.resolve("progress"), "", false, Duration.ofHours(1), InstantSource.system(), notes::add);
@@ -138,13 +139,15 @@ class ReplayActionsTest {
         EventSchema current = TestSchemas.createSchema(List.of("user"), actionLabels);
         EventSchema schema = actions.selectSchema(current);
         try (SortedEvents history = SortedEvents.loadFiles(files, schema, SKIP_INVALID)) {
-            new FileReplayer(history, batch -> sender.apply(batch))
+            Set<String> skippedActions =
+                    skipsRemovedActions ? ReplayActions.findRemovedActions(schema, current) : Set.of();
+            return new FileReplayer(history, skippedActions, batch -> sender.apply(batch))
                     .replayEvents(
                             replayId,
                             false,
                             Double.POSITIVE_INFINITY,
                             settings,
-                            eventCount -> actions.prepareSending(history, eventCount, current));
+                            eventCount -> actions.prepareSending(history, eventCount, current, skippedActions));
         }
     }
 }

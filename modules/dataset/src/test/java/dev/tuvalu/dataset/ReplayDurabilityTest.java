@@ -13,6 +13,7 @@ import java.time.InstantSource;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordedEvent;
@@ -78,7 +79,8 @@ class ReplayDurabilityTest {
         try (SortedEvents history = SortedEvents.loadFiles(files, schema, InputOptions.DEFAULTS)) {
             new FileReplayer(history, ReplayDurabilityTest::sendBatch)
                     .replayEvents("", false, Double.POSITIVE_INFINITY, settings, eventCount -> {
-                        new ReplayActions(settings, "", hashes.values()).prepareSending(history, eventCount, schema);
+                        new ReplayActions(settings, "", hashes.values())
+                                .prepareSending(history, eventCount, schema, Set.of());
                         new ReplayOrder(settings, "", hashes).recordOrder();
                     });
         }

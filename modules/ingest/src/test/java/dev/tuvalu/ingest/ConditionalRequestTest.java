@@ -36,6 +36,18 @@ final class ConditionalRequestTest {
     }
 
     @Test
+    void batchWithOnlySkippedEventsMakesItsOriginalADuplicate() {
+        SendEventsRequest original =
+                BATCH.toBuilder().setActionNames(0, "removed").build();
+
+        cluster.awaitToken(ingest.sendEvents(
+                original.toBuilder().addSkippedActions("removed").build()));
+
+        assertThat(cluster.awaitValue(ingest.sendEvents(original)).getDuplicate())
+                .isTrue();
+    }
+
+    @Test
     void attemptThatArrivesAfterItsDeadlineIsNotLogged() {
         EventConsumer consumer = EventConsumer.startTraining(cluster);
         long deadline = node.process.getContext().controlLoop().getUnixMillis() + 10_000;

@@ -110,6 +110,18 @@ class JsonEventDecoderTest {
         assertThatThrownBy(() -> validator.validateEvents(request)).hasMessageStartingWith("source.excluded_checksums");
     }
 
+    @Test
+    void skippedActionNeedsANameButNoConfiguration() {
+        SendEventsRequest.Builder request =
+                decodeEvents(SKIPPED).events().toBuilder().setBatchId("any").setActionNames(0, "removed");
+
+        validator.validateEvents(request.addSkippedActions("removed").build());
+
+        assertThatThrownBy(() ->
+                        validator.validateEvents(request.addSkippedActions("").build()))
+                .hasMessageStartingWith("skipped_actions");
+    }
+
     private JsonEventDecoder.Result decodeEvents(String... documents) {
         return decoder.decodeEvents(
                 Stream.of(documents).map(JsonEventDecoderTest::encodeDocument).toList());
