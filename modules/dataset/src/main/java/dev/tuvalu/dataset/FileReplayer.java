@@ -167,7 +167,7 @@ public final class FileReplayer {
     /**
      * Finds the batches that a replay with another progress file has saved, whose fingerprints may expire before this run or a later
      * one sends them. It checks every batch only if the next window, or one batch of a later window, is known, or if an earlier run
-     * has found such batches.
+     * has found such batches. It tells expired batches from unsaved ones as {@link #findSavedLegacyBatches} does, but without its wait.
      */
     private LongPredicate findUnrecordedBatches(String hash, ReplayProgress progress) throws IOException {
         LongPredicate isSampled = index -> !progress.wasSentEarlier(index)
@@ -178,8 +178,22 @@ public final class FileReplayer {
         }
         long absentAtMillis = progress.getFirstSendMillis(progress.getEarlierAcknowledgedCount());
         BitSet known = new BatchChecker(hash, index -> !progress.wasAcknowledgedEarlier(index)).findKnownBatches();
+        int acknowledgedCount = Math.max(0, known.length() - MAX_PENDING_BATCHES);
+        for (int index = known.nextClearBit(acknowledgedCount);
+                index < known.length();
+                index = known.nextClearBit(index + 1)) {
+            int olderIndex = Math.max(0, index - MAX_PENDING_BATCHES);
+            if (!known.get(olderIndex) && !progress.wasSentEarlier(olderIndex)) {
+                throw new IOException(
+                        ("Nothing was sent. This input was replayed with another progress file, and the cluster cannot tell whether some events"
+                                        + " after the first %d in time order were never saved, or were saved over ingest.retry_horizon ago. Resume with that"
+                                        + " file, replay a file with the remaining events, or pass a new --replay-id to train all events again")
+                                .formatted((long) index * getBatchSize()));
+            }
+        }
         progress.recordLookup(known, absentAtMillis);
-        return index -> known.get(Math.toIntExact(index));
+        return index -> known.get(Math.toIntExact(index))
+                || (index < acknowledgedCount && !progress.wasAcknowledgedEarlier(index));
     }
 
     /**
@@ -425,6 +439,10 @@ public final class FileReplayer {
         private void sendBatch() throws IOException {
             waitForBatches(MAX_PENDING_BATCHES - 1);
             long index = batchCount;
+            // Skipped batches count toward the window, from which a later lookup infers the acknowledged batches.
+            if (!pendingBatches.isEmpty() && pendingBatches.element().index() <= index - MAX_PENDING_BATCHES) {
+                waitForBatches(pendingBatches.size() - 1);
+            }
             boolean isSaved = wasSavedByOtherReplay.test(index);
             if (!isSaved && progress.isSafeToSend(index)) {
                 rateLimiter.acquire(events.size());

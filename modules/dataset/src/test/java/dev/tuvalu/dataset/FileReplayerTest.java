@@ -545,6 +545,33 @@ class FileReplayerTest {
         assertThat(savedEventCount).isEqualTo(expectedEventCount);
     }
 
+    @Test
+    void skipsTheExpiredBeginningOfAReplayWithoutAProgressFile() throws IOException {
+        replayText(saveUnrecordedReplay(150, 140, 70), "");
+
+        assertThat(savedEventCount).isEqualTo(75_000);
+    }
+
+    @Test
+    void refusesAnUnrecordedBatchThatIsEitherExpiredOrUnsaved() throws IOException {
+        String text = saveUnrecordedReplay(6, 4, 2);
+
+        assertThatIOException().isThrownBy(() -> replayText(text, "")).withMessageContaining("or were saved over");
+        assertThat(savedEventCount).isEqualTo(2_000);
+    }
+
+    /** Returns an input with timestamps. Of its first {@code savedCount} batches, the first {@code expiredCount} have expired. */
+    private String saveUnrecordedReplay(int batchCount, int savedCount, int expiredCount) throws IOException {
+        String text =
+                formatTimedEvents(LongStream.range(0, batchCount * 500L).boxed().toList());
+        try (SortedEvents events = loadText(text)) {
+            List<SendEventsRequest> batches = ReplayedBatches.listBatches(events, directory);
+            batches.subList(0, savedCount).forEach(batch -> saveBatch(batch).join());
+            batches.subList(0, expiredCount).forEach(batch -> savedBatches.remove(Fingerprint.compute(batch)));
+        }
+        return text;
+    }
+
     private void interruptReplay(String text) {
         batchLimit = 0;
         assertThatThrownBy(() -> replayText(text, "")).isInstanceOf(CompletionException.class);
