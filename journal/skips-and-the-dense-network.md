@@ -7,4 +7,4 @@
 - **Cost:** About 1,000 multiplications per category and batch.
 - **Test:** `ThreeSkipsTest.aRunAmongOtherSkipsAccountsForTheDenseNetwork` has 40 failures in 1,000 users without these terms, and 12 with them.
 - **Failed attempts:** The exact derivative at a zero embedding was no better than none, because the user's embedding switches hidden units. The fix averages it over a range.
-- **Open:** The margin among other skips is 0.2, which the step's own update of the shared parameters can exceed. A larger one breaks the bound of `SequentialEvaluatorTest`.
+- **Open:** With under six categories, where no [penalty](skips-among-trained-clips.md) raises it, the margin among other skips is 0.2, which the step's own update of the shared parameters can exceed. A larger one breaks the bound of `SequentialEvaluatorTest`.

@@ -4,5 +4,6 @@
 - **Cause:** The [fix for several objectives](skips-with-several-objectives.md) removed the limit from the reaction.
 - **Failed attempt:** The solver took the limit as 16 further constraints, with 200 passes, so that no clipping changed the direction. With three objectives, 3.9% of the requests with six
   candidates kept the rank, against the documented 0.7%. Spreading the change over several steps cannot help, because `min_token` is satisfied by the first.
-- **Open:** The two promises conflict for mature users, and the rank takes precedence.
-- **Test:** `SkipRunsTest.aRunChangesEachWeightByAtMostOne` is expected to fail.
+- **Fix:** From 16 dimensions, the change is scaled to the limit, and a [penalty](skips-among-trained-clips.md) adds the rest.
+- **Test:** `SkipRunsTest.aRunChangesEachWeightByAtMostOne`.
+- **Open:** A smaller row cannot hold eight penalties, so the rank takes precedence there.

@@ -8,4 +8,4 @@
   With the [longer runs](skips-far-apart.md) and the [dense terms](skips-and-the-dense-network.md), `TrainingBenchmark 1000000 3000000 2000000` fell from 294,000 to 198,000 events per CPU second (ranges of three runs: 221,000-296,000 and 194,000-249,000).
 - **Tests:** `ThreeSkipsTest.aSecondRunInTheSameStepKeepsTheFirstCategoryLow` and `aSecondRunInTheNextStepKeepsTheFirstCategoryLow` had 39 and 138 failures in 1,000 users, and allow 7.
 - **Failed attempts:** Solving the runs in turn still failed for 2% after 64 passes. With a tenfold bound of the dual values, the last target of a pass undid the others.
-- **Open:** 16 dimensions cannot put any five of 64 categories last: about 2.5% of the requests fail even after 1,000 passes. With 500 categories, two runs fail for 1% to 4%.
+- **Later fixed by [penalties](skips-among-trained-clips.md):** 16 dimensions cannot put any five of 64 categories last: about 2.5% of the requests fail even after 1,000 passes. With 500 categories, two runs fail for 1% to 4%.

@@ -3,6 +3,7 @@ package dev.tuvalu.microbenchmarks;
 import com.typesafe.config.Config;
 import com.typesafe.config.ConfigFactory;
 import dev.tuvalu.core.data.EventBatch;
+import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowBatch;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.model.DenseNetwork;
@@ -41,6 +42,7 @@ public class ModelBenchmark {
     private final ModelSettings settings = ModelSettings.fromConfig(config);
     private final DenseNetwork network = DenseNetwork.createInitial(schema, settings);
     private final Scorer scorer = new Scorer(schema, settings);
+    private final KeyBatch candidateKeys = new KeyBatch();
     private final RowBatch candidateRows = new RowBatch(schema);
     private final RowIndexes rowIndexes = new RowIndexes(schema.getFeatureCount(), 0);
     private final EventBatch events = new EventBatch(schema);
@@ -60,6 +62,7 @@ public class ModelBenchmark {
         }
         candidateRows.reserveRows(rowIndexes.getSize());
         fillRows(candidateRows);
+        IntStream.range(0, rowIndexes.getSize()).forEach(id -> candidateKeys.add(0, id));
         Arrays.setAll(rowIndexes.getIndexes(), index -> index);
         var source = new SyntheticEvents(200_000_000, BATCH_EVENTS * schema.getMaxIdsPerEvent());
         for (int event = 0; event < BATCH_EVENTS; event++) {
@@ -71,7 +74,7 @@ public class ModelBenchmark {
 
     @Benchmark
     public float[][] score200Candidates() {
-        return scorer.scoreCandidates(network, candidateRows, rowIndexes, CANDIDATE_COUNT);
+        return scorer.scoreCandidates(network, candidateKeys, candidateRows, rowIndexes, CANDIDATE_COUNT);
     }
 
     @Benchmark

@@ -20,9 +20,17 @@ record ActiveRun(int categoryHash, int span, int remainingEventCount, boolean is
     private static final int MAX_DURATION_EVENTS = 4;
 
     /**
-     * The margin for a recent run of successive skips. It also covers most differences between the other
+     * The total margin for a recent run of successive skips. It also covers the differences between the other
      * features of two candidates, such as the biases of their clips.
      */
+    private static final float RECENT_TOTAL_MARGIN = 4;
+
+    /** With fewer categories, most skips end a run, and a penalty for each would lower the mean score by up to 5%. */
+    private static final int MIN_FULL_MARGIN_CATEGORIES = 6;
+
+    /** A change of the embedding that misses its margin by less needs no penalty. */
+    private static final float SOLVER_TOLERANCE = 0.05f;
+
     private static final float RECENT_SUCCESSIVE_MARGIN = 1.25f;
 
     /** The distortion of the user's other scores grows with the margin and the duration. */
@@ -60,7 +68,15 @@ record ActiveRun(int categoryHash, int span, int remainingEventCount, boolean is
                 categoryHash, span, Math.max(0, remainingEventCount - eventCount), isRecent && eventCount == 0);
     }
 
-    /** Returns the logit by which the category is to lie below the others. It covers the error of the owner's logits. */
+    /** Returns the margin that the change of the embedding and the {@linkplain SkipPenalties penalty} are to reach together. */
+    float getTotalMargin(int categoryCount) {
+        if (span == SUCCESSIVE_SPAN && isRecent) {
+            return RECENT_TOTAL_MARGIN;
+        }
+        return categoryCount >= MIN_FULL_MARGIN_CATEGORIES ? SUCCESSIVE_MARGIN : getMargin() - SOLVER_TOLERANCE;
+    }
+
+    /** Returns the logit by which a change of the embedding is to put the category below the others. It covers the error of the owner's logits. */
     float getMargin() {
         if (span != SUCCESSIVE_SPAN) {
             return INTERLEAVED_MARGIN;

@@ -28,6 +28,9 @@ final class CategoryDemoter {
     /** Below 1, so that a category with a parallel Jacobian leaves a direction. */
     private static final float PROJECTED_FRACTION = 0.5f;
 
+    /** With this many, penalties alone lower the mean score by about 1%. */
+    private static final int FEW_CATEGORIES = 12;
+
     private static final int MAX_CATEGORY_COUNT = 512;
     private static final int PROJECTION_COUNT = 6;
     private static final int PAIRWISE_PASS_COUNT = 3;
@@ -66,6 +69,22 @@ final class CategoryDemoter {
         }
         eventCounts[categoryIndexes[hash]]++;
         categories.setRecord(categoryIndexes[hash], records, record);
+    }
+
+    int getCategoryCount() {
+        return categories.getSize();
+    }
+
+    /** Returns whether two events share a category more often than among {@code FEW_CATEGORIES} equally frequent ones. */
+    boolean hasFewCategories() {
+        double sum = 0;
+        double squareSum = 0;
+        for (int category = 0; category < categories.getSize(); category++) {
+            double eventCount = (double) eventCounts[category];
+            sum += eventCount;
+            squareSum += eventCount * eventCount;
+        }
+        return sum * sum < FEW_CATEGORIES * squareSum;
     }
 
     boolean hasCategories(List<ActiveRun> runs) {
@@ -109,6 +128,48 @@ final class CategoryDemoter {
                 moveBelowNeighbors(target.category(), embedding);
             }
         }
+    }
+
+    /**
+     * Adds the penalties that put the categories of {@code earlierRuns} below all without a run, and those of {@code newRuns}
+     * below all others. A category that has left the cache keeps its penalty of {@code committed}.
+     */
+    void addPenalties(
+            List<ActiveRun> newRuns,
+            List<ActiveRun> earlierRuns,
+            float[] embedding,
+            SkipPenalties committed,
+            SkipPenalties penalties) {
+        BitSet activeCategories = findCategories(earlierRuns);
+        activeCategories.or(findCategories(newRuns));
+        computeLogits(embedding);
+        float minInactiveLogit = Float.POSITIVE_INFINITY;
+        for (int category = 0; category < categories.getSize(); category++) {
+            if (!activeCategories.get(category)) {
+                minInactiveLogit = Math.min(minInactiveLogit, logits[category]);
+            }
+        }
+        float minLogit = minInactiveLogit;
+        for (ActiveRun run : earlierRuns) {
+            int category = categoryIndexes[run.categoryHash()];
+            if (category >= 0) {
+                minLogit = Math.min(minLogit, logits[category] - computePenalty(run, minInactiveLogit, committed));
+            }
+        }
+        for (ActiveRun run : newRuns) {
+            penalties.addPenalty(run.categoryHash(), computePenalty(run, minLogit, committed));
+        }
+        for (ActiveRun run : earlierRuns) {
+            penalties.addPenalty(run.categoryHash(), computePenalty(run, minInactiveLogit, committed));
+        }
+    }
+
+    private float computePenalty(ActiveRun run, float minOtherLogit, SkipPenalties committed) {
+        int category = categoryIndexes[run.categoryHash()];
+        return category < 0
+                ? committed.getPenalty(run.categoryHash())
+                : SkipPenalties.roundPenalty(
+                        logits[category] - minOtherLogit + run.getTotalMargin(categories.getSize()));
     }
 
     private List<Target> createTargets(List<ActiveRun> runs, BitSet exempt) {

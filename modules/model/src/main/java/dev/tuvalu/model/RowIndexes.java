@@ -55,6 +55,12 @@ public final class RowIndexes {
         return featureOffsets[feature] + (starts == null ? event : starts[event]);
     }
 
+    /** Returns -1 unless the event has exactly one ID of the feature. */
+    int findOnlyRow(int feature, int event) {
+        int start = getStart(feature, event);
+        return getStart(feature, event + 1) == start + 1 ? indexes[start] : -1;
+    }
+
     boolean hasOneIdPerEvent(int feature) {
         return idStarts[feature] == null;
     }

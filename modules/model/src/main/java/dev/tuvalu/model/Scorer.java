@@ -1,5 +1,6 @@
 package dev.tuvalu.model;
 
+import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowBatch;
 import dev.tuvalu.core.data.Schema;
 
@@ -12,12 +13,14 @@ public final class Scorer {
     private final InputBlock block;
     private final InputOrder order;
     private final ForwardPass forward;
+    private final SkipPenalizer penalizer;
     private final float[][] scores;
 
     public Scorer(Schema schema, ModelSettings settings) {
         block = new InputBlock(schema, settings);
         order = block.getOrder();
         forward = new ForwardPass(block);
+        penalizer = new SkipPenalizer(schema, settings);
         scores = new float[schema.getObjectiveCount()][0];
     }
 
@@ -25,7 +28,8 @@ public final class Scorer {
      * Returns the probabilities of a positive label by objective and candidate. The arrays may be longer than {@code
      * candidateCount}, and the next call overwrites them.
      */
-    public float[][] scoreCandidates(DenseNetwork network, RowBatch rows, RowIndexes rowIndexes, int candidateCount) {
+    public float[][] scoreCandidates(
+            DenseNetwork network, KeyBatch keys, RowBatch rows, RowIndexes rowIndexes, int candidateCount) {
         for (int objective = 0; objective < scores.length; objective++) {
             if (scores[objective].length < candidateCount) {
                 scores[objective] = new float[candidateCount];
@@ -42,6 +46,12 @@ public final class Scorer {
                 block.setRows(order.getFeature(position), rows, rowIndexes, first, count);
             }
             forward.predictCandidates(network, count, scores, first);
+        }
+        if (penalizer.readPenalties(rows, rowIndexes, 0)) {
+            for (int candidate = 0; candidate < candidateCount; candidate++) {
+                SkipPenalizer.applyPenalty(
+                        scores, candidate, penalizer.findPenalty(network, keys, rowIndexes, candidate));
+            }
         }
         return scores;
     }

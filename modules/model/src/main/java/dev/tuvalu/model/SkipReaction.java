@@ -8,21 +8,27 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Turns one user's runs of a step into a change of her embedding.
+ * Turns one user's runs of a step into a change of her row.
  *
- * <p>Every run moves its category to the last rank. That also distorts her other scores, and runs among skips of other
- * categories often occur by chance, so this change is <i>temporary</i>: each step with her events computes it
- * anew for her {@linkplain ActiveRun active runs}, from her embedding without it.
+ * <p>Every run moves its category to the last rank. Many runs occur by chance, so this change is <i>temporary</i>: each step
+ * with her events computes it anew for her {@linkplain ActiveRun active runs}, from her embedding without it.
  * Only a run of successive skips also has a smaller, permanent change.
+ *
+ * <p>The temporary change consists of {@link SkipPenalties}. With few categories, runs are so frequent that penalties alone
+ * would lower the mean score. The embedding then changes first, which also raises other categories, and penalties add the rest.
  */
 final class SkipReaction {
     static final float MAX_WEIGHT = Short.MAX_VALUE * RowBatch.WEIGHT_UNIT;
 
     /** Bounds the work for one user in one step. Earlier runs are dropped first. */
     static final int MAX_ACTIVE_RUNS = 8;
+
+    /** After this many pairs of a run and a category in one step, about 50 ms of {@link LastRankSolver}, penalties replace it. */
+    private static final int MAX_STEP_CONSTRAINTS = 1 << 17;
 
     private final CategoryDemoter demoter;
     private final int changedLength;
@@ -32,9 +38,34 @@ final class SkipReaction {
 
     private final float[] embedding = new float[JACOBIAN_LENGTH];
 
+    private final float[] committedEmbedding = new float[JACOBIAN_LENGTH];
+    private final SkipPenalties committedPenalties;
+    private final SkipPenalties penalties;
+
+    /** Whether {@link LearningRate#MAX_UPDATE} applies. A run for whose penalty the row has no capacity can need more. */
+    private final boolean limitsUpdates;
+
+    private long stepConstraintCount;
+
     SkipReaction(CategoryDemoter demoter, int dimension) {
         this.demoter = demoter;
         changedLength = Math.min(dimension, JACOBIAN_LENGTH);
+        committedPenalties = new SkipPenalties(dimension);
+        penalties = new SkipPenalties(dimension);
+        limitsUpdates = penalties.getCapacity() >= MAX_ACTIVE_RUNS;
+    }
+
+    void startStep() {
+        stepConstraintCount = 0;
+    }
+
+    /** Returns a run for each penalty of the row at {@code offset}. The row does not store a run's span or age. */
+    List<ActiveRun> readRuns(short[] weights, int offset) {
+        committedPenalties.decodeRow(weights, offset);
+        return IntStream.range(0, committedPenalties.getSize())
+                .mapToObj(index -> new ActiveRun(
+                        committedPenalties.getCategoryHash(index), SUCCESSIVE_SPAN, /* isRecent= */ false))
+                .toList();
     }
 
     void clearRuns() {
@@ -70,8 +101,8 @@ final class SkipReaction {
             float[] update) {
         float[] permanent = history.permanentEmbedding;
         for (int column = 0; column < changedLength; column++) {
-            float weight = weights[offset + column] * RowBatch.WEIGHT_UNIT;
-            embedding[column] = weight + update[column];
+            committedEmbedding[column] = weights[offset + column] * RowBatch.WEIGHT_UNIT;
+            embedding[column] = committedEmbedding[column] + update[column];
             permanent[column] = VectorMath.clipValue(
                     history.hasPermanentEmbedding ? permanent[column] + update[column] : embedding[column], MAX_WEIGHT);
         }
@@ -81,27 +112,68 @@ final class SkipReaction {
                 demoter.lowerCategory(run.categoryHash(), !isWithinSession, permanent);
             }
         }
-        boolean needsExactUpdate = false;
+        committedPenalties.clear();
+        if (history.hasTemporaryChange) {
+            committedPenalties.decodeRow(weights, offset);
+        }
+        penalties.clear();
+        boolean needsExactUpdate = committedPenalties.getSize() > 0;
         if (hasOwnEvents || !history.hasTemporaryChange) {
             // The change for a category that has left the cache cannot be computed again.
             if (!history.hasActiveRuns() || demoter.hasCategories(history.getActiveRuns())) {
                 System.arraycopy(permanent, 0, embedding, 0, changedLength);
             }
             needsExactUpdate = history.hasTemporaryChange || !newRuns.isEmpty();
-            if (isWithinSession && (history.hasActiveRuns() || !newRuns.isEmpty())) {
+            // A permanent change above the limit takes several steps, so a temporary one lowers the rank meanwhile.
+            if ((history.hasActiveRuns() || !newRuns.isEmpty())
+                    && (isWithinSession || computeLimitRatio(committedEmbedding) > 1)) {
                 applyActiveRuns(history);
             }
         }
         history.hasTemporaryChange = history.hasActiveRuns();
-        // LearningRate.MAX_UPDATE does not apply, because clipping would change the direction and with it the ranks.
-        for (int column = 0; column < changedLength; column++) {
-            update[column] = VectorMath.clipValue(embedding[column], MAX_WEIGHT)
-                    - weights[offset + column] * RowBatch.WEIGHT_UNIT;
-        }
+        needsExactUpdate |= limitChange(committedEmbedding);
+        writeUpdate(hasOwnEvents ? penalties : committedPenalties, weights, offset, update);
         return needsExactUpdate;
     }
 
-    /** Adds the temporary change for the step's runs and the earlier active ones to {@code embedding}. */
+    /** Sets {@code update} to the change from the committed weights to {@code embedding} with {@code nextPenalties}. */
+    private void writeUpdate(SkipPenalties nextPenalties, short[] weights, int offset, float[] update) {
+        // An empty list is encoded too, because the permanent embedding of a new history has the committed penalties'
+        // bits.
+        boolean needsEncoding = nextPenalties.getSize() > 0 || committedPenalties.getSize() > 0;
+        int maxChange = Math.round((limitsUpdates ? LearningRate.MAX_UPDATE : 2 * MAX_WEIGHT) / RowBatch.WEIGHT_UNIT);
+        for (int column = 0; column < changedLength; column++) {
+            float target = VectorMath.clipValue(embedding[column], MAX_WEIGHT);
+            if (needsEncoding) {
+                int min = Math.max(-Short.MAX_VALUE, weights[offset + column] - maxChange);
+                int max = Math.min(Short.MAX_VALUE, weights[offset + column] + maxChange);
+                int weight = Math.round(target / RowBatch.WEIGHT_UNIT);
+                target = nextPenalties.encodeWeight(column, weight, min, max) * RowBatch.WEIGHT_UNIT;
+            }
+            update[column] =
+                    VectorMath.clipValue(target - committedEmbedding[column], maxChange * RowBatch.WEIGHT_UNIT);
+        }
+    }
+
+    /** Scales the change from {@code origin} to {@code embedding} down to the limit, and returns whether it was above. */
+    private boolean limitChange(float[] origin) {
+        float ratio = computeLimitRatio(origin);
+        for (int column = 0; ratio > 1 && column < changedLength; column++) {
+            embedding[column] = origin[column] + (embedding[column] - origin[column]) / ratio;
+        }
+        return ratio > 1;
+    }
+
+    /** Returns the largest change of a weight from {@code origin} to {@code embedding}, divided by the limit; 0 without a limit. */
+    private float computeLimitRatio(float[] origin) {
+        float maxChange = 0;
+        for (int column = 0; limitsUpdates && column < changedLength; column++) {
+            maxChange = Math.max(maxChange, Math.abs(embedding[column] - origin[column]));
+        }
+        return maxChange / LearningRate.MAX_UPDATE;
+    }
+
+    /** Adds the temporary change for the step's runs and the earlier active ones to {@code embedding} and {@code penalties}. */
     private void applyActiveRuns(SkipHistory history) {
         var earlierRuns = new ArrayList<ActiveRun>();
         for (ActiveRun run : history.getActiveRuns()) {
@@ -112,7 +184,16 @@ final class SkipReaction {
             }
         }
         List<ActiveRun> stepRuns = List.copyOf(newRuns.sequencedValues().reversed());
-        demoter.moveToLastRanks(stepRuns, earlierRuns, embedding);
+        int runCount = stepRuns.size() + earlierRuns.size();
+        if (runCount > penalties.getCapacity()
+                || (stepConstraintCount < MAX_STEP_CONSTRAINTS && demoter.hasFewCategories())) {
+            stepConstraintCount += (long) runCount * demoter.getCategoryCount();
+            demoter.moveToLastRanks(stepRuns, earlierRuns, embedding);
+            // One step must be able to undo the change.
+            limitChange(history.permanentEmbedding);
+        }
+        limitChange(committedEmbedding);
+        demoter.addPenalties(stepRuns, earlierRuns, embedding, committedPenalties, penalties);
         history.setActiveRuns(
                 Stream.concat(stepRuns.stream(), earlierRuns.stream()).toList());
     }

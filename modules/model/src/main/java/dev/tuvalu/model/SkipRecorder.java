@@ -62,8 +62,8 @@ public final class SkipRecorder {
         }
         Arrays.fill(categoryIndexes, 0, keys.getSize(), -1);
         for (int event = 0; event < labels.getSize(); event++) {
-            int user = findOnlyRow(userFeature, event);
-            int category = findOnlyRow(categoryFeature, event);
+            int user = rowIndexes.findOnlyRow(userFeature, event);
+            int category = rowIndexes.findOnlyRow(categoryFeature, event);
             if (user >= 0 && category >= 0) {
                 if (categoryIndexes[category] < 0) {
                     categoryIndexes[category] = addCategory(network, category);
@@ -91,12 +91,6 @@ public final class SkipRecorder {
         return labels.hasLabel(event, 0) && positiveCount == 0;
     }
 
-    /** Returns -1 unless the event has exactly one ID of the feature. */
-    private int findOnlyRow(int feature, int event) {
-        int start = rowIndexes.getStart(feature, event);
-        return rowIndexes.getStart(feature, event + 1) == start + 1 ? rowIndexes.getIndexes()[start] : -1;
-    }
-
     private int addCategory(DenseNetwork network, int row) {
         if (rows.getPresence()[row]) {
             System.arraycopy(rows.getWeights(), row * categoryRow.length, categoryRow, 0, categoryRow.length);
@@ -104,6 +98,6 @@ public final class SkipRecorder {
             optimizer.initializeRow(keys.getFeature(row), keys.getId(row), categoryRow, 0);
         }
         float bias = linearizer.linearizeLogit(network, userFeature, categoryFeature, categoryRow, jacobian);
-        return categories.addCategory(keys.getHash(row), bias, jacobian);
+        return categories.addCategory(SkipRecords.hashCategory(network, keys, row), bias, jacobian);
     }
 }

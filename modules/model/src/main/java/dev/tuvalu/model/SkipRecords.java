@@ -1,5 +1,6 @@
 package dev.tuvalu.model;
 
+import dev.tuvalu.core.data.KeyBatch;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -30,6 +31,12 @@ public final class SkipRecords {
     private long[] words = new long[0];
     private int size;
 
+    /** Hashes the key at {@code index} with its feature's seed, which a restore keeps even if it changes the feature's ID. */
+    static int hashCategory(DenseNetwork network, KeyBatch keys, int index) {
+        int seed = Byte.toUnsignedInt(network.getEmbeddingSeeds().byteAt(keys.getFeature(index)));
+        return (int) KeyBatch.hashKey(seed, keys.getId(index)) & (HASH_COUNT - 1);
+    }
+
     void clear() {
         size = 0;
     }
@@ -39,7 +46,7 @@ public final class SkipRecords {
     }
 
     /** Adds a record without an event, and returns its index. */
-    int addCategory(long keyHash, float bias, float[] jacobian) {
+    int addCategory(int categoryHash, float bias, float[] jacobian) {
         float maxMagnitude = 0;
         for (float value : jacobian) {
             maxMagnitude = Math.max(maxMagnitude, Math.abs(value));
@@ -48,8 +55,7 @@ public final class SkipRecords {
         long unitCode = ((encodeFloat(maxMagnitude / Byte.MAX_VALUE) >>> DROPPED_UNIT_BITS) + 1) & UNIT_MASK;
         int index = size;
         growTo(index + 1);
-        words[RECORD_WORDS * index] =
-                (keyHash & (HASH_COUNT - 1)) << HASH_SHIFT | encodeFloat(bias) << BIAS_SHIFT | unitCode;
+        words[RECORD_WORDS * index] = (long) categoryHash << HASH_SHIFT | encodeFloat(bias) << BIAS_SHIFT | unitCode;
         float unit = getUnit(index);
         for (int column = 0; column < JACOBIAN_LENGTH; column++) {
             int word = RECORD_WORDS * index + 1 + column / Long.BYTES;

@@ -34,6 +34,9 @@ public final class SkipRuns {
     /** A longer burst comes from a replay or a shared ID. Its gradient is so damped that runs would outweigh it. */
     private static final int MAX_BURST_EVENTS = 200;
 
+    /** Bounds the duration of a step. Any event of a user with an active run can need the logit of each cached category. */
+    private static final int MAX_STEP_LOGITS = 1 << 21;
+
     private static final int HALF_BITS = 6;
     private static final int HALF_MASK = (1 << HALF_BITS) - 1;
     private static final int STATE_MASK = HALF_MASK << Short.SIZE | HALF_MASK;
@@ -58,6 +61,9 @@ public final class SkipRuns {
 
     /** That user's events with a category in the step. */
     private int ownEventCount;
+
+    /** Whether that user's step follows a pause. */
+    private boolean startsSession;
 
     /** Whether the last event of that user's step follows another of her session. */
     private boolean isWithinSession;
@@ -88,7 +94,13 @@ public final class SkipRuns {
 
     public void clear() {
         records.clear();
+        reaction.startStep();
         rowCount = 0;
+    }
+
+    /** Returns whether the step must take no further push. */
+    public boolean isFull() {
+        return (long) records.getSize() * demoter.getCategoryCount() >= MAX_STEP_LOGITS;
     }
 
     /** Adds rows without records until there are {@code count}. */
@@ -143,7 +155,7 @@ public final class SkipRuns {
         int counter = (state >>> Short.SIZE & HALF_MASK) << HALF_BITS | (state & HALF_MASK);
         long pauseMillis = LongMath.saturatedAdd(history.idleMillis, idleMillis);
         history.idleMillis = ownEventCount > 0 ? 0 : pauseMillis;
-        boolean startsSession = ownEventCount > 0 && pauseMillis > MAX_SESSION_PAUSE_MILLIS;
+        startsSession = ownEventCount > 0 && pauseMillis > MAX_SESSION_PAUSE_MILLIS;
         if (startsSession) {
             counter = SkipCounter.endSession(counter);
             history.endSession();
@@ -174,6 +186,12 @@ public final class SkipRuns {
      * @param weights holds the user's committed weights at {@code offset}
      */
     public boolean applyRuns(short[] weights, int offset, float[] update) {
+        if (!history.hasPermanentEmbedding) {
+            // The history is new, but an earlier owner or a written row may have left penalties.
+            history.setActiveRuns(reaction.readRuns(weights, offset));
+            history.hasTemporaryChange = history.hasActiveRuns();
+            history.expireRuns(startsSession ? Integer.MAX_VALUE : ownEventCount);
+        }
         return reaction.applyRuns(history, ownEventCount > 0, isWithinSession, weights, offset, update);
     }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Floats;
+import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowBatch;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -78,8 +79,8 @@ class ReproducibilityTest {
             var scorer = new Scorer(model.schema(), model.settings());
             var hashes = new TreeSet<Integer>();
             for (int repetition = 0; repetition < 500; repetition++) {
-                hashes.add(Arrays.hashCode(
-                        Floats.concat(scorer.scoreCandidates(network, rows, rowIndexes, CANDIDATE_COUNT))));
+                hashes.add(Arrays.hashCode(Floats.concat(
+                        scorer.scoreCandidates(network, new KeyBatch(), rows, rowIndexes, CANDIDATE_COUNT))));
             }
             System.out.println("hashes=" + hashes);
         }

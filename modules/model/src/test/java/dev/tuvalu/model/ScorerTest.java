@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowBatch;
 import java.util.Arrays;
 import java.util.Random;
@@ -40,7 +41,7 @@ class ScorerTest {
                 }
             }
             RowIndexes rowIndexes = model.createRowIndexes(eventRows);
-            float[][] scores = scorer.scoreCandidates(network, rows, rowIndexes, candidateCount);
+            float[][] scores = scorer.scoreCandidates(network, new KeyBatch(), rows, rowIndexes, candidateCount);
 
             for (int candidate = 0; candidate < candidateCount; candidate++) {
                 for (int feature = 0; feature < featureCount; feature++) {
@@ -92,6 +93,7 @@ class ScorerTest {
     private static float scoreFirstRows(DenseNetwork network, RowBatch rows) {
         TestModel model = TestModel.DEFAULT;
         RowIndexes rowIndexes = model.createRowIndexes(new int[][][] {{{0}, {1}, {2}, {3}}});
-        return new Scorer(model.schema(), model.settings()).scoreCandidates(network, rows, rowIndexes, 1)[0][0];
+        return new Scorer(model.schema(), model.settings())
+                .scoreCandidates(network, new KeyBatch(), rows, rowIndexes, 1)[0][0];
     }
 }

@@ -21,15 +21,16 @@ import dev.tuvalu.shard.read.RowReadPool;
 import dev.tuvalu.shard.read.ShardReader;
 import io.micrometer.core.instrument.Counter;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Scores candidates on a replica. */
 public final class ReplicaService implements ScoringService {
     /** One thread's reusable buffers. A reference to the service would keep a stopped node in memory as long as the thread. */
-    private record Scratch(Scorer scorer, ColumnDeduplicator deduplicator) {}
+    private record Scratch(ModelSettings settings, Scorer scorer, ColumnDeduplicator deduplicator) {}
 
     private final NodeContext context;
     private final Schema schema;
-    private final ModelSettings modelSettings;
+    private final Supplier<ModelSettings> modelSettings;
     private final ShardReader reader;
     private final RowReadPool pool;
     private final Counter staleResponses;
@@ -40,11 +41,10 @@ public final class ReplicaService implements ScoringService {
     ReplicaService(NodeContext context, ShardReader reader) {
         this.context = context;
         this.schema = context.schema();
-        this.modelSettings = ModelSettings.fromConfig(context.config());
+        this.modelSettings = context.liveConfig().followConfig(ModelSettings::fromConfig);
         this.reader = reader;
         this.pool = new RowReadPool(schema);
-        this.scratches =
-                ThreadLocal.withInitial(() -> new Scratch(new Scorer(schema, modelSettings), new ColumnDeduplicator()));
+        this.scratches = ThreadLocal.withInitial(() -> createScratch(modelSettings.get()));
         this.staleResponses = Counter.builder("tuvalu.serving.stale.responses")
                 .description("Scoring responses that were flagged as stale")
                 .register(context.metrics());
@@ -72,6 +72,10 @@ public final class ReplicaService implements ScoringService {
             pool.releaseRead(read);
             return response;
         });
+    }
+
+    private Scratch createScratch(ModelSettings settings) {
+        return new Scratch(settings, new Scorer(schema, settings), new ColumnDeduplicator());
     }
 
     /** Adds the request's keys, and lists the key index of each ID in schema order. */
@@ -115,10 +119,14 @@ public final class ReplicaService implements ScoringService {
     }
 
     private ScoreResponse buildScores(RowRead read, RowIndexes rowIndexes, int candidateCount) {
+        ModelSettings settings = modelSettings.get();
+        if (!scratches.get().settings.equals(settings)) {
+            scratches.set(createScratch(settings));
+        }
         float[][] scores = scratches
                 .get()
                 .scorer
-                .scoreCandidates(read.getNetwork(modelSettings), read.getRows(), rowIndexes, candidateCount);
+                .scoreCandidates(read.getNetwork(settings), read.getKeys(), read.getRows(), rowIndexes, candidateCount);
         boolean isStale = reader.isStale(read);
         if (isStale) {
             staleResponses.increment();

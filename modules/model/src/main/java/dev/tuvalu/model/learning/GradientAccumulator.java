@@ -60,6 +60,11 @@ public final class GradientAccumulator implements RowUpdates {
         return getKeys().getSize();
     }
 
+    /** Returns whether the reactions to further events could make the step too slow. */
+    public boolean isFull() {
+        return skipRuns.isFull();
+    }
+
     public void clear() {
         keyIndex.clear();
         sums.clear();

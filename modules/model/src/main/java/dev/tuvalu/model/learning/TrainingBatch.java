@@ -116,7 +116,11 @@ public final class TrainingBatch {
         return rows;
     }
 
-    /** Predicts every event as a replica would from the same rows, and sums the gradients per row. */
+    RowIndexes getRowIndexes() {
+        return rowIndexes;
+    }
+
+    /** Predicts every event as a replica would from the same rows without penalties for skips, and sums the gradients per row. */
     public void computeGradients(DenseNetwork network) {
         sumGradients(network, probabilities);
         if (InitialBiases.canEstimateBiases(network, labels, probabilities.length)) {

@@ -11,7 +11,9 @@ import dev.tuvalu.core.data.RowBatch;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.model.DenseNetwork;
 import dev.tuvalu.model.ModelSettings;
+import dev.tuvalu.model.RowIndexes;
 import dev.tuvalu.model.RowOptimizer;
+import dev.tuvalu.model.SkipPenalizer;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -134,6 +136,43 @@ class SkipRunsTest {
         assertThat(user.getMagnitude()).isLessThan(NOTICEABLE_CHANGE);
     }
 
+    @Test
+    void aPenaltyOutlastsAChangeOfOwnerAndThenExpires() {
+        var user = new TrainedUser("", 1);
+        user.cacheOtherCategories(60);
+        user.trainSteps("B a b a a");
+        user.replaceOwner();
+        user.cacheOtherCategories(60);
+
+        user.trainSteps("B B B");
+        assertThat(user.findPenalty('a')).isPositive();
+        user.trainSteps("B");
+
+        assertThat(user.findPenalty('a')).isZero();
+        assertThat(user.getMagnitude()).isLessThan(NOTICEABLE_CHANGE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"aaa, true", "aa, false", "aaa BBB, true", "aaa BBBB, false", "aaa .B, false", "aaa @ @ @ @, true"})
+    void aPenaltyLastsFromARunUntilTheUsersFourthEventOrNextSession(String sequence, boolean hasPenalty) {
+        var user = new TrainedUser("features.author.table = user", 1);
+        user.cacheOtherCategories(60);
+        user.trainSteps(sequence);
+        assertThat(user.findPenalty('a') > 0).isEqualTo(hasPenalty);
+        assertThat(user.findPenalty('b')).isZero();
+    }
+
+    @Test
+    void eachOfEightRunsInOneStepHasAPenalty() {
+        assertEachRunHasAPenalty("abcdefgh");
+    }
+
+    @Test
+    @ExpectedToFail(value = "A user has at most eight active runs", withExceptions = AssertionError.class)
+    void eachOfNineRunsInOneStepHasAPenalty() {
+        assertEachRunHasAPenalty("abcdefghi");
+    }
+
     @ParameterizedTest
     @CsvSource({"BC a a a, 1.25", "BC a a a B, 0.5", "BC a a a b a, 0.5", "BC a b a c a, 0.2"})
     void theMarginIsLargestDirectlyAfterSuccessiveSkips(String sequence, double margin) {
@@ -144,22 +183,14 @@ class SkipRunsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "The last rank can need a larger change", withExceptions = AssertionError.class)
     void aRunChangesEachWeightByAtMostOne() {
-        var user = new TrainedUser("", 1);
-        new RowOptimizer(user.schema, user.settings).initializeRow(3, 'a', user.weights, 0);
-        for (int column = 0; column < user.schema.dimension(); column++) {
-            user.weights[column] = (short) (4 * user.weights[column]);
-        }
-        user.trainSteps("B a a");
-        short[] previous = user.weights.clone();
+        assertRunChangesEachWeightByAtMostOne("");
+    }
 
-        user.trainSteps("a");
-
-        for (int column = 0; column < user.schema.dimension(); column++) {
-            assertThat(Math.abs(user.weights[column] - previous[column]) * RowBatch.WEIGHT_UNIT)
-                    .isLessThanOrEqualTo(1);
-        }
+    @Test
+    @ExpectedToFail(value = "The row has no capacity for eight penalties", withExceptions = AssertionError.class)
+    void aRunChangesEachWeightByAtMostOneAtDimension8() {
+        assertRunChangesEachWeightByAtMostOne("model.dimension = 8");
     }
 
     @Test
@@ -290,6 +321,30 @@ class SkipRunsTest {
         assertThat(computeLastEffect("model.dimension = " + dimension, "B aaa")).isEqualTo(Effect.LOWERED_CATEGORY);
     }
 
+    private static void assertRunChangesEachWeightByAtMostOne(String overrides) {
+        var user = new TrainedUser(overrides, 1);
+        new RowOptimizer(user.schema, user.settings).initializeRow(3, 'a', user.weights, 0);
+        for (int column = 0; column < user.schema.dimension(); column++) {
+            user.weights[column] = (short) (4 * user.weights[column]);
+        }
+        user.trainSteps("B a a");
+        short[] previous = user.weights.clone();
+
+        user.trainSteps("a");
+
+        for (int column = 0; column < user.schema.dimension(); column++) {
+            assertThat(Math.abs(user.weights[column] - previous[column]) * RowBatch.WEIGHT_UNIT)
+                    .isLessThanOrEqualTo(1);
+        }
+    }
+
+    private static void assertEachRunHasAPenalty(String letters) {
+        var user = new TrainedUser("", 1);
+        user.cacheOtherCategories(60);
+        user.trainSteps(letters.replaceAll("[a-z]", "$0$0$0"));
+        assertThat(letters.chars()).allMatch(letter -> user.findPenalty(letter) >= 4);
+    }
+
     private static int computeCategoryHash(int letter) {
         return (int) KeyBatch.hashKey(3, letter) & ((1 << 14) - 1);
     }
@@ -331,6 +386,21 @@ class SkipRunsTest {
                     * (float) Math.sqrt(IntStream.range(0, schema.dimension())
                             .mapToDouble(column -> weights[column] * weights[column])
                             .sum());
+        }
+
+        float findPenalty(int letter) {
+            var events = new EventBatch(schema);
+            events.add(new long[] {1, 2, 3, letter}, true);
+            var batch = new TrainingBatch(schema, settings);
+            batch.prepareEvents(events);
+            RowIndexes rowIndexes = batch.getRowIndexes();
+            int row = rowIndexes.getIndexes()[rowIndexes.getStart(0, 0)];
+            System.arraycopy(weights, 0, batch.getRows().getWeights(), row * weights.length, weights.length);
+            var penalizer = new SkipPenalizer(schema, settings);
+            return penalizer.readPenalties(batch.getRows(), rowIndexes, 0)
+                    ? penalizer.findPenalty(
+                            DenseNetwork.createInitial(schema, settings), batch.getKeys(), rowIndexes, 0)
+                    : 0;
         }
 
         void replaceOwner() {

@@ -87,7 +87,7 @@ final class TestTrainer implements AutoCloseable {
         var rows = new RowBatch(schema);
         rows.reserveRows(keys.getSize());
         trainer.getModel().readRows(keys, rows);
-        return scorer.scoreCandidates(trainer.getModel().getNetwork(), rows, rowIndexes, 1)[0][0];
+        return scorer.scoreCandidates(trainer.getModel().getNetwork(), keys, rows, rowIndexes, 1)[0][0];
     }
 
     @Override

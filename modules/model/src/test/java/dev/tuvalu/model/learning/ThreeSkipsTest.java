@@ -14,6 +14,7 @@ import dev.tuvalu.workload.Population;
 import dev.tuvalu.workload.PreferenceModel;
 import dev.tuvalu.workload.TrafficGenerator;
 import dev.tuvalu.workload.TrafficMix;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.function.BiConsumer;
@@ -165,9 +166,6 @@ class ThreeSkipsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "In 16 dimensions, five of 64 categories often cannot all be last",
-            withExceptions = AssertionError.class)
     void fiveRunsInOneStepKeepTheFirstCategoryLow() {
         trainer.trainSteps(300, events -> generator.addEvents(events, 500));
         int failureCount = countRankFailures(trainer, SAMPLE_USERS, 4, (user, category) -> {
@@ -186,17 +184,39 @@ class ThreeSkipsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The error of the owner's logits can exceed the margin",
-            withExceptions = AssertionError.class)
     void aRunAmongOtherSkipsLowersTheRankAmongSixCategories() {
         assertThat(countInterleavedRunFailures(4)).isLessThanOrEqualTo(MAX_SAMPLE_FAILURES);
     }
 
+    /** The users have earlier skips, so the other categories can have runs too. */
     @Test
-    @ExpectedToFail(
-            value = "The lead of a clip and its author can exceed the margin",
-            withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "The runs of one step have no order", withExceptions = AssertionError.class)
+    void aRunAmongOtherSkipsLowersTheRankInAFeedOfFourCategories() {
+        long[] feed = Arrays.copyOf(categories, 4);
+        int failureCount = 0;
+        for (int index = 0; index < SAMPLE_USERS; index++) {
+            trainer.trainSteps(1, events -> {
+                generator.addEvents(events, 300);
+                for (int event = 0; event < events.getSize(); event++) {
+                    events.getColumn(CATEGORY)[event] = feed[random.nextInt(feed.length)];
+                    assignUser(events, event, events.getColumn(USER)[event]);
+                }
+            });
+            trainer.commitAllSteps();
+            long user = population.getId(USER, index);
+            int initialRank = index % 3;
+            int skipped = new CategoryRanking(trainer, user, feed).findCategory(initialRank);
+            trainer.trainSteps(
+                    1,
+                    events -> IntStream.of(0, 1, 0, 2, 0)
+                            .forEach(distance -> addSkips(events, user, feed[(skipped + distance) % feed.length], 1)));
+            trainer.commitAllSteps();
+            failureCount += new CategoryRanking(trainer, user, feed).computeRank(skipped) > initialRank ? 0 : 1;
+        }
+        assertThat(failureCount).isLessThanOrEqualTo(MAX_SAMPLE_FAILURES);
+    }
+
+    @Test
     void theFirstOfTwoTrainedClipsBecomesTheSecond() {
         trainer.trainSteps(1000, events -> generator.addEvents(events, 500));
         var candidates = new EventBatch(TestTrainer.SCHEMA);

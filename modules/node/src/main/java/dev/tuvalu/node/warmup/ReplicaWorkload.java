@@ -141,6 +141,6 @@ final class ReplicaWorkload implements ScoringService, AutoCloseable {
             keys.add(0, random.nextInt(2 * ROW_COUNT));
         }
         reader.readRows(tables, keys, rows, new long[tables.length], false);
-        return scorer.scoreCandidates(network, rows, rowIndexes, candidateCount)[0];
+        return scorer.scoreCandidates(network, keys, rows, rowIndexes, candidateCount)[0];
     }
 }

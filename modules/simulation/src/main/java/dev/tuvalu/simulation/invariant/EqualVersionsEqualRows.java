@@ -12,6 +12,7 @@ import dev.tuvalu.api.v1.RowsRequest;
 import dev.tuvalu.api.v1.RowsResponse;
 import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.api.v1.ScoreResponse;
+import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowBatch;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.model.DenseNetwork;
@@ -67,6 +68,7 @@ final class EqualVersionsEqualRows implements Invariant {
         var rows = new RowBatch(schema);
         rows.reserveRows(
                 request.getColumnsList().stream().mapToInt(IdColumns::countIds).sum());
+        var keys = new KeyBatch();
         int rowIndex = 0;
         var rowIndexes = new RowIndexes(schema.getFeatureCount(), 0);
         for (int feature = 0; feature < schema.getFeatureCount(); feature++) {
@@ -75,6 +77,7 @@ final class EqualVersionsEqualRows implements Invariant {
             Arrays.parallelPrefix(starts, Integer::sum);
             rowIndexes.addFeature(feature, column.getIdsCount(), starts.length > 1 ? starts : null);
             for (long id : column.getIdsList()) {
+                keys.add(schema.getFeature(feature).table(), id);
                 RowValue row = getExpectedRow(
                         read, new RowKey(schema.getFeature(feature).table(), id));
                 for (int element = 0; element < rows.getRowLength(); element++) {
@@ -87,7 +90,7 @@ final class EqualVersionsEqualRows implements Invariant {
         int candidateCount = schema.countCandidates(request);
         Arrays.setAll(rowIndexes.getIndexes(), index -> index);
         float[][] scores = scorer.scoreCandidates(
-                DenseNetwork.decode(schema, modelSettings, network), rows, rowIndexes, candidateCount);
+                DenseNetwork.decode(schema, modelSettings, network), keys, rows, rowIndexes, candidateCount);
         verify(
                 response.getObjectiveScoresCount() == schema.objectives().size(),
                 "Missing objective_scores: read=%s",

@@ -86,6 +86,7 @@ final class SparseStepBuilder implements StepBuilder {
     @Override
     public boolean isFull() {
         return accumulator.getRowCount() >= maxRowCount
+                || accumulator.isFull()
                 || DormantLoader.exceedsReadLimit(state.getTable(), accumulator.getKeys());
     }
 

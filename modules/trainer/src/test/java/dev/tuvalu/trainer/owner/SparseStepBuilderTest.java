@@ -84,14 +84,32 @@ class SparseStepBuilderTest {
         assertThat(computeMaxEmbeddingWeight() > NOTICEABLE_WEIGHT).isEqualTo(hasReaction);
     }
 
+    @Test
+    void aStepIsFullAfter4096EventsAmong512Categories() {
+        var events = new EventBatch(context.getSchema());
+        // Over 512 categories, because some have equal hashes.
+        IntStream.range(0, 600).forEach(category -> events.add(new long[] {USER_ID, 2, 3, category}, false));
+
+        IntStream.range(0, 6).forEach(_ -> pushEvents(events));
+        assertThat(currentBuilder.get().isFull()).isFalse();
+        pushEvents(events);
+        assertThat(currentBuilder.get().isFull()).isTrue();
+        commitStep(null);
+        assertThat(currentBuilder.get().isFull()).isFalse();
+    }
+
     private void trainEvent(long category, boolean isPositive) {
         var events = new EventBatch(context.getSchema());
         events.add(new long[] {USER_ID, 2, 3, category}, isPositive);
+        pushEvents(events);
+        commitStep(null);
+    }
+
+    private void pushEvents(EventBatch events) {
         var batch = new TrainingBatch(context.getSchema(), context.modelSettings());
         batch.prepareEvents(events);
         batch.computeGradients(DenseNetwork.createInitial(context.getSchema(), context.modelSettings()));
         currentBuilder.get().addGradients(batch.encodeGradients(0));
-        commitStep(null);
     }
 
     private void commitStep(@Nullable RowOperation operation) {
