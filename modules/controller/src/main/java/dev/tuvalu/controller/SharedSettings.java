@@ -66,6 +66,9 @@ final class SharedSettings {
     /** The keys from which {@link dev.tuvalu.core.runtime.Timing#getHeartbeatInterval} is derived. */
     private static final Pattern HEARTBEAT_KEYS = Pattern.compile("features\\..+\\.ttl|serving\\.max_lag");
 
+    /** The keys from which a replica derives the features that have penalties for skips. */
+    private static final Pattern PENALTY_KEYS = Pattern.compile(".+\\.(responsive|embedding_variance)");
+
     private SharedSettings() {}
 
     /** Returns the roles whose nodes must agree on the key; none for a key that is not shared. */
@@ -115,14 +118,15 @@ final class SharedSettings {
 
     /**
      * Replaces the role's shared values by the cluster's, those of ingest nodes, which every role publishes in topologies and
-     * snapshots, and the {@link #HEARTBEAT_KEYS}. An action or a feature's key that the cluster lacks is removed.
+     * snapshots, the {@link #HEARTBEAT_KEYS} and the {@link #PENALTY_KEYS}. An action or a feature's key that the cluster lacks is removed.
      * Any other key that it lacks comes from a later release, and keeps the node's value.
      */
     static Config applyValues(Config ownConfig, Role role, Map<String, String> clusterValues) {
         Config config = ownConfig;
         Predicate<String> isUsed = key -> listRoles(key).contains(role)
                 || listRoles(key).contains(Role.INGEST)
-                || HEARTBEAT_KEYS.matcher(key).matches();
+                || HEARTBEAT_KEYS.matcher(key).matches()
+                || PENALTY_KEYS.matcher(key).matches();
         var difference = Maps.difference(
                 Maps.filterKeys(listValues(ownConfig), isUsed),
                 Maps.filterKeys(ImmutableSortedMap.copyOf(clusterValues), isUsed));

@@ -51,6 +51,19 @@ final class SharedSettingsTest {
         assertThat(ingestConfig.hasPath("features.clip.rate")).isTrue();
     }
 
+    @Test
+    void replicaUsesTheClustersValuesThatEnablePenalties() {
+        Config own = parseConfig(
+                "features.category.responsive = false, features.user.embedding_variance = 0, model.request.embedding_variance = 0");
+        Config shared = parseConfig("features.category.responsive = true, model.request.embedding_variance = 0.2");
+
+        Config config = SharedSettings.applyValues(own, Role.REPLICA, SharedSettings.listValues(shared));
+
+        assertThat(config.getBoolean("features.category.responsive")).isTrue();
+        assertThat(config.hasPath("features.user.embedding_variance")).isFalse();
+        assertThat(config.getDouble("model.request.embedding_variance")).isPositive();
+    }
+
     private static Config parseConfig(String overrides) {
         return ConfigFactory.parseString(overrides).withFallback(ConfigFactory.load());
     }
