@@ -40,6 +40,9 @@ public final class FileReplayer {
     private static final int BATCH_SIZE = 500;
     private static final int MAX_PENDING_BATCHES = 64;
 
+    /** The interval at which acknowledgements are recorded during a wait for the rate limit. */
+    private static final Duration ACKNOWLEDGEMENT_POLL_INTERVAL = Duration.ofMillis(10);
+
     /** Each takeover sets a partition's clock back to its checkpoint, so fingerprints of equal age expire at different times. */
     private static final Duration MAX_EXPIRY_SKEW = Duration.ofSeconds(30);
 
@@ -130,7 +133,7 @@ public final class FileReplayer {
             startListener.prepareSending(progress.getEarlierAcknowledgedCount() * getBatchSize());
             if (supportsChecks && !resumesLegacyReplay && progress.wasSentEarlier(0)) {
                 // This follows the listener, which explains a removed action better than the refusal of a check.
-                wasSavedByOtherReplay = findUnrecordedBatches(hash, progress);
+                wasSavedByOtherReplay = findUnverifiedBatches(hash, progress).or(findUnrecordedBatches(hash, progress));
             }
             var batcher = new Batcher(hash, RateLimiter.create(eventsPerSecond), progress, wasSavedByOtherReplay);
             history.forEachEvent("Sending", batcher::addEvent);
@@ -162,6 +165,15 @@ public final class FileReplayer {
                     "Nothing was sent, because this input was replayed without a record of the progress, as by release 0.2.0, and its first"
                             + " batches may have left ingest.retry_horizon. Pass --resume-legacy to train each event once");
         }
+    }
+
+    /** Finds the acknowledged batches that this cluster knows, if {@code progress} allows neither to skip them nor to send them again. */
+    private LongPredicate findUnverifiedBatches(String hash, ReplayProgress progress) throws IOException {
+        if (!progress.hasUnverifiedBatches()) {
+            return _ -> false;
+        }
+        BitSet known = new BatchChecker(hash, progress::wasAcknowledgedEarlier).findKnownBatches();
+        return index -> known.get(Math.toIntExact(index));
     }
 
     /**
@@ -445,7 +457,7 @@ public final class FileReplayer {
             }
             boolean isSaved = wasSavedByOtherReplay.test(index);
             if (!isSaved && progress.isSafeToSend(index)) {
-                rateLimiter.acquire(events.size());
+                waitForRateLimit();
             }
             // The wait for the rate limit can be long.
             if (isSaved) {
@@ -484,6 +496,14 @@ public final class FileReplayer {
             }
             batchCount++;
             events.clear();
+        }
+
+        /** A process that ends during this wait must not leave an acknowledged batch recorded as pending. */
+        private void waitForRateLimit() throws IOException {
+            while (!rateLimiter.tryAcquire(events.size(), ACKNOWLEDGEMENT_POLL_INTERVAL)) {
+                sleep.accept(ACKNOWLEDGEMENT_POLL_INTERVAL);
+                waitForBatches(MAX_PENDING_BATCHES);
+            }
         }
 
         /** A batch that an earlier run has saved need not be acknowledged again once it is too late to send it. */

@@ -182,6 +182,11 @@ public final class ReplayProgress implements Closeable {
         return earlier.pendingSinceMillis() == UNKNOWN_MILLIS;
     }
 
+    /** Returns whether another incarnation has acknowledged batches that were first sent at unknown times. */
+    boolean hasUnverifiedBatches() {
+        return earlier.startMillis() == UNKNOWN_MILLIS && wasAcknowledgedEarlier(0) && !wasSavedEarlier(0);
+    }
+
     long getEarlierAcknowledgedCount() {
         return earlier.acknowledgedCount();
     }

@@ -1,5 +1,6 @@
 package dev.tuvalu.dataset;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -42,6 +43,8 @@ class FileReplayerTest {
     private Runnable beforeBatch = () -> {};
     private Runnable duringSleep = () -> {};
     private String incarnation = "original";
+    private double eventsPerSecond = Double.POSITIVE_INFINITY;
+    private CompletableFuture<Void> responseArrival = CompletableFuture.completedFuture(null);
     private boolean trustsProgress;
     private boolean losesResponses;
     private boolean resumesLegacyReplay;
@@ -110,6 +113,24 @@ class FileReplayerTest {
                 .isThrownBy(() -> replayText(REPEATED_EVENTS, ""))
                 .withMessageContainingAll("first 1000 events", "ingest.retry_horizon");
         assertThat(savedEventCount).isEqualTo(1_000);
+    }
+
+    @Test
+    void recordsAnAcknowledgementThatArrivesDuringTheWaitForTheRateLimit() throws IOException {
+        eventsPerSecond = 10;
+        responseArrival = new CompletableFuture<>();
+        // The first call delivers the response to batch 0, and the second ends the replay.
+        duringSleep = () -> checkState(responseArrival.complete(null), "terminated");
+        beforeBatch = () -> checkState(savedEventCount == 0, "terminated");
+        assertThatThrownBy(() -> replayText(REPEATED_EVENTS, "")).hasMessage("terminated");
+        eventsPerSecond = Double.POSITIVE_INFINITY;
+        beforeBatch = () -> {};
+        passRetryHorizon();
+
+        replayText(REPEATED_EVENTS, "");
+
+        assertThat(savedEventCount).isEqualTo(2_200);
+        assertThat(result).isEqualTo(new FileReplayer.Result(500, 0, 0));
     }
 
     @Test
@@ -532,6 +553,42 @@ class FileReplayerTest {
         assertThat(savedDeadlines.get(89)).isEqualTo(RETRY_HORIZON.toMillis());
     }
 
+    @Test
+    void resumesBetweenTwoUnsavedBatchesOfAnotherMachine() throws IOException {
+        String text = removeTimestamps(saveLegacyReplay(100, index -> index < 90 && index != 70 && index != 80, 0));
+        beforeBatch = () -> checkState(savedBatches.size() < 89, "terminated");
+        assertThatThrownBy(() -> replayText(text, "")).hasMessage("terminated");
+        beforeBatch = () -> {};
+
+        replayText(text, "");
+
+        assertThat(savedUsers).hasSize(50_000).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void resumesTheReplayOfAnotherMachineAfterARestartOfTheCluster() throws IOException {
+        String text = saveUnrecordedReplay(6, 3, 0);
+        interruptReplay(text);
+        incarnation = "restarted";
+
+        replayText(text, "");
+        passRetryHorizon();
+        replayText(text, "");
+
+        assertThat(savedUsers).hasSize(3_000).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void refusesAnAcknowledgedBatchOfAnotherMachineThatANewIncarnationDoesNotKnow() throws IOException {
+        String text = saveUnrecordedReplay(6, 3, 0);
+        interruptReplay(text);
+        incarnation = "restarted";
+        saveUnrecordedReplay(6, 3, 1);
+
+        assertThatIOException().isThrownBy(() -> replayText(text, "")).withMessageContaining("--trust-progress");
+        assertThat(savedEventCount).isEqualTo(1_500);
+    }
+
     @ParameterizedTest
     @CsvSource({"59, 2000, first 1000 events", "61, 1500, first 500 events"})
     void refusesABatchThatMayHaveExpiredSinceTheLookup(
@@ -633,7 +690,7 @@ class FileReplayerTest {
                     .replayEvents(
                             replayId,
                             resumesLegacyReplay,
-                            Double.POSITIVE_INFINITY,
+                            eventsPerSecond,
                             new ReplayProgress.Settings(
                                     directory.resolve("progress"),
                                     incarnation,
@@ -661,7 +718,7 @@ class FileReplayerTest {
             savedUsers.addAll(batch.getColumns(0).getIdsList());
             savedDeadlines.add(batch.getDeadlineUnixMs());
             savedBatchIds.add(batch.getBatchId());
-            return CompletableFuture.completedFuture(losesResponses ? Delivery.RESENT : Delivery.SAVED);
+            return responseArrival.thenApply(_ -> losesResponses ? Delivery.RESENT : Delivery.SAVED);
         }
         return CompletableFuture.completedFuture(losesResponses ? Delivery.RESENT : Delivery.DUPLICATE);
     }
