@@ -2,6 +2,7 @@ package dev.tuvalu.kafka;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.RateLimiter;
 import dev.tuvalu.client.TuvaluClient;
@@ -44,6 +45,9 @@ final class PollLoop implements ConsumerRebalanceListener {
     private final RateLimiter synchronizations = RateLimiter.create(SYNCHRONIZATIONS_PER_SECOND);
     private boolean isFinished;
 
+    /** False until a join or a rebalance of the group completes. The assignment may be empty. */
+    private boolean hasAssignment;
+
     /** Kafka logs a stack trace for an exception that a listener throws, so this one is thrown after the poll. */
     private @Nullable RuntimeException assignmentFailure;
 
@@ -57,7 +61,7 @@ final class PollLoop implements ConsumerRebalanceListener {
         this.consumer = topic.consumer();
         this.budget = budget;
         this.ranges = ranges;
-        this.epochs = new EpochMonitor(topic.admin()::requestLeaderEpochs, topic::formatSourceName);
+        this.epochs = new EpochMonitor(topic.admin()::requestEndOffsets, topic::formatSourceName);
         this.client = client;
         this.metrics = metrics;
     }
@@ -104,6 +108,7 @@ final class PollLoop implements ConsumerRebalanceListener {
         try {
             topic.checkId();
             startPipelines(partitions, ClusterOffsets.fetchOffsets(client));
+            hasAssignment = true;
         } catch (RuntimeException error) {
             assignmentFailure = error;
             partitions.forEach(partition -> consumer.seek(partition, 0));
@@ -127,6 +132,7 @@ final class PollLoop implements ConsumerRebalanceListener {
     public void onPartitionsLost(Collection<TopicPartition> partitions) {
         awaitBatches();
         partitions.forEach(pipelines::remove);
+        hasAssignment = false;
     }
 
     /** Returns whether a position has advanced. */
@@ -151,13 +157,15 @@ final class PollLoop implements ConsumerRebalanceListener {
         return true;
     }
 
-    private void synchronizeOffsets() {
+    @VisibleForTesting
+    void synchronizeOffsets() {
         ClusterOffsets offsets = ClusterOffsets.fetchOffsets(client);
         var moved =
                 Map.copyOf(Maps.filterEntries(pipelines, entry -> hasMoved(entry.getKey(), entry.getValue(), offsets)));
         startPipelines(moved.keySet(), offsets);
-        if (epochs.checkEpochs(Maps.transformValues(
-                pipelines, pipeline -> pipeline.getReadPosition().leaderEpoch().orElse(0)))) {
+        boolean haveLeadersResponded = epochs.checkEpochs(Maps.transformValues(
+                pipelines, pipeline -> pipeline.getReadPosition().leaderEpoch().orElse(0)));
+        if (hasAssignment && haveLeadersResponded) {
             metrics.recordResponses();
         }
         isFinished = ranges.isFinished(offsets);
@@ -166,7 +174,7 @@ final class PollLoop implements ConsumerRebalanceListener {
         } catch (TimeoutException error) {
             LOGGER.debug("Cannot read the group's offsets, so the next synchronization commits", error);
         }
-        metrics.recordLag(computeLag());
+        metrics.recordLag(hasAssignment ? computeLag() : OptionalLong.empty());
     }
 
     private boolean hasMoved(TopicPartition partition, PartitionPipeline pipeline, ClusterOffsets offsets) {
@@ -198,12 +206,13 @@ final class PollLoop implements ConsumerRebalanceListener {
         long lag = 0;
         for (var entry : pipelines.entrySet()) {
             OptionalLong unreadCount = consumer.currentLag(entry.getKey());
-            if (unreadCount.isEmpty()) {
-                return unreadCount;
+            Long highWatermark = epochs.getHighWatermark(entry.getKey());
+            if (unreadCount.isEmpty() || highWatermark == null) {
+                return OptionalLong.empty();
             }
-            lag += unreadCount.getAsLong()
-                    + entry.getValue().getReadPosition().offset()
-                    - entry.getValue().getSavedOffset();
+            // The consumer's end offset can be more recent, but under read_committed it stops at an open transaction.
+            long fetchedEndOffset = entry.getValue().getReadPosition().offset() + unreadCount.getAsLong();
+            lag += Math.max(fetchedEndOffset, highWatermark) - entry.getValue().getSavedOffset();
         }
         return OptionalLong.of(lag);
     }

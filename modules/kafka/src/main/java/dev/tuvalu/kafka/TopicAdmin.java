@@ -68,15 +68,15 @@ final class TopicAdmin implements AutoCloseable {
                 .orElseThrow();
     }
 
-    /** The only call that does not block. */
-    Map<TopicPartition, CompletableFuture<Optional<Integer>>> requestLeaderEpochs(Set<TopicPartition> partitions) {
-        ListOffsetsResult result = admin.listOffsets(Maps.toMap(partitions, _ -> OffsetSpec.latest()));
+    /** Returns each partition's high watermark and leader epoch. The only call that does not block. */
+    Map<TopicPartition, CompletableFuture<ListOffsetsResultInfo>> requestEndOffsets(Set<TopicPartition> partitions) {
+        ListOffsetsResult result = admin.listOffsets(
+                Maps.toMap(partitions, _ -> OffsetSpec.latest()),
+                new ListOffsetsOptions(IsolationLevel.READ_UNCOMMITTED));
         return Maps.toMap(
                 partitions,
-                partition -> result.partitionResult(partition)
-                        .toCompletionStage()
-                        .toCompletableFuture()
-                        .thenApply(ListOffsetsResultInfo::leaderEpoch));
+                partition ->
+                        result.partitionResult(partition).toCompletionStage().toCompletableFuture());
     }
 
     /**

@@ -39,6 +39,10 @@ class ConsumerMetricsTest {
     }
 
     private List<String> scrapeLag() throws IOException {
+        return scrapeLag(metrics);
+    }
+
+    static List<String> scrapeLag(ConsumerMetrics metrics) throws IOException {
         try (var server = metrics.startServer(HostAndPort.fromHost("127.0.0.1"))) {
             return Resources.toString(
                             URI.create("http://127.0.0.1:" + server.getPort() + "/metrics")

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 
@@ -15,7 +16,10 @@ class EpochMonitorTest {
 
     private int leaderEpoch;
     private final EpochMonitor monitor = new EpochMonitor(
-            _ -> Map.of(PARTITION, CompletableFuture.completedFuture(Optional.of(leaderEpoch))), _ -> "source");
+            _ -> Map.of(
+                    PARTITION,
+                    CompletableFuture.completedFuture(new ListOffsetsResultInfo(0, 0, Optional.of(leaderEpoch)))),
+            _ -> "source");
 
     @Test
     void failsOnlyIfTheLeadersEpochStaysBelowTheConsumedOne() {
@@ -29,13 +33,13 @@ class EpochMonitorTest {
 
     @Test
     void reportsALeaderThatDoesNotRespond() {
-        var response = new CompletableFuture<Optional<Integer>>();
+        var response = new CompletableFuture<ListOffsetsResultInfo>();
         var pendingMonitor = new EpochMonitor(_ -> Map.of(PARTITION, response), _ -> "source");
         Map<TopicPartition, Integer> consumedEpochs = Map.of(PARTITION, CONSUMED_EPOCH);
         pendingMonitor.checkEpochs(consumedEpochs);
 
         assertThat(pendingMonitor.checkEpochs(consumedEpochs)).isFalse();
-        response.complete(Optional.of(CONSUMED_EPOCH));
+        response.complete(new ListOffsetsResultInfo(0, 0, Optional.of(CONSUMED_EPOCH)));
         assertThat(pendingMonitor.checkEpochs(consumedEpochs)).isTrue();
     }
 

@@ -10,12 +10,15 @@ import dev.tuvalu.api.v1.SourceList;
 import dev.tuvalu.client.ClientSettings;
 import dev.tuvalu.client.TuvaluClient;
 import dev.tuvalu.core.data.DeletionSet;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeTopicsResult;
 import org.apache.kafka.clients.admin.ListOffsetsResult;
@@ -43,7 +46,10 @@ class PollLoopTest {
     private final FakeClientRuntime cluster = new FakeClientRuntime();
     private final MockConsumer<byte[], byte[]> consumer = new MockConsumer<>("none");
     private final ConsumedTopic topic = new ConsumedTopic(SETTINGS, TOPIC_ID, "cluster", consumer, createAdmin());
+    private final AtomicLong nowSeconds = new AtomicLong();
+    private final ConsumerMetrics metrics = new ConsumerMetrics(() -> TimeUnit.SECONDS.toNanos(nowSeconds.get()));
     private Executor executor = Runnable::run;
+    private long highWatermark;
 
     @BeforeEach
     void assignPartition() {
@@ -90,13 +96,65 @@ class PollLoopTest {
         assertThatThrownBy(this::startLoop).hasMessageContaining("removed or lost");
     }
 
+    @Test
+    void reportsAStallAndNoLagUntilItJoinsItsGroup() throws IOException {
+        PollLoop loop = createLoop();
+
+        assertStalledWithoutLag(loop);
+        loop.onPartitionsAssigned(List.of());
+        loop.synchronizeOffsets();
+
+        assertThat(metrics.getStallSeconds()).isZero();
+        assertThat(ConsumerMetricsTest.scrapeLag(metrics)).containsExactly("tuvalu_consumer_lag_offsets 0.0");
+    }
+
+    @Test
+    void reportsAStallAndNoLagDuringARebalance() throws IOException {
+        PollLoop loop = startLoop();
+
+        loop.onPartitionsRevoked(List.of(PARTITION));
+
+        assertStalledWithoutLag(loop);
+    }
+
+    @Test
+    void lagIncludesTheOffsetsAfterTheLastStableOffset() throws IOException {
+        PollLoop loop = startLoop();
+        consumer.updateEndOffsets(Map.of(PARTITION, 0L));
+        highWatermark = 20;
+
+        loop.synchronizeOffsets();
+        assertThat(ConsumerMetricsTest.scrapeLag(metrics)).isEmpty();
+        loop.synchronizeOffsets();
+        assertThat(ConsumerMetricsTest.scrapeLag(metrics)).containsExactly("tuvalu_consumer_lag_offsets 20.0");
+
+        // A fetch can be more recent than the probe.
+        consumer.updateEndOffsets(Map.of(PARTITION, 30L));
+        loop.synchronizeOffsets();
+        assertThat(ConsumerMetricsTest.scrapeLag(metrics)).containsExactly("tuvalu_consumer_lag_offsets 30.0");
+    }
+
+    private void assertStalledWithoutLag(PollLoop loop) throws IOException {
+        for (long seconds : List.of(1L, 61L)) {
+            nowSeconds.set(seconds);
+            loop.synchronizeOffsets();
+            assertThat(metrics.getStallSeconds()).isEqualTo((double) seconds);
+            assertThat(ConsumerMetricsTest.scrapeLag(metrics)).isEmpty();
+        }
+    }
+
     private PollLoop startLoop() {
+        PollLoop loop = createLoop();
+        loop.onPartitionsAssigned(List.of(PARTITION));
+        return loop;
+    }
+
+    private PollLoop createLoop() {
         TuvaluClient client = TuvaluClient.connectAsync(
                         List.of(FakeClientRuntime.URL),
                         ClientSettings.newBuilder("token").build(),
                         cluster)
                 .join();
-        var metrics = new ConsumerMetrics();
         var batches = new BatchExecutor(
                 (range, records) -> DecodedRecords.decodeRecords(
                         client.getTopology(), client::getTopology, DeletionSet.EMPTY, SETTINGS, range, records),
@@ -108,21 +166,21 @@ class PollLoopTest {
                         SETTINGS,
                         metrics),
                 task -> executor.execute(task));
-        var loop = new PollLoop(
+        return new PollLoop(
                 topic, new PollBudget(), new ConsumedRanges(topic, client, batches, metrics), client, metrics);
-        loop.onPartitionsAssigned(List.of(PARTITION));
-        return loop;
     }
 
-    private static TopicAdmin createAdmin() {
+    private TopicAdmin createAdmin() {
         var description = new TopicDescription(
                 "events", false, List.of(new TopicPartitionInfo(0, null, List.of(), List.of())), Set.of(), TOPIC_ID);
-        var offset = new ListOffsetsResultInfo(0, 0, Optional.empty());
         return new TopicAdmin(
                 Reflection.newProxy(
                         Admin.class,
                         (_, method, _) -> method.getName().equals("listOffsets")
-                                ? new ListOffsetsResult(Map.of(PARTITION, KafkaFuture.completedFuture(offset)))
+                                ? new ListOffsetsResult(Map.of(
+                                        PARTITION,
+                                        KafkaFuture.completedFuture(
+                                                new ListOffsetsResultInfo(highWatermark, 0, Optional.empty()))))
                                 : new DescribeTopicsResult(
                                         null, Map.of("events", KafkaFuture.completedFuture(description))) {}),
                 "");
