@@ -63,6 +63,11 @@ public final class SourceNames {
                 || UNKNOWN_OFFSETS_MARKER.matcher(name).matches();
     }
 
+    /** Returns whether {@code name} is a placeholder or a pseudo-source, which no batch may have as its source. */
+    public static boolean isReserved(String name) {
+        return isPlaceholder(name) || isHold(name) || isMarker(name) || isLostOffsetsMarker(name);
+    }
+
     /** Returns a time before which the model may have trained records of sources that have no offset. */
     public static Optional<Instant> findUnknownOffsetsTime(Collection<Source> sources) {
         return sources.stream()

@@ -61,6 +61,25 @@ final class SourceOffsetsTest {
         assertThat(cluster.nodes.getFirst().getCount("tuvalu.ingest.events")).isEqualTo(3);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "#hold/x",
+                "#fingerprints-lost",
+                "#offsets-lost-before/x",
+                "#offsets-unknown-before/1",
+                "#0123456789abcdef0123456789abcdef"
+            })
+    void refusesABatchWithAReservedSourceName(String name) {
+        Schema schema = Schema.fromConfig(ConfigFactory.load());
+        var validator = new RequestValidator(schema, schema.actionLabels()::keySet);
+        validator.validateEvents(createBatch("a" + name, 0, 1));
+
+        assertThatExceptionOfType(TuvaluException.class)
+                .isThrownBy(() -> validator.validateEvents(createBatch(name, 0, 1)))
+                .withMessageContainingAll("source.name", "reserved");
+    }
+
     @Test
     void reportsARepeatedRangeAsADuplicate() {
         startCluster(1);

@@ -165,8 +165,10 @@ public final class RequestValidator {
                             .formatted(source.getExcludedChecksumsCount(), source.getExcludedOffsetsCount()));
         }
         validateLength("source.name", source.getName(), Limits.MAX_SOURCE_NAME_LENGTH);
-        if (SourceNames.isPlaceholder(source.getName())) {
-            throw createInvalidArgument("source.name", "is \"#\" and 32 hexadecimal digits, which is reserved");
+        if (SourceNames.isReserved(source.getName())) {
+            throw createInvalidArgument(
+                    "source.name",
+                    "is reserved for a placeholder or a pseudo-source; expected a name that does not begin with \"#\"");
         }
         validateRange("source.end_offset", source.getEndOffset(), Long.MAX_VALUE);
         int order = Long.compareUnsigned(source.getStartOffset(), source.getEndOffset());
