@@ -2,6 +2,7 @@ package dev.tuvalu.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ImmutableMap;
@@ -33,6 +34,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.MockProducer;
@@ -45,6 +47,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each valid record's user is its offset. Unless a response is queued, the cluster saves every batch. */
 class PartitionPipelineTest {
@@ -71,6 +74,8 @@ class PartitionPipelineTest {
     private final List<Exclusion> excludedOffsets = new ArrayList<>();
     private final List<SourceRange> exclusionRanges = new ArrayList<>();
     private long clusterOffset;
+    private int maxExclusionCount = Integer.MAX_VALUE;
+    private int refusedExclusionCount;
     private int expiredWriteCount;
     private Runnable duringWrite = () -> {};
     private DeletionSet deletions = DeletionSet.EMPTY;
@@ -219,6 +224,43 @@ class PartitionPipelineTest {
                 .singleElement()
                 .extracting(ProducerRecord::value)
                 .isEqualTo(createRecord(0).value());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Each copy has its own offset in the dead-letter topic",
+            withExceptions = AssertionError.class)
+    void trainsARepeatedDeadLetterOnce() {
+        topologies.add(TOPOLOGY.toBuilder().removeActionLabels("like").build());
+        addFailure(ErrorCode.UNAUTHENTICATED);
+        assertThatThrownBy(() -> submitRecords(1, createRecord(0))).hasRootCauseMessage("UNAUTHENTICATED");
+        pipeline = createPipeline(Long.MAX_VALUE, false, Runnable::run);
+        submitRecords(1, createRecord(0));
+        // The dead-letter topic is another source.
+        clusterOffset = 0;
+        pipeline = createPipeline(Long.MAX_VALUE, false, Runnable::run);
+
+        for (ProducerRecord<byte[], byte[]> deadLetter : producer.history()) {
+            ConsumerRecord<byte[], byte[]> record = createRecord(clusterOffset, new String(deadLetter.value(), UTF_8));
+            deadLetter.headers().forEach(record.headers()::add);
+            submitRecords(clusterOffset + 1, record);
+        }
+
+        assertThat(metrics.getCounts().eventCount()).isEqualTo(1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "A batch needs all of its exclusions at once", withExceptions = AssertionError.class)
+    void successorWithALargerBatchAdvancesAtTheLimitOfExclusions() {
+        maxExclusionCount = 1;
+        producer.sendException = new KafkaException("refused");
+        assertThatThrownBy(() -> submitRecords(1, createRecord(0, "{}"))).hasRootCauseMessage("refused");
+        producer.sendException = null;
+        pipeline = createPipeline(Long.MAX_VALUE, false, Runnable::run);
+
+        assertThatNoException().isThrownBy(() -> submitRecords(2, createRecord(0, "{}"), createRecord(1, "{}")));
+
+        assertThat(clusterOffset).isEqualTo(2);
     }
 
     @Test
@@ -444,6 +486,15 @@ class PartitionPipelineTest {
         SourceRange range = request.getSource();
         List<Exclusion> listed = Exclusion.zipLists(range.getExcludedOffsetsList(), range.getExcludedChecksumsList());
         if (range.getStartOffset() == range.getEndOffset() && range.getExcludedOffsetsCount() > 0) {
+            if (Stream.concat(excludedOffsets.stream(), listed.stream())
+                            .distinct()
+                            .count()
+                    > maxExclusionCount) {
+                // A permanent error ends the retries, which have no limit.
+                ErrorCode code = ++refusedExclusionCount < 3 ? ErrorCode.OVERLOADED : ErrorCode.PERMISSION_DENIED;
+                return CompletableFuture.failedFuture(
+                        new TuvaluException(code, "refusedExclusionCount=" + refusedExclusionCount));
+            }
             if (range.getStartOffset() == clusterOffset) {
                 excludedOffsets.addAll(listed);
                 exclusionRanges.add(range);
