@@ -43,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>No batch of a source is appended during a {@link SourceHolds hold}.
  *   <li>A batch with an observed offset is appended only if that offset covers every fence that applies to it.
  *   <li>A batch and its duplicates are acknowledged only after its commit.
- *   <li>A head, or the source offset in a refusal, is returned only after the commit of an append that began after the request.
+ *   <li>A head, the absence of a batch, or the offsets in a refusal, are returned only after the commit of an append that began after the request.
  *   <li>Events are truncated only below both the trained offset and the checkpoint's offset.
  * </ul>
  */
@@ -56,6 +56,9 @@ final class PartitionLeader {
 
     static final AppendBatchResponse EXPIRED_RESPONSE =
             AppendBatchResponse.newBuilder().setExpired(true).build();
+
+    private static final AppendBatchResponse FENCED_RESPONSE =
+            AppendBatchResponse.newBuilder().setFenced(true).build();
 
     private record UncommittedBatch(CompletableFuture<AppendBatchResponse> response, long acceptedAtNanos) {}
 
@@ -142,17 +145,18 @@ final class PartitionLeader {
             return CompletableFuture.completedFuture(EXPIRED_RESPONSE);
         }
         // No barrier of this cluster exceeds the log's end, so such an offset says nothing about this log's fences.
-        if (batch.getObservedOffset() > state.getEndOffset() || fences.isFenced(batch)) {
-            return CompletableFuture.completedFuture(
-                    AppendBatchResponse.newBuilder().setFenced(true).build());
+        if (batch.getObservedOffset() > state.getEndOffset()) {
+            return confirmLeadership(CompletableFuture.completedFuture(FENCED_RESPONSE));
+        }
+        if (fences.isFenced(batch)) {
+            return CompletableFuture.completedFuture(FENCED_RESPONSE);
         }
         List<Exclusion> unlistedOffsets = state.sources().getExcludedOffsets().findUnlistedOffsets(fingerprint, batch);
         if (!unlistedOffsets.isEmpty()) {
-            return CompletableFuture.completedFuture(AppendBatchResponse.newBuilder()
-                    .setFenced(true)
+            return confirmLeadership(CompletableFuture.completedFuture(FENCED_RESPONSE.toBuilder()
                     .addAllExcludedOffsets(Exclusion.listOffsets(unlistedOffsets))
                     .addAllExcludedChecksums(Exclusion.listChecksums(unlistedOffsets))
-                    .build());
+                    .build()));
         }
         List<Source> expectedSources = batch.getSourceUpdate().getExpectedSourcesList();
         for (Source source : expectedSources) {
@@ -162,7 +166,10 @@ final class PartitionLeader {
             }
         }
         TuvaluException mismatch = state.sources().checkOffsets(expectedSources);
-        TuvaluException refusal = mismatch != null ? mismatch : checkBudgets(batch);
+        if (mismatch != null) {
+            return confirmLeadership(CompletableFuture.failedFuture(mismatch));
+        }
+        TuvaluException refusal = checkBudgets(batch);
         if (refusal != null) {
             return CompletableFuture.failedFuture(refusal);
         }
@@ -220,6 +227,11 @@ final class PartitionLeader {
         if (requestedHead != null) {
             requestedHead.completeExceptionally(cause);
         }
+    }
+
+    /** Delays a {@code result} that follows from the committed state, which is outdated on a deposed leader. */
+    private CompletableFuture<AppendBatchResponse> confirmLeadership(CompletableFuture<AppendBatchResponse> result) {
+        return readHead(/* isUrgent= */ true).thenCompose(_ -> result);
     }
 
     private static AppendBatchResponse createResponse(long endOffset, long sourceOffset) {

@@ -100,6 +100,47 @@ final class ConditionalRequestTest {
         assertThat(cluster.awaitFailure(moveSource(ingest, "a", 0, 7))).hasMessageContaining("from offset 0 to 5");
     }
 
+    @Test
+    void deposedLeaderDoesNotReportASavedBatchAsUnsaved() {
+        IngestCluster.Node deposed = deposeLeader();
+        cluster.sendBatch(node, BATCH);
+
+        var check =
+                deposed.ingest.sendEvents(BATCH.toBuilder().setCheckOnly(true).build());
+        resumeLeader(deposed);
+
+        assertThat(cluster.awaitValue(check).getDuplicate()).isTrue();
+    }
+
+    @Test
+    void deposedLeaderDoesNotRefuseACorrectExpectedOffset() {
+        IngestCluster.Node deposed = deposeLeader();
+        cluster.awaitToken(moveSource(ingest, "a", 0, 5));
+
+        var update = moveSource(deposed.ingest, "a", 5, 7);
+        resumeLeader(deposed);
+
+        cluster.awaitToken(update);
+        assertThat(cluster.awaitValue(ingest.listSources()).getSources(0).getOffset())
+                .isEqualTo(7);
+    }
+
+    /** Makes {@link #node} the leader, and returns its paused predecessor. */
+    private IngestCluster.Node deposeLeader() {
+        IngestCluster.Node deposed = cluster.nodes.getFirst();
+        cluster.awaitLeadership(deposed);
+        deposed.process.pause();
+        cluster.assignLeader(0, node);
+        cluster.deliverPlacement(node);
+        return deposed;
+    }
+
+    private void resumeLeader(IngestCluster.Node deposed) {
+        deposed.process.resume();
+        cluster.runForMillis(100);
+        cluster.deliverPlacement(deposed);
+    }
+
     private static CompletableFuture<TokenResponse> moveSource(
             IngestNode receiver, String name, long expectedOffset, long offset) {
         return receiver.updateSources(UpdateSourcesRequest.newBuilder()
