@@ -1,6 +1,7 @@
 package dev.tuvalu.controller;
 
-import com.google.protobuf.Empty;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.BytesValue;
 import dev.tuvalu.controller.proto.ProbeReport;
 import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.core.proto.Member;
@@ -38,6 +39,9 @@ final class PeerProber {
     private static final int RETRANSMISSION_TICKS = 9;
 
     private static final int TICKS_PER_REPEATED_REPORT = 2;
+
+    /** Exceeds a jumbo frame, so that a path that drops only full packets drops it too. */
+    private static final BytesValue LARGE_PROBE = BytesValue.of(ByteString.copyFrom(new byte[9216]));
 
     private record Wait(long lastTick, int tickCount) {
         boolean isLoss() {
@@ -136,7 +140,10 @@ final class PeerProber {
 
     private void updateFailedLinks() {
         failedLinks.values().removeIf(link -> !link.isWaiting());
-        cluster.consumeFailedPeers().forEach(name -> failedLinks.computeIfAbsent(name, Subject::new));
+        for (String name : cluster.consumeFailedPeers()) {
+            (subjects.containsKey(name) ? subjects : failedLinks).computeIfAbsent(name, Subject::new).needsLargeProbe =
+                    true;
+        }
         failedLinks.keySet().removeIf(name -> {
             Member member = cluster.getView().findMember(name);
             return subjects.containsKey(name)
@@ -151,6 +158,9 @@ final class PeerProber {
 
         private boolean inFlight;
         private boolean failed;
+        /** Set from a failure of data until the response to a large probe. */
+        private boolean needsLargeProbe;
+
         private int waitTicks;
 
         Subject(String name) {
@@ -171,9 +181,14 @@ final class PeerProber {
             endedWaits.removeIf(wait -> tick - wait.lastTick() >= LONG_WINDOW_TICKS);
             if (!inFlight) {
                 inFlight = true;
+                boolean isLarge = needsLargeProbe;
+                BytesValue probe = isLarge ? LARGE_PROBE : BytesValue.getDefaultInstance();
                 loop.onComplete(
-                        cluster.call(name, Cluster.PING, Empty.getDefaultInstance(), settings.failureTimeout()),
-                        _ -> completeProbe(false),
+                        cluster.call(name, Cluster.PING, probe, settings.failureTimeout()),
+                        _ -> {
+                            needsLargeProbe &= !isLarge;
+                            completeProbe(false);
+                        },
                         _ -> completeProbe(true));
             }
         }

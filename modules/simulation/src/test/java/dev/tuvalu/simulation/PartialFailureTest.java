@@ -61,6 +61,22 @@ class PartialFailureTest {
         assertFailover(scenario);
     }
 
+    @ParameterizedTest
+    @CsvSource({"TRAINER, REPLICA", "INGEST, TRAINER"})
+    void nodeWhoseLargePacketsAreLostLosesItsWork(Role role, Role peerRole) {
+        var scenario = startCluster(ClusterSpec.DEFAULT);
+        SimulatedNode node = scenario.cluster.listNodes(role).getFirst();
+        scenario.traffic.repeatAction(ofMillis(50), () -> {
+            var _ = scenario.traffic.sendBatch(scenario.requests.drawBatch(400).build());
+        });
+
+        for (SimulatedNode peer : scenario.cluster.listNodes(peerRole)) {
+            scenario.network.dropLargeMessages(node.getProcess(), peer.getProcess(), 200);
+        }
+
+        assertFailover(scenario);
+    }
+
     @Test
     void ownerThatTheHoldersOfItsShardCannotReachLosesIt() {
         var scenario = startCluster(new ClusterSpec(2, 4, 4, ClusterSpec.DEFAULT.overrides())

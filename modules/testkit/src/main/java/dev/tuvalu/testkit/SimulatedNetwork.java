@@ -23,6 +23,7 @@ public final class SimulatedNetwork {
 
     private static final class Link {
         boolean blocked;
+        int maxMessageBytes = Integer.MAX_VALUE;
         long extraDelayNanos;
         long bytesPerSecond = Long.MAX_VALUE;
         long busyUntilNanos;
@@ -88,6 +89,11 @@ public final class SimulatedNetwork {
     public void setPartitioned(SimulatedProcess first, SimulatedProcess second, boolean partitioned) {
         setBlocked(first, second, partitioned);
         setBlocked(second, first, partitioned);
+    }
+
+    /** Drops the messages from {@code source} to {@code target} that exceed {@code maxBytes}, as a path with a wrong MTU does. */
+    public void dropLargeMessages(SimulatedProcess source, SimulatedProcess target, int maxBytes) {
+        getLink(source, target).maxMessageBytes = maxBytes;
     }
 
     /** Drops or restores the messages between {@code process} and every other process. */
@@ -186,7 +192,10 @@ public final class SimulatedNetwork {
         messageListener.handleMessage(sourceAddress, targetAddress, methodName, sizeBytes);
         source.sentMessages++;
         source.sentBytes += sizeBytes;
-        if (!isConnected(source, target) || simulator.drawBoolean(lossProbability)) {
+        Link link = source.links.get(targetAddress);
+        if (!isConnected(source, target)
+                || (link != null && sizeBytes > link.maxMessageBytes)
+                || simulator.drawBoolean(lossProbability)) {
             onLoss.run();
             return;
         }
@@ -195,7 +204,6 @@ public final class SimulatedNetwork {
         if (source.retransmissionProbability > 0 && simulator.drawBoolean(source.retransmissionProbability)) {
             delayNanos += SimulatedStream.RETRANSMISSION_DELAY.toNanos();
         }
-        Link link = source.links.get(targetAddress);
         if (link != null) {
             delayNanos += link.enqueueMessage(simulator.getNanos(), sizeBytes);
         }

@@ -1,6 +1,6 @@
 package dev.tuvalu.core.cluster;
 
-import com.google.protobuf.Empty;
+import com.google.protobuf.BytesValue;
 import com.google.protobuf.MessageLite;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
@@ -19,9 +19,9 @@ import java.util.concurrent.CopyOnWriteArrayList;
 
 /** One node's latest view of the placement, and calls to other nodes by name. Thread-safe. */
 public final class Cluster {
-    /** Served by every node at once, so a failure means that the node is unreachable. */
-    public static final RpcMethod<Empty, Empty> PING =
-            new RpcMethod<>("Ping", Empty.parser(), Empty.parser(), RpcMethod.TrafficClass.STREAM);
+    /** Echoed by every node at once, so a failure means that the node is unreachable. */
+    public static final RpcMethod<BytesValue, BytesValue> PING =
+            new RpcMethod<>("Ping", BytesValue.parser(), BytesValue.parser(), RpcMethod.TrafficClass.STREAM);
 
     private final Transport transport;
     private final ClusterClock clock = new ClusterClock();

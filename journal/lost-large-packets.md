@@ -1,0 +1,7 @@
+# A link that lost only large packets caused no failover
+
+- **Found by** the core tester, a model. It dropped packets above 1,400 bytes between a trainer and the replicas, or between an ingest node and the trainers, as a wrong MTU does. Nothing became visible for the whole 20 s, and no node was slow.
+- **Cause:** A failed stream starts probes of its link, and those were small enough to pass.
+- **Fix:** After a failure of data, the probes of that link and their responses have 9 KiB, until one succeeds. The protocol is unchanged, because every version echoes a probe.
+- **Cost:** 18 KiB for each reported failure.
+- **Test:** `PartialFailureTest.nodeWhoseLargePacketsAreLostLosesItsWork`.
