@@ -24,6 +24,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 
 /**
  * Sends events in time order so that each is trained once, however often the replay is interrupted and restarted.
@@ -191,11 +192,19 @@ public final class FileReplayer {
         long absentAtMillis = progress.getFirstSendMillis(progress.getEarlierAcknowledgedCount());
         BitSet known = new BatchChecker(hash, index -> !progress.wasAcknowledgedEarlier(index)).findKnownBatches();
         int acknowledgedCount = Math.max(0, known.length() - MAX_PENDING_BATCHES);
-        for (int index = known.nextClearBit(acknowledgedCount);
-                index < known.length();
-                index = known.nextClearBit(index + 1)) {
+        int[] absentIndexes = IntStream.range(acknowledgedCount, known.length())
+                .filter(index -> !known.get(index) && !progress.wasSentEarlier(index))
+                .toArray();
+        LongPredicate isRecentlyAcknowledged = index ->
+                progress.wasAcknowledgedEarlier(index) && !progress.wasSentEarlier(index + MAX_PENDING_BATCHES);
+        BitSet retained = absentIndexes.length > 0 && progress.wasAcknowledgedEarlier(0) && !progress.isSafeToSend(0)
+                ? new BatchChecker(hash, isRecentlyAcknowledged).findKnownBatches()
+                : new BitSet();
+        retained.or(known);
+        for (int index : absentIndexes) {
             int olderIndex = Math.max(0, index - MAX_PENDING_BATCHES);
-            if (!known.get(olderIndex) && !progress.wasSentEarlier(olderIndex)) {
+            boolean wasSentWithinHorizon = progress.wasSentEarlier(olderIndex) && progress.isSafeToSend(olderIndex);
+            if (!retained.get(olderIndex) && !wasSentWithinHorizon) {
                 throw new IOException(
                         ("Nothing was sent. This input was replayed with another progress file, and the cluster cannot tell whether some events"
                                         + " after the first %d in time order were never saved, or were saved over ingest.retry_horizon ago. Resume with that"

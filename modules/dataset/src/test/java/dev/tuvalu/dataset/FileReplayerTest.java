@@ -617,6 +617,43 @@ class FileReplayerTest {
         assertThat(savedEventCount).isEqualTo(2_000);
     }
 
+    @Test
+    void refusesABatchThatMayHaveExpiredDespiteAnOlderProgressFile() throws IOException {
+        String text = saveUnrecordedReplay(150, 0, 0);
+        batchLimit = 60;
+        assertThatThrownBy(() -> replayText(text, "")).isInstanceOf(CompletionException.class);
+        batchLimit = Integer.MAX_VALUE;
+        // The replay ended between two batches.
+        try (var files = Files.list(directory.resolve("progress"))) {
+            Path file = files.findFirst().orElseThrow();
+            int sentCountOffset = 3 * Long.BYTES;
+            Files.write(
+                    file,
+                    ByteBuffer.wrap(Files.readAllBytes(file))
+                            .putLong(sentCountOffset, 60)
+                            .array());
+        }
+        now = now.plus(RETRY_HORIZON.multipliedBy(2));
+        saveUnrecordedReplay(150, 136, 110);
+
+        assertThatIOException().isThrownBy(() -> replayText(text, "")).withMessageContaining("or were saved over");
+        assertThat(savedEventCount).isEqualTo(68_000);
+    }
+
+    @Test
+    void replayThatIsOlderThanTheHorizonResumesAtARecentUnsavedBatchOfAnotherMachine() throws IOException {
+        String text = removeTimestamps(saveLegacyReplay(100, _ -> false, 0));
+        batchLimit = 70;
+        beforeBatch = () -> now = now.plusSeconds(60);
+        assertThatThrownBy(() -> replayText(text, "")).isInstanceOf(CompletionException.class);
+        batchLimit = Integer.MAX_VALUE;
+        saveLegacyReplay(100, index -> index < 95 && index != 90, 0);
+
+        replayText(text, "");
+
+        assertThat(savedUsers).hasSize(50_000).doesNotHaveDuplicates();
+    }
+
     /** Returns an input with timestamps. Of its first {@code savedCount} batches, the first {@code expiredCount} have expired. */
     private String saveUnrecordedReplay(int batchCount, int savedCount, int expiredCount) throws IOException {
         String text =
