@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchIOException;
 
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.protobuf.ByteString;
@@ -31,6 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FileReplayerTest {
     /** Every full batch of this file has the same events. */
@@ -600,6 +602,29 @@ class FileReplayerTest {
 
         assertThatIOException().isThrownBy(() -> replayText(text, "")).withMessageContaining(expectedMessage);
         assertThat(savedEventCount).isEqualTo(expectedEventCount);
+    }
+
+    @Test
+    @ExpectedToFail(value = "The lookup samples every 64th batch", withExceptions = AssertionError.class)
+    void findsAnUnrecordedReplayWithFewUnexpiredBatches() throws IOException {
+        String text = saveUnrecordedReplay(150, 120, 100);
+
+        // A refusal is correct too.
+        var _ = catchIOException(() -> replayText(text, ""));
+
+        assertThat(savedEventCount).isLessThanOrEqualTo(75_000);
+    }
+
+    @Test
+    @ExpectedToFail(value = "A lost batch is taken for an expired one", withExceptions = AssertionError.class)
+    void resendsTheLostBeginningOfAReplayWithoutAProgressFile() throws IOException {
+        String text = saveUnrecordedReplay(150, 150, 10);
+        // A repair has removed the fingerprints of these ten batches, because their events were lost.
+        savedEventCount -= 5_000;
+
+        replayText(text, "");
+
+        assertThat(savedEventCount).isEqualTo(75_000);
     }
 
     @Test

@@ -215,6 +215,20 @@ class RowOperationTest {
         verifyEvictionOrderAfterImport();
     }
 
+    @Test
+    @ExpectedToFail(value = "The rows of one step have one update time", withExceptions = AssertionError.class)
+    void rowsOfOneLargeStepAreEvictedInTheOrderOfTheirEvents() {
+        shard.getEncoder().setRowCapacity(4000);
+        shard.commitStep(TestShard.createKeys(1, 0, 4000));
+        shard.clockMillis++;
+
+        shard.commitStep(TestShard.createKeys(1, 4000, 4040));
+
+        assertThat(TestShard.readRows(shard.replica, TestShard.createKeys(1, 4000 * 3 / 100, 4000))
+                        .getPresence())
+                .containsOnly(true);
+    }
+
     private void verifyEvictionOrderAfterImport() {
         importInSegmentOrder(8000, 100, /* intervalMillis= */ 10);
         shard.getEncoder().setRowCapacity(4000);
