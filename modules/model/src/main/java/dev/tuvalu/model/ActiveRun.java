@@ -39,6 +39,9 @@ record ActiveRun(int categoryHash, int span, int remainingEventCount, boolean is
     /** Smaller, because runs among other skips are over ten times as frequent. */
     private static final float INTERLEAVED_MARGIN = 0.2f;
 
+    /** Below {@code SUCCESSIVE_MARGIN} for the same reason. Rounding a penalty up to its level adds to it. */
+    private static final float INTERLEAVED_TOTAL_MARGIN = 0.4f;
+
     private static final int SPAN_COUNT = SkipHistory.MAX_SPAN + 1;
 
     ActiveRun(int categoryHash, int span, boolean isRecent) {
@@ -73,7 +76,10 @@ record ActiveRun(int categoryHash, int span, int remainingEventCount, boolean is
         if (span == SUCCESSIVE_SPAN && isRecent) {
             return RECENT_TOTAL_MARGIN;
         }
-        return categoryCount >= MIN_FULL_MARGIN_CATEGORIES ? SUCCESSIVE_MARGIN : getMargin() - SOLVER_TOLERANCE;
+        if (categoryCount < MIN_FULL_MARGIN_CATEGORIES) {
+            return getMargin() - SOLVER_TOLERANCE;
+        }
+        return span == SUCCESSIVE_SPAN ? SUCCESSIVE_MARGIN : INTERLEAVED_TOTAL_MARGIN;
     }
 
     /** Returns the logit by which a change of the embedding is to put the category below the others. It covers the error of the owner's logits. */

@@ -29,7 +29,7 @@ final class CategoryDemoter {
     private static final float PROJECTED_FRACTION = 0.5f;
 
     /** With this many, penalties alone lower the mean score by about 1%. */
-    private static final int FEW_CATEGORIES = 12;
+    private static final int FEW_CATEGORIES = 10;
 
     private static final int MAX_CATEGORY_COUNT = 512;
     private static final int PROJECTION_COUNT = 6;
