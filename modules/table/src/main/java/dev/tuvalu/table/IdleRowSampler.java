@@ -4,6 +4,7 @@ import com.google.common.math.LongMath;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -19,6 +20,9 @@ final class IdleRowSampler {
 
     /** With more positions per row than this, most positions are free, and whole segments are sampled instead. */
     private static final int MAX_POSITIONS_PER_ROW = 16;
+
+    /** A segment that the key hash has filled at random exceeds twice the mean by fewer rows than this. */
+    private static final int MAX_RANDOM_EXCESS_ROWS = 16;
 
     /** A stride of this fraction of the positions, the golden ratio's, spreads any number of them evenly. */
     private static final double STRIDE_FRACTION = 0.6180339887498949;
@@ -48,8 +52,8 @@ final class IdleRowSampler {
         int positionLimit = store.getPages().getPosition(0, store.getMaxRowIndexLimit());
         int targetCount = (int) Math.min(computeSampleCount(count), store.getRowCount());
         int sampleCount = store.getRowCount() * MAX_POSITIONS_PER_ROW < positionLimit
-                ? sampleSegments(store, targetCount, isExcluded, random)
-                : samplePositions(store, positionLimit, targetCount, isExcluded, random);
+                ? sampleSparseTable(store, targetCount, isExcluded, random)
+                : samplePositions(store, positionLimit, IntUnaryOperator.identity(), targetCount, isExcluded, random);
         sortedRanks = Arrays.copyOf(sampleRanks, sampleCount);
         Arrays.sort(sortedRanks);
         return Arrays.copyOf(sortedRanks, count);
@@ -69,9 +73,41 @@ final class IdleRowSampler {
         }
     }
 
-    /** Visits each position at most once. Neighboring rows were inserted together, so it strides over the table. */
+    /** Most positions are free after a table has shrunk, and if an import has filled only some segments. */
+    private int sampleSparseTable(RowStore store, int targetCount, IntPredicate isExcluded, RandomGenerator random) {
+        int segmentCount = store.getLayout().segmentCount();
+        int[] segments = IntStream.range(0, segmentCount)
+                .filter(number -> store.getSegment(number).getRowCount() > 0)
+                .toArray();
+        var starts = new int[segments.length + 1];
+        int maxSegmentRowCount = 0;
+        for (int index = 0; index < segments.length; index++) {
+            Segment segment = store.getSegment(segments[index]);
+            starts[index + 1] = starts[index] + segment.getRowIndexLimit();
+            maxSegmentRowCount = Math.max(maxSegmentRowCount, segment.getRowCount());
+        }
+        int indexLimit = starts[segments.length];
+        if (store.getRowCount() * MAX_POSITIONS_PER_ROW < indexLimit
+                && maxSegmentRowCount <= 2 * store.getRowCount() / segmentCount + MAX_RANDOM_EXCESS_ROWS) {
+            reserveSamples(targetCount + maxSegmentRowCount);
+            return sampleSegments(store, targetCount, isExcluded, random);
+        }
+        IntUnaryOperator getPosition = index -> {
+            int found = Arrays.binarySearch(starts, index);
+            int range = found >= 0 ? found : -found - 2;
+            return store.getPages().getPosition(segments[range], index - starts[range]);
+        };
+        return samplePositions(store, indexLimit, getPosition, targetCount, isExcluded, random);
+    }
+
+    /** Visits the position of each index below {@code positionLimit} at most once. Neighboring rows were inserted together, so it strides over the table. */
     private int samplePositions(
-            RowStore store, int positionLimit, int targetCount, IntPredicate isExcluded, RandomGenerator random) {
+            RowStore store,
+            int positionLimit,
+            IntUnaryOperator getPosition,
+            int targetCount,
+            IntPredicate isExcluded,
+            RandomGenerator random) {
         RowFormat format = store.getFormat();
         reserveSamples(targetCount + KeyLookup.BLOCK_SIZE);
         long stride = (long) (positionLimit * STRIDE_FRACTION);
@@ -85,8 +121,8 @@ final class IdleRowSampler {
             int blockSize = Math.min(KeyLookup.BLOCK_SIZE, positionLimit - visitedCount);
             for (int offset = 0; offset < blockSize; offset++) {
                 position = (position + stride) % positionLimit;
-                blockPositions[offset] = (int) position;
-                blockRows[offset] = store.getAddress((int) position);
+                blockPositions[offset] = getPosition.applyAsInt((int) position);
+                blockRows[offset] = store.getAddress(blockPositions[offset]);
             }
             lookup.prefetchRows(blockRows, blockSize, format);
             for (int offset = 0; offset < blockSize; offset++) {
@@ -103,11 +139,6 @@ final class IdleRowSampler {
     /** Takes every row of some segments, which the key hash has filled at random. */
     private int sampleSegments(RowStore store, int targetCount, IntPredicate isExcluded, RandomGenerator random) {
         int segmentCount = store.getLayout().segmentCount();
-        int maxSegmentRowCount = IntStream.range(0, segmentCount)
-                .map(number -> store.getSegment(number).getRowCount())
-                .max()
-                .orElseThrow();
-        reserveSamples(targetCount + maxSegmentRowCount);
         int number = random.nextInt(segmentCount);
         int sampleCount = 0;
         for (int visitedCount = 0; visitedCount < segmentCount && sampleCount < targetCount; visitedCount++) {

@@ -229,6 +229,27 @@ class RowOperationTest {
                 .containsOnly(true);
     }
 
+    @Test
+    void trainingAfterAnImportIntoOneOfManySegmentsEvictsOnlyImportedRows() {
+        replaceShard(32);
+        int capacity = 32 * 512;
+        var rows = new RowValuesBuilder(ROW_LENGTH);
+        listIdsOfFirstSegment(450_000).forEach(id -> rows.addRow(1, id, createWeights(1), 0, 0, 0));
+        applyOperation(
+                shard, RowOperation.newBuilder().setWrittenRows(rows.takeRows()).build(), capacity);
+        shard.getEncoder().setRowCapacity(capacity);
+        List<Key> keys = TestShard.createKeys(1, 500_000, 510_000);
+
+        for (List<Key> part : Lists.partition(keys, 20)) {
+            shard.clockMillis++;
+            shard.commitStep(part);
+        }
+
+        assertThat(shard.owner.getRowCount()).isEqualTo(capacity);
+        assertThat(Booleans.countTrue(TestShard.readRows(shard.replica, keys).getPresence()))
+                .isEqualTo(keys.size());
+    }
+
     private void verifyEvictionOrderAfterImport() {
         importInSegmentOrder(8000, 100, /* intervalMillis= */ 10);
         shard.getEncoder().setRowCapacity(4000);
