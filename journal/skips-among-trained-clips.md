@@ -4,6 +4,7 @@
 - **Cause:** The category went 0.5 of logit below the others, and the terms of two clips and their authors often differ by more.
 - **Partial fix:** The margin for successive skips within a session is 1.25 until the user's next event.
 - **Rerun:** On real processes, the first clip stayed first for 1 to 13 of 300 users per round.
+- **Open:** With three categories, a clip's lead can still exceed the margin. `ThreeSkipsTest.theFirstOfTwoTrainedClipsBecomesTheSecondAmongThreeCategories` is expected to fail.
 - **Cost:** The user's other logits change by about 0.8 instead of 0.5 until then.
 - **Test:** `SkipRunsTest.theMarginIsLargestDirectlyAfterSuccessiveSkips`.
 - **Failed attempts:** A margin of 1 or 1.5 for all four events cost 0.001 and 0.003 of synthetic AUC, beyond the bound of `SequentialEvaluatorTest`. A margin of 1.25 for runs across a pause raised KuaiRand's log loss above its bound of 0.5745.
@@ -15,6 +16,7 @@
   Only feeds with few categories, and rows with too few bits, still get a temporary change of the embedding.
 - **Tests:** That test, `SkipPenaltiesTest`, and `SkipRunsTest.aPenaltyOutlastsAChangeOfOwnerAndThenExpires`.
 - **Rerun:** On real processes with 40 categories, two trained clips, five runs and a run among other skips each failed for none of 400 users.
+- **Open:** With three categories, a clip's lead can still exceed the margin. `ThreeSkipsTest.theFirstOfTwoTrainedClipsBecomesTheSecondAmongThreeCategories` is expected to fail.
 - **Cost:** See the table, whose seed was not used for tuning. Workers pull 8 bits per weight, so the trainers' quality metrics omit the penalties. `tuvalu evaluate` includes them.
 
 | | Before | After |

@@ -6,4 +6,4 @@
 - **Rerun:** No loop stalled. One owner was marked for its probes alone, at a load average above 130 on 32 cores.
 - **Cost:** A backlog takes more steps.
 - **Test:** `SparseStepBuilderTest.aStepIsFullAfter4096EventsAmong512Categories`.
-- **Not covered:** Below 16 dimensions, a user with more runs than penalties still needs the solver, so only the first limit applies.
+- **Not covered:** Below 16 dimensions, a user with more runs than penalties still needs the solver, so only the first limit applies. `SkipRunsTest.aStepSolvesAtMost256RunsAmong512CategoriesAtDimension4` is expected to fail.

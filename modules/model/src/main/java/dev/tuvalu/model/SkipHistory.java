@@ -2,6 +2,7 @@ package dev.tuvalu.model;
 
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a shard's owner keeps on its heap about one user: her latest skips, and her embedding without temporary changes. */
 final class SkipHistory {
@@ -51,6 +52,12 @@ final class SkipHistory {
 
     boolean hasPermanentEmbedding;
     boolean hasTemporaryChange;
+
+    /** Whether the user has had active runs ever since this history read them from her row's penalties. */
+    boolean hasInheritedPenalties;
+
+    /** The row less {@code permanentEmbedding}. Set only while other users' events train a row with penalties. */
+    float @Nullable [] temporaryChange;
 
     /** The temporary change expires with the last active run. */
     boolean hasActiveRuns() {

@@ -31,10 +31,16 @@ public final class SkipPenalizer {
         return penalties.getSize() > 0;
     }
 
-    /** Returns the penalty of the category of {@code event} for the user of the latest {@link #readPenalties}, which has some. */
+    /** Returns the mean penalty of the categories of {@code event} for the user of the latest {@link #readPenalties}, which has some. */
     public float findPenalty(DenseNetwork network, KeyBatch keys, RowIndexes rowIndexes, int event) {
-        int category = rowIndexes.findOnlyRow(categoryFeature, event);
-        return category < 0 ? 0 : penalties.getPenalty(SkipRecords.hashCategory(network, keys, category));
+        int start = rowIndexes.getStart(categoryFeature, event);
+        int end = rowIndexes.getStart(categoryFeature, event + 1);
+        float sum = 0;
+        for (int index = start; index < end; index++) {
+            sum += penalties.getPenalty(
+                    SkipRecords.hashCategory(network, keys, rowIndexes.getIndexes()[index]));
+        }
+        return sum / Math.max(1, end - start);
     }
 
     /** Subtracts {@code penalty} from the logit of {@code scores[objective][event]} for each objective. */

@@ -5,6 +5,7 @@ import static dev.tuvalu.model.SkipRecords.JACOBIAN_LENGTH;
 
 import dev.tuvalu.core.data.KeyBatch;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * The <i>penalties</i> of one user: for each category with an {@link ActiveRun}, the value that scoring subtracts from its logit.
@@ -76,6 +77,19 @@ final class SkipPenalties {
     void addPenalty(int categoryHash, float penalty) {
         if (penalty > 0 && size < entries.length) {
             entries[size++] = Arrays.binarySearch(LEVELS, penalty) * HASH_COUNT + categoryHash;
+        }
+    }
+
+    /** Raises the penalty of each category of {@code runs} to at least that in {@code minPenalties}, within the capacity. */
+    void raisePenalties(SkipPenalties minPenalties, List<ActiveRun> runs) {
+        var raised = new float[runs.size()];
+        for (int index = 0; index < raised.length; index++) {
+            int hash = runs.get(index).categoryHash();
+            raised[index] = Math.max(getPenalty(hash), minPenalties.getPenalty(hash));
+        }
+        clear();
+        for (int index = 0; index < raised.length; index++) {
+            addPenalty(runs.get(index).categoryHash(), raised[index]);
         }
     }
 

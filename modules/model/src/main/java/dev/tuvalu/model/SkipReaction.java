@@ -119,6 +119,7 @@ final class SkipReaction {
         penalties.clear();
         boolean needsExactUpdate = committedPenalties.getSize() > 0;
         if (hasOwnEvents || !history.hasTemporaryChange) {
+            history.temporaryChange = null;
             // The change for a category that has left the cache cannot be computed again.
             if (!history.hasActiveRuns() || demoter.hasCategories(history.getActiveRuns())) {
                 System.arraycopy(permanent, 0, embedding, 0, changedLength);
@@ -129,11 +130,26 @@ final class SkipReaction {
                     && (isWithinSession || computeLimitRatio(committedEmbedding) > 1)) {
                 applyActiveRuns(history);
             }
+        } else if (committedPenalties.getSize() > 0) {
+            keepTemporaryChange(history);
         }
         history.hasTemporaryChange = history.hasActiveRuns();
         needsExactUpdate |= limitChange(committedEmbedding);
         writeUpdate(hasOwnEvents ? penalties : committedPenalties, weights, offset, update);
         return needsExactUpdate;
+    }
+
+    /** Keeps {@code embedding} at a constant offset from the permanent one, so that updates below the penalties' rounding accumulate. */
+    private void keepTemporaryChange(SkipHistory history) {
+        float[] change = history.temporaryChange;
+        if (change == null) {
+            change = embedding.clone();
+            VectorMath.addScaled(-1, history.permanentEmbedding, 0, change, 0, JACOBIAN_LENGTH);
+            history.temporaryChange = change;
+        }
+        for (int column = 0; column < changedLength; column++) {
+            embedding[column] = history.permanentEmbedding[column] + change[column];
+        }
     }
 
     /** Sets {@code update} to the change from the committed weights to {@code embedding} with {@code nextPenalties}. */
@@ -184,7 +200,9 @@ final class SkipReaction {
             }
         }
         List<ActiveRun> stepRuns = List.copyOf(newRuns.sequencedValues().reversed());
-        int runCount = stepRuns.size() + earlierRuns.size();
+        List<ActiveRun> activeRuns =
+                Stream.concat(stepRuns.stream(), earlierRuns.stream()).toList();
+        int runCount = activeRuns.size();
         if (runCount > penalties.getCapacity()
                 || (stepConstraintCount < MAX_STEP_CONSTRAINTS && demoter.hasFewCategories())) {
             stepConstraintCount += (long) runCount * demoter.getCategoryCount();
@@ -194,7 +212,10 @@ final class SkipReaction {
         }
         limitChange(committedEmbedding);
         demoter.addPenalties(stepRuns, earlierRuns, embedding, committedPenalties, penalties);
-        history.setActiveRuns(
-                Stream.concat(stepRuns.stream(), earlierRuns.stream()).toList());
+        if (history.hasInheritedPenalties) {
+            // A new owner's cache may lack the categories that the committed penalties were computed for.
+            penalties.raisePenalties(committedPenalties, activeRuns);
+        }
+        history.setActiveRuns(activeRuns);
     }
 }

@@ -191,7 +191,9 @@ public final class SkipRuns {
             history.setActiveRuns(reaction.readRuns(weights, offset));
             history.hasTemporaryChange = history.hasActiveRuns();
             history.expireRuns(startsSession ? Integer.MAX_VALUE : ownEventCount);
+            history.hasInheritedPenalties = true;
         }
+        history.hasInheritedPenalties &= history.hasActiveRuns();
         return reaction.applyRuns(history, ownEventCount > 0, isWithinSession, weights, offset, update);
     }
 

@@ -14,6 +14,7 @@ import dev.tuvalu.model.ModelSettings;
 import dev.tuvalu.model.RowIndexes;
 import dev.tuvalu.model.RowOptimizer;
 import dev.tuvalu.model.SkipPenalizer;
+import dev.tuvalu.model.SkipRuns;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -160,6 +161,88 @@ class SkipRunsTest {
         user.trainSteps(sequence);
         assertThat(user.findPenalty('a') > 0).isEqualTo(hasPenalty);
         assertThat(user.findPenalty('b')).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "Aa", "Ba"})
+    void aFurtherSkipAfterAChangeOfOwnerKeepsThePenalty(String step) {
+        var user = new TrainedUser("", 1);
+        user.cacheOtherCategories(60);
+        user.trainSteps("aaa");
+        float penalty = user.findPenalty('a');
+        user.replaceOwner();
+
+        user.trainSteps(step);
+
+        assertThat(user.findPenalty('a')).isPositive().isGreaterThanOrEqualTo(penalty);
+    }
+
+    @Test
+    void aListOfCategoriesHasTheMeanOfTheirPenalties() {
+        var user = new TrainedUser("", 1);
+        user.cacheOtherCategories(60);
+        user.trainSteps("aaa");
+        var keys = new KeyBatch();
+        keys.add(0, 1);
+        keys.add(3, 'b');
+        keys.add(3, 'a');
+        var rowIndexes = new RowIndexes(4, 4);
+        int[] idCounts = {1, 0, 0, 2};
+        for (int feature = 0, row = 0; feature < idCounts.length; feature++) {
+            int offset = rowIndexes.addFeature(feature, idCounts[feature], new int[] {0, idCounts[feature]});
+            for (int index = 0; index < idCounts[feature]; index++) {
+                rowIndexes.getIndexes()[offset + index] = row++;
+            }
+        }
+
+        assertThat(user.findPenalty(keys, rowIndexes)).isPositive().isEqualTo(user.findPenalty('a') / 2);
+    }
+
+    @Test
+    void aRowWithAPenaltyAccumulatesSmallUpdatesFromOtherUsersEvents() {
+        var user = new TrainedUser("", 1);
+        user.cacheOtherCategories(60);
+        user.trainSteps("aaa");
+        short[] weights = user.weights;
+        float penalty = user.findPenalty('a');
+        int initialWeight = weights[0];
+        var runs = new SkipRuns(user.schema, user.settings, 1);
+        runs.growTo(1);
+        int state = 0;
+
+        for (int step = 0; step < 1000; step++) {
+            var update = new float[weights.length];
+            update[0] = RowBatch.WEIGHT_UNIT;
+            state = runs.detectRuns(0, 1, step, 1, 10, state, 0);
+            runs.applyRuns(weights, 0, update);
+            weights[0] = (short) (weights[0] + Math.round(update[0] / RowBatch.WEIGHT_UNIT));
+        }
+
+        assertThat(weights[0] - initialWeight).isCloseTo(1000, within(8));
+        assertThat(user.findPenalty('a')).isPositive().isEqualTo(penalty);
+    }
+
+    /** A run among other skips has no permanent change, so each changed row is a call of the solver. */
+    @Test
+    @ExpectedToFail(value = "Runs without a penalty ignore the solver's budget", withExceptions = AssertionError.class)
+    void aStepSolvesAtMost256RunsAmong512CategoriesAtDimension4() {
+        var owner = new TrainedUser("model.dimension = 4", 1);
+        owner.cacheOtherCategories(600);
+        var events = new EventBatch(owner.schema);
+        IntStream.range(100, 700)
+                .forEach(user -> "abaa".chars().forEach(letter -> events.add(new long[] {user, 2, 3, letter}, false)));
+        owner.pushEvents(events);
+
+        int changedRowCount = 0;
+        for (int row = 0; row < owner.accumulator.getRowCount(); row++) {
+            if (owner.accumulator.getKeys().getFeature(row) == 0) {
+                var update = new float[owner.weights.length];
+                owner.accumulator.computeUpdate(row, owner.weights, 0, 0, 1_000, 0, update);
+                changedRowCount += Math.abs(update[0]) + Math.abs(update[1]) > NOTICEABLE_CHANGE ? 1 : 0;
+            }
+        }
+
+        assertThat(changedRowCount).isLessThanOrEqualTo(256);
     }
 
     @Test
@@ -393,13 +476,17 @@ class SkipRunsTest {
             events.add(new long[] {1, 2, 3, letter}, true);
             var batch = new TrainingBatch(schema, settings);
             batch.prepareEvents(events);
-            RowIndexes rowIndexes = batch.getRowIndexes();
+            return findPenalty(batch.getKeys(), batch.getRowIndexes());
+        }
+
+        float findPenalty(KeyBatch keys, RowIndexes rowIndexes) {
+            var rows = new RowBatch(schema);
+            rows.reserveRows(keys.getSize());
             int row = rowIndexes.getIndexes()[rowIndexes.getStart(0, 0)];
-            System.arraycopy(weights, 0, batch.getRows().getWeights(), row * weights.length, weights.length);
+            System.arraycopy(weights, 0, rows.getWeights(), row * weights.length, weights.length);
             var penalizer = new SkipPenalizer(schema, settings);
-            return penalizer.readPenalties(batch.getRows(), rowIndexes, 0)
-                    ? penalizer.findPenalty(
-                            DenseNetwork.createInitial(schema, settings), batch.getKeys(), rowIndexes, 0)
+            return penalizer.readPenalties(rows, rowIndexes, 0)
+                    ? penalizer.findPenalty(DenseNetwork.createInitial(schema, settings), keys, rowIndexes, 0)
                     : 0;
         }
 

@@ -18,6 +18,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.function.BiConsumer;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -218,23 +219,20 @@ class ThreeSkipsTest {
 
     @Test
     void theFirstOfTwoTrainedClipsBecomesTheSecond() {
-        trainer.trainSteps(1000, events -> generator.addEvents(events, 500));
-        var candidates = new EventBatch(TestTrainer.SCHEMA);
-        int failureCount = 0;
-        for (int index = 0; index < SAMPLE_USERS; index++) {
-            trainer.trainSteps(1, events -> generator.addEvents(events, 500));
-            trainer.commitAllSteps();
-            do {
-                candidates.clear();
-                generator.addEvents(candidates, 2);
-            } while (candidates.getColumn(CATEGORY)[0] == candidates.getColumn(CATEGORY)[1]);
-            long user = population.getId(USER, index);
-            int first = findFirstCandidate(user, candidates);
-            trainer.trainSteps(3, events -> addSkips(events, user, candidates.getColumn(CATEGORY)[first], 1));
-            trainer.commitAllSteps();
-            failureCount += findFirstCandidate(user, candidates) == first ? 1 : 0;
-        }
-        assertThat(failureCount).isLessThanOrEqualTo(MAX_SAMPLE_FAILURES);
+        assertThat(countTrainedClipFailures(generator::addEvents)).isLessThanOrEqualTo(MAX_SAMPLE_FAILURES);
+    }
+
+    @Test
+    @ExpectedToFail(value = "A clip's lead can exceed the margin", withExceptions = AssertionError.class)
+    void theFirstOfTwoTrainedClipsBecomesTheSecondAmongThreeCategories() {
+        int failureCount = countTrainedClipFailures((events, count) -> {
+            generator.addEvents(events, count);
+            for (int event = 0; event < count; event++) {
+                events.getColumn(CATEGORY)[event] = categories[Math.floorMod(events.getColumn(CLIP)[event], 3)];
+                assignUser(events, event, events.getColumn(USER)[event]);
+            }
+        });
+        assertThat(failureCount).isZero();
     }
 
     @Test
@@ -336,6 +334,26 @@ class ThreeSkipsTest {
         var controlRanking = new CategoryRanking(trainer, controlUser, likedCategories);
         assertThat(ranking.computeRank(category)).isPositive();
         assertThat(ranking.computeAdvantage(category)).isLessThan(controlRanking.computeAdvantage(category) - 0.1);
+    }
+
+    private int countTrainedClipFailures(ObjIntConsumer<EventBatch> traffic) {
+        trainer.trainSteps(1000, events -> traffic.accept(events, 500));
+        var candidates = new EventBatch(TestTrainer.SCHEMA);
+        int failureCount = 0;
+        for (int index = 0; index < SAMPLE_USERS; index++) {
+            trainer.trainSteps(1, events -> traffic.accept(events, 500));
+            trainer.commitAllSteps();
+            do {
+                candidates.clear();
+                traffic.accept(candidates, 2);
+            } while (candidates.getColumn(CATEGORY)[0] == candidates.getColumn(CATEGORY)[1]);
+            long user = population.getId(USER, index);
+            int first = findFirstCandidate(user, candidates);
+            trainer.trainSteps(3, events -> addSkips(events, user, candidates.getColumn(CATEGORY)[first], 1));
+            trainer.commitAllSteps();
+            failureCount += findFirstCandidate(user, candidates) == first ? 1 : 0;
+        }
+        return failureCount;
     }
 
     private int findFirstCandidate(long user, EventBatch candidates) {
