@@ -156,7 +156,9 @@ class MonitoringIT {
     }
 
     @Test
+    @Order(Integer.MAX_VALUE - 1)
     void pageShowsAtLeastAQuarterOfTheMeasuredFreshness() throws Exception {
+        traffic.close();
         List<Double> shownMillis = new ArrayList<>();
         List<Double> measuredMillis = new ArrayList<>();
         try (var browser = new Browser();
@@ -164,10 +166,8 @@ class MonitoringIT {
                 NodeClient secondReplica = cluster.connectNode("replica-1")) {
             browser.openPage(cluster.getNode("replica-0").url() + "/#token=" + getApiToken());
             await().atMost(Duration.ofMinutes(3)).until(() -> {
-                readFreshnessMillis(browser).ifPresent(millis -> {
-                    shownMillis.add(millis);
-                    measuredMillis.add(measureFreshnessMillis(List.of(firstReplica, secondReplica)));
-                });
+                measuredMillis.add(measureFreshnessMillis(List.of(firstReplica, secondReplica)));
+                readFreshnessMillis(browser).ifPresent(shownMillis::add);
                 return shownMillis.size() == 80;
             });
         }

@@ -227,7 +227,13 @@ class DiskPlacementTest {
     void modelThatHasShrunkIntoMemoryLoadsWithoutDisksAfterTwoCheckpoints() {
         var scenario = Scenario.startIdle(TWO_TRAINERS.withOverrides("feature_defaults.ttl=20s"));
         trainIds(scenario, 0, 1200);
-        scenario.simulator.runFor(ofSeconds(30));
+        scenario.cluster.runUntil(
+                "no dormant rows",
+                () -> scenario.cluster.listNodes(Role.TRAINER).stream()
+                        .flatMap(node -> node.getAdmin().getStatus().getShardsList().stream())
+                        .allMatch(shard -> shard.getDormantRowCount() == 0),
+                ofSeconds(30));
+        scenario.simulator.runFor(ofSeconds(4));
 
         scenario.cluster.listNodes(Role.TRAINER).forEach(node -> node.restartWithOverrides("table.max_disk=0"));
 

@@ -333,6 +333,14 @@ class RowOperationTest {
         assertThat(shard.replica.getStore().getPages().getPageCount()).isEqualTo(4);
     }
 
+    @Test
+    @ExpectedToFail(value = "Small segments keep their pages", withExceptions = AssertionError.class)
+    void trainingAfterAPartialImportIntoEightSegmentsStaysWithinTheMemory() {
+        replaceShard(8);
+
+        verifyTrainingBesideOneFullSegment();
+    }
+
     /** A capacity of 4000 rows is enough for {@link SegmentCompactor#fitsUnevenSegments} with 4 segments, but not with 8. */
     private void replaceShard(int segmentCount) {
         shard.close();

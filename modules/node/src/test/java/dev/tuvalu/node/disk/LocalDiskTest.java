@@ -72,9 +72,10 @@ class LocalDiskTest {
     @Test
     void refusesALimitBelowDeletedRowsUntilCheckpointsHaveReplacedThem() throws IOException {
         Path rowDirectory = Files.createDirectory(directory.resolve("dormant-rows"));
+        var peak = new PeakFileBytes(directory);
         Path rowFile = Files.write(rowDirectory.resolve("0-0-0000000000000001-0.rows"), new byte[4000]);
         DiskLimits.recordLimit(directory, 100_000);
-        new PeakFileBytes(directory).recordSample(4000);
+        peak.recordSample(4000);
         Files.delete(rowFile);
         var afterRestart = new PeakFileBytes(directory);
 
