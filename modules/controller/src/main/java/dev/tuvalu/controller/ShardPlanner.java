@@ -67,6 +67,7 @@ final class ShardPlanner {
         planner.shards.forEach(holders -> planner.removeExcessStandby(holders, true));
         planner.shards.forEach(planner::finishMove);
         planner.shards.forEach(planner::replaceSlowOwner);
+        planner.shards.forEach(planner::replaceOwnerWithStalledDisk);
         pool.stable().stream().sorted(planner.compareByCopies()).forEach(planner::startMove);
         // Each exchange interrupts a shard, and the remaining moves would undo some of them.
         if (planner.shards.stream().allMatch(holders -> holders.leaving.isEmpty())) {
@@ -193,6 +194,17 @@ final class ShardPlanner {
                     .findFirst()
                     .or(() -> findRequiredLeaving(holders)
                             .filter(trainer -> !trainer.isSlow() && trainer.hasCurrentCopy(holders.shard)))
+                    .ifPresent(standby -> promoteStandby(holders, standby));
+        }
+    }
+
+    /** Under light traffic, an owner with a full disk has no backlog and so is not slow. A single failed write moves no shard. */
+    private void replaceOwnerWithStalledDisk(ShardHolders holders) {
+        if (holders.weight > 0 && holders.getOwner().getReport().getDiskStalled()) {
+            holders.listStaying().stream()
+                    .filter(trainer -> trainer.hasCurrentCopy(holders.shard) && pool.stable().contains(trainer))
+                    .filter(trainer -> hasWorkingDisk(trainer) && !trainer.isDegraded())
+                    .findFirst()
                     .ifPresent(standby -> promoteStandby(holders, standby));
         }
     }

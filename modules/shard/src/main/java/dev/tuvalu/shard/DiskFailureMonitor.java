@@ -45,9 +45,13 @@ public final class DiskFailureMonitor {
         sampledNanos = nowNanos;
         failedWriteCount = latestFailedCount;
         openedFileCount = latestOpenedCount;
-        boolean isStalled = stallNanos > WRITE_TIMEOUT.toNanos();
-        disk.setStallError(isStalled ? STALL_ERROR : "");
-        isFailing = failureEndNanos - nowNanos > 0 || isStalled;
+        disk.setStallError(isStalled() ? STALL_ERROR : "");
+        isFailing = failureEndNanos - nowNanos > 0 || isStalled();
+    }
+
+    /** Returns whether the disk has completed none of its pending files within {@link #WRITE_TIMEOUT}. */
+    public boolean isStalled() {
+        return stallNanos > WRITE_TIMEOUT.toNanos();
     }
 
     public boolean isFailing() {

@@ -32,6 +32,29 @@ class DiskPlacementTest {
         verifyFailoverDuringRestore(/* hasDisk= */ true);
     }
 
+    @Test
+    void ownerWithAFullDiskLosesItsShardsUnderLightTraffic() {
+        var scenario = Scenario.startIdle(TWO_TRAINERS);
+        trainIds(scenario, 0, 1200);
+        scenario.simulator.runFor(ofSeconds(6));
+        SimulatedNode faulty = scenario.cluster.getNode("trainer-1");
+        faulty.getDisk().getFiles().setFull(true);
+        for (long id = 1200;
+                faulty.getAdmin().getStatus().getShardsList().stream().allMatch(shard -> shard.getError().isEmpty());
+                id++) {
+            assertThat(id).isLessThan(2400);
+            scenario.trainRange(id, id + 1);
+        }
+
+        scenario.simulator.runFor(ofSeconds(9));
+        assertThat(listSparseOwners(scenario)).contains("trainer-1");
+        scenario.simulator.runFor(ofSeconds(3));
+        assertThat(listSparseOwners(scenario)).containsOnly("trainer-0");
+
+        faulty.getDisk().getFiles().setFull(false);
+        scenario.verifyConvergence();
+    }
+
     private static void verifyFailoverDuringRestore(boolean hasDisk) {
         var scenario = Scenario.startIdle(TWO_TRAINERS);
         trainIds(scenario, 0, 1200);

@@ -3,6 +3,7 @@ package dev.tuvalu.table;
 import static dev.tuvalu.table.dormant.DormantSegment.MAX_HASH;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.primitives.Longs;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.KeyRange;
@@ -19,8 +20,10 @@ import dev.tuvalu.table.dormant.StoredRows;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -46,6 +49,9 @@ public final class DormantLoader {
     private final long[] ttlMillisByFeature;
     private final KeyLookup lookup = new KeyLookup();
     private final SequencedMap<RowKey, StoredRows> idleRows = new LinkedHashMap<>();
+
+    /** By segment, the shard clock until which its pending generations need no expiry scan. */
+    private final Map<Integer, Long> pendingScanDeadlinesMillis = new ConcurrentHashMap<>();
 
     private int nextExpirySegment;
     private int nextEvictionSegment;
@@ -184,13 +190,40 @@ public final class DormantLoader {
                         segment,
                         0,
                         MAX_HASH,
-                        rows -> selectRows(
-                                        rows,
-                                        index -> clockMillis - rows.getUpdateMillis(index)
-                                                > ttlMillisByFeature[rows.getFeature(index)])
-                                .toList()));
+rows -> selectExpiredRows(rows, clockMillis)));
+            } else if (needsPendingScan(tier, segment, clockMillis)) {
+                scannedCount += tier.getSegment(segment).getRowCount();
+                load.obsoleteScans.add(scanPendingSegment(tier, segment, clockMillis));
             }
         }
+    }
+
+    /** A pending generation has no summary of its update times, and gets none while the disk fails. */
+    private boolean needsPendingScan(DormantTier tier, int segment, long clockMillis) {
+        return !tier.getError().isEmpty()
+                && tier.getSegment(segment).isPending()
+                && tier.getSegment(segment).getRowCount() > 0
+                && clockMillis > pendingScanDeadlinesMillis.getOrDefault(segment, Long.MIN_VALUE);
+    }
+
+    /** The next scan follows after one cycle of the shortest TTL, or once a returned row is overdue, because the step may keep it. */
+    private CompletableFuture<List<StoredRows>> scanPendingSegment(DormantTier tier, int segment, long clockMillis) {
+        long cycleMillis = Longs.min(ttlMillisByFeature) / TombstoneSelector.SCANS_PER_TTL;
+        return tier.scanRows(segment, 0, MAX_HASH, rows -> {
+            List<StoredRows> expiredRows = selectExpiredRows(rows, clockMillis);
+            long minExpiryMillis = expiredRows.stream()
+                    .mapToLong(row -> row.getUpdateMillis(0) + ttlMillisByFeature[row.getFeature(0)])
+                    .min()
+                    .orElse(clockMillis);
+            pendingScanDeadlinesMillis.put(segment, minExpiryMillis + cycleMillis);
+            return expiredRows;
+        });
+    }
+
+    private List<StoredRows> selectExpiredRows(StoredRows rows, long clockMillis) {
+        IntPredicate isExpired =
+                index -> clockMillis - rows.getUpdateMillis(index) > ttlMillisByFeature[rows.getFeature(index)];
+        return selectRows(rows, isExpired).toList();
     }
 
     private boolean hasOverdueRow(DormantSegment segment, long clockMillis) {

@@ -180,6 +180,30 @@ class TieredTableTest {
         assertEqualRows();
     }
 
+    /** The larger {@code rowCount} exceeds the rows that one step removes. */
+    @ParameterizedTest
+    @ValueSource(ints = {ID_COUNT, 50_000})
+    void expiresDormantRowsWhileTheDiskIsFull(int rowCount) {
+        trainKeys(TestShard.createKeys(0, 0, rowCount));
+        simulator.runFor(Duration.ofSeconds(5));
+        ownerFiles.setFull(true);
+        Lists.partition(TestShard.createKeys(1, 0, ID_COUNT), 100).forEach(this::trainKeys);
+        simulator.runFor(Duration.ofSeconds(5));
+
+        reference.clockMillis = TestShard.SHORT_TTL_MILLIS;
+        trainKeys(List.of());
+        long readPageCount = ownerFiles.getReadPageCount();
+        trainKeys(List.of());
+        assertThat(ownerFiles.getReadPageCount()).isEqualTo(readPageCount);
+        assertThat(owner.getRowCount()).isEqualTo(rowCount + ID_COUNT);
+
+        reference.clockMillis += TestShard.SHORT_TTL_MILLIS / 20;
+        trainKeys(List.of());
+        trainKeys(List.of());
+
+        assertThat(List.of(owner.getRowCount(), replica.getRowCount())).containsOnly((long) ID_COUNT);
+    }
+
     @Test
     void evictsExactlyTheExcessAndKeepsTheRecentRows() {
         rowCapacity = 2000;

@@ -130,6 +130,7 @@ public final class TrainerNode {
                         .toList())
                 .addAllLoadedShards(store.listCompleteShards())
                 .setDiskFailing(diskFailures.isFailing())
+                .setDiskStalled(diskFailures.isStalled())
                 .addAllDiskBlockedShards(blockedShards)
                 .addAllLaggingShards(shards.keySet().stream()
                         .filter(shard -> lagMonitor.isLagging(shard) || blockedShards.contains(shard))

@@ -35,6 +35,11 @@ public final class DormantSegment {
         return generation.rowCount > 0 && getRowCount() == 0;
     }
 
+    /** Returns whether the generation is not written yet. */
+    public boolean isPending() {
+        return generation.source instanceof Generation.Pending;
+    }
+
     /** Returns a lower bound of the update times of a feature's rows, or {@code Long.MAX_VALUE} while the file is pending. */
     public long getMinUpdateMillis(int feature) {
         DormantFile file = generation.getFile();
