@@ -98,6 +98,9 @@ public final class SnapshotSource {
                     .setDeletions(sparse.getDeletions().toRecord())
                     .setRowCount(limit.rowCount())
                     .setRowLimit(limit.getLimit());
+            if (CapacityReporter.isAtGrowthLimit(placement, placement.getShardGrowthLimit(), limit.maxRowCount())) {
+                lifecycle.setGrowthLimit(placement.getShardGrowthLimit());
+            }
         }
         return SnapshotPart.newBuilder().setLifecycle(lifecycle).build();
     }

@@ -7,17 +7,22 @@ import dev.tuvalu.api.v1.RowOperation;
 import dev.tuvalu.core.data.RowOperations;
 import dev.tuvalu.core.data.RowValuesBuilder;
 import dev.tuvalu.core.data.Schema;
+import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.dataset.snapshot.ClusterModel;
+import dev.tuvalu.dataset.snapshot.ModelRestorer;
 import dev.tuvalu.dataset.snapshot.RowImporter;
 import dev.tuvalu.simulation.history.RowKey;
 import dev.tuvalu.simulation.history.RowValue;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each test starts with 800 trained rows in a table that holds 1,000. */
 class ImportTest {
@@ -60,6 +65,32 @@ class ImportTest {
     void countsTheEvictionsThatItsOptionAllows() throws IOException {
         assertThat(importUsers(fixture.createModel(), LongStream.range(0, 1800).map(index -> index % 450), true))
                 .isEqualTo(new RowImporter.Result(1800, 50));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesAnImportOrARestoreThatWouldPauseTraining(boolean allowEviction, @TempDir Path directory) throws IOException {
+        fixture = new LifecycleFixture(directory, new ClusterSpec(2, 4, 8, ClusterSpec.DEFAULT.overrides())
+                .withOverrides("cluster.shards=12", "table.segments=1", "serving.copies=1", "table.max_memory=1000000"));
+        SimulatedCluster cluster = fixture.scenario.cluster;
+        cluster.listNodes(Role.TRAINER).subList(1, 4).forEach(node -> cluster.runUntil(
+                    "the drain finishes", () -> node.getAdmin().drainNode().getDrained(), Scenario.TIMEOUT));
+        long rowCount = 12 * cluster.getView().getPlacement().getShardGrowthLimit();
+        assertThat(rowCount).isPositive();
+        var source = new LifecycleFixture(directory);
+        source.scenario.trainRange(0, rowCount / 4);
+        Path largeSnapshot = source.takeSnapshot();
+        importUsers(fixture.createModel(), LongStream.range(0, 100), allowEviction);
+        fixture.restoreSnapshot(fixture.takeSnapshot());
+        Map<RowKey, RowValue> expectedRows = fixture.readRows();
+
+        assertThatThrownBy(() -> importUsers(fixture.createModel(), LongStream.range(0, rowCount), allowEviction))
+                .hasMessageContaining("would pause");
+        assertThatThrownBy(() -> fixture.restoreSnapshot(
+                        largeSnapshot, fixture.createModel(), new ModelRestorer.Options(allowEviction, false, false, List.of())))
+                .hasMessageContaining("would pause");
+
+        assertThat(fixture.readRows()).hasSize(100).isEqualTo(expectedRows);
     }
 
     private RowImporter.Result importUsers(ClusterModel model, LongStream ids, boolean allowEviction)

@@ -27,7 +27,11 @@ final class LifecycleFixture {
     private final Path directory;
 
     LifecycleFixture(Path directory, String... overrides) {
-        this.scenario = Scenario.startIdle(ClusterSpec.DEFAULT.withOverrides(overrides));
+        this(directory, ClusterSpec.DEFAULT.withOverrides(overrides));
+    }
+
+    LifecycleFixture(Path directory, ClusterSpec spec) {
+        this.scenario = Scenario.startIdle(spec);
         this.directory = directory;
     }
 

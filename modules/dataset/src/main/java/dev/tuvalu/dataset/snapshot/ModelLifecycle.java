@@ -1,5 +1,7 @@
 package dev.tuvalu.dataset.snapshot;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.collect.Lists;
 import dev.tuvalu.api.v1.OperationState;
 import dev.tuvalu.api.v1.ShardLifecycle;
@@ -60,6 +62,21 @@ public record ModelLifecycle(List<ShardLifecycle> shards) {
 
     Stream<OperationState> streamStates() {
         return shards.stream().map(ShardLifecycle::getOperationState);
+    }
+
+    boolean hasGrowthLimit() {
+        return shards.stream().anyMatch(shard -> shard.getGrowthLimit() > 0);
+    }
+
+    /** Throws {@link IllegalArgumentException} if {@code shard} would pause with {@code rowCount} rows. It evicts none at that limit. */
+    void checkGrowthLimit(int shard, long rowCount) {
+        long growthLimit = shards.get(shard).getGrowthLimit();
+        checkArgument(
+                growthLimit == 0 || rowCount < growthLimit,
+                "Shard %s would pause, because the remaining trainers' table.max_memory holds only %s rows per shard. Start or add"
+                        + " trainers, or run \"tuvalu remove\" for the missing and the drained ones",
+                shard,
+                growthLimit);
     }
 
     void checkNoIncompleteRestore() throws IOException {

@@ -24,7 +24,7 @@ record RestoreCapacity(Snapshot snapshot, RestorePlan plan, DeletionSet deletion
         long[] limits = cluster.streamSparseShards()
                 .mapToLong(ShardLifecycle::getRowLimit)
                 .toArray();
-        if (snapshot.getRowCount() <= Longs.min(limits)) {
+        if (snapshot.getRowCount() <= Longs.min(limits) && !cluster.hasGrowthLimit()) {
             return 0;
         }
         long[] rowCounts = countRowsByShard(limits.length);
@@ -32,6 +32,8 @@ record RestoreCapacity(Snapshot snapshot, RestorePlan plan, DeletionSet deletion
         boolean hasSameShards = sourceShards.size() == cluster.shards().size() && plan.hasSameFeatureIds();
         long excessCount = 0;
         for (int shard = 0; shard < limits.length; shard++) {
+            // A shard at its capacity is exempt from the growth limit only until the restore deletes a row.
+            cluster.checkGrowthLimit(shard, Math.max(rowCounts[shard], cluster.shards().get(shard).getRowCount()));
             checkArgument(
                     allowEviction
                             || rowCounts[shard] <= limits[shard]

@@ -49,8 +49,8 @@ public final class RowImporter {
         long[] freeCounts = before.streamSparseShards()
                 .mapToLong(shard -> Math.max(0, shard.getRowLimit() - shard.getRowCount()))
                 .toArray();
-        if (!allowEviction && rowCount > Longs.min(freeCounts)) {
-            checkCapacity(freeCounts);
+        if (before.hasGrowthLimit() || (!allowEviction && rowCount > Longs.min(freeCounts))) {
+            checkCapacity(before, freeCounts, allowEviction);
         }
         try {
             source.readOperations(operation -> cluster.sendOperation(
@@ -70,7 +70,7 @@ public final class RowImporter {
         }
     }
 
-    private void checkCapacity(long[] freeCounts) throws IOException {
+    private void checkCapacity(ModelLifecycle lifecycle, long[] freeCounts, boolean allowEviction) throws IOException {
         var request = RowsRequest.newBuilder()
                 .setFeature(featureName)
                 .setMinToken(cluster.createBarrier())
@@ -96,8 +96,13 @@ public final class RowImporter {
             for (int index = 0; index < keys.getSize(); index++) {
                 if (!presence.get(index) && !newIds.contains(keys.getId(index))) {
                     int shard = keys.getShard(index, freeCounts.length);
+                    newCounts[shard]++;
+                    // A shard at its capacity does not grow, and so does not pause.
+                    if (freeCounts[shard] > 0) {
+                        lifecycle.checkGrowthLimit(shard, lifecycle.shards().get(shard).getRowCount() + newCounts[shard]);
+                    }
                     checkArgument(
-                            ++newCounts[shard] <= freeCounts[shard],
+                            allowEviction || newCounts[shard] <= freeCounts[shard],
                             "The file has more new rows for shard %s than the %s that fit, so nothing was imported. Raise the row"
                                     + " capacity (table.max_rows, table.max_memory), or pass --allow-eviction",
                             shard,

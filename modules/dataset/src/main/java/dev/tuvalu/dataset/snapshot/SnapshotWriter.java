@@ -117,7 +117,7 @@ public final class SnapshotWriter {
     private void writeLifecycle(ModelLifecycle lifecycle) throws IOException {
         writeFile(SnapshotFormat.LIFECYCLE_FILE, output -> {
             for (ShardLifecycle shard : lifecycle.shards()) {
-                shard.writeDelimitedTo(output);
+                shard.toBuilder().clearGrowthLimit().build().writeDelimitedTo(output);
             }
         });
     }
