@@ -202,7 +202,8 @@ final class ShardPlanner {
     private void replaceOwnerWithStalledDisk(ShardHolders holders) {
         if (holders.weight > 0 && holders.getOwner().getReport().getDiskStalled()) {
             holders.listStaying().stream()
-                    .filter(trainer -> trainer.hasCurrentCopy(holders.shard) && pool.stable().contains(trainer))
+                    .filter(trainer -> trainer.hasCurrentCopy(holders.shard)
+                            && pool.stable().contains(trainer))
                     .filter(trainer -> hasWorkingDisk(trainer) && !trainer.isDegraded())
                     .findFirst()
                     .ifPresent(standby -> promoteStandby(holders, standby));

@@ -10,6 +10,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RowCapacityTest {
     private static final int SHARD_COUNT = 16;
@@ -79,6 +80,23 @@ class RowCapacityTest {
         fixture.nowNanos++;
 
         assertThat(computeCapacity()).isEqualTo(smallCapacity);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A drained trainer counts for an hour beside its replacement",
+            withExceptions = AssertionError.class)
+    void replacementOfATrainerKeepsTheCapacity() {
+        addNodes("trainer", 2, NODE_BYTES);
+        long capacity = computeCapacity();
+        addNodes("trainer", 3, NODE_BYTES);
+        fixture.converge();
+
+        fixture.addNode("trainer-0").member.setDraining(true);
+        fixture.converge();
+        fixture.nodes.remove("trainer-0");
+
+        assertThat(computeCapacity()).isEqualTo(capacity);
     }
 
     @Test

@@ -40,7 +40,8 @@ class DiskPlacementTest {
         SimulatedNode faulty = scenario.cluster.getNode("trainer-1");
         faulty.getDisk().getFiles().setFull(true);
         for (long id = 1200;
-                faulty.getAdmin().getStatus().getShardsList().stream().allMatch(shard -> shard.getError().isEmpty());
+                faulty.getAdmin().getStatus().getShardsList().stream()
+                        .allMatch(shard -> shard.getError().isEmpty());
                 id++) {
             assertThat(id).isLessThan(2400);
             scenario.trainRange(id, id + 1);

@@ -69,12 +69,21 @@ class ImportTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void refusesAnImportOrARestoreThatWouldPauseTraining(boolean allowEviction, @TempDir Path directory) throws IOException {
-        fixture = new LifecycleFixture(directory, new ClusterSpec(2, 4, 8, ClusterSpec.DEFAULT.overrides())
-                .withOverrides("cluster.shards=12", "table.segments=1", "serving.copies=1", "table.max_memory=1000000"));
+    void refusesAnImportOrARestoreThatWouldPauseTraining(boolean allowEviction, @TempDir Path directory)
+            throws IOException {
+        fixture = new LifecycleFixture(
+                directory,
+                new ClusterSpec(2, 4, 8, ClusterSpec.DEFAULT.overrides())
+                        .withOverrides(
+                                "cluster.shards=12",
+                                "table.segments=1",
+                                "serving.copies=1",
+                                "table.max_memory=1000000"));
         SimulatedCluster cluster = fixture.scenario.cluster;
-        cluster.listNodes(Role.TRAINER).subList(1, 4).forEach(node -> cluster.runUntil(
-                    "the drain finishes", () -> node.getAdmin().drainNode().getDrained(), Scenario.TIMEOUT));
+        cluster.listNodes(Role.TRAINER)
+                .subList(1, 4)
+                .forEach(node -> cluster.runUntil(
+                        "the drain finishes", () -> node.getAdmin().drainNode().getDrained(), Scenario.TIMEOUT));
         long rowCount = 12 * cluster.getView().getPlacement().getShardGrowthLimit();
         assertThat(rowCount).isPositive();
         var source = new LifecycleFixture(directory);
@@ -87,7 +96,9 @@ class ImportTest {
         assertThatThrownBy(() -> importUsers(fixture.createModel(), LongStream.range(0, rowCount), allowEviction))
                 .hasMessageContaining("would pause");
         assertThatThrownBy(() -> fixture.restoreSnapshot(
-                        largeSnapshot, fixture.createModel(), new ModelRestorer.Options(allowEviction, false, false, List.of())))
+                        largeSnapshot,
+                        fixture.createModel(),
+                        new ModelRestorer.Options(allowEviction, false, false, List.of())))
                 .hasMessageContaining("would pause");
 
         assertThat(fixture.readRows()).hasSize(100).isEqualTo(expectedRows);

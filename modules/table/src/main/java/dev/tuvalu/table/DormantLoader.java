@@ -186,11 +186,8 @@ public final class DormantLoader {
                 scannedCount += tier.getSegment(segment).getRowCount();
                 // Even without an expired row, because the overdue one may be a removed row.
                 load.input.rewrittenSegments.add(segment);
-                load.obsoleteScans.add(tier.scanRows(
-                        segment,
-                        0,
-                        MAX_HASH,
-rows -> selectExpiredRows(rows, clockMillis)));
+                load.obsoleteScans.add(
+                        tier.scanRows(segment, 0, MAX_HASH, rows -> selectExpiredRows(rows, clockMillis)));
             } else if (needsPendingScan(tier, segment, clockMillis)) {
                 scannedCount += tier.getSegment(segment).getRowCount();
                 load.obsoleteScans.add(scanPendingSegment(tier, segment, clockMillis));

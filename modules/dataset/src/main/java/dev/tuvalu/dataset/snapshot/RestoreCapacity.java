@@ -33,7 +33,9 @@ record RestoreCapacity(Snapshot snapshot, RestorePlan plan, DeletionSet deletion
         long excessCount = 0;
         for (int shard = 0; shard < limits.length; shard++) {
             // A shard at its capacity is exempt from the growth limit only until the restore deletes a row.
-            cluster.checkGrowthLimit(shard, Math.max(rowCounts[shard], cluster.shards().get(shard).getRowCount()));
+            cluster.checkGrowthLimit(
+                    shard,
+                    Math.max(rowCounts[shard], cluster.shards().get(shard).getRowCount()));
             checkArgument(
                     allowEviction
                             || rowCounts[shard] <= limits[shard]

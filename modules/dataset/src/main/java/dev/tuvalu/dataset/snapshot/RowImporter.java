@@ -99,7 +99,8 @@ public final class RowImporter {
                     newCounts[shard]++;
                     // A shard at its capacity does not grow, and so does not pause.
                     if (freeCounts[shard] > 0) {
-                        lifecycle.checkGrowthLimit(shard, lifecycle.shards().get(shard).getRowCount() + newCounts[shard]);
+                        lifecycle.checkGrowthLimit(
+                                shard, lifecycle.shards().get(shard).getRowCount() + newCounts[shard]);
                     }
                     checkArgument(
                             allowEviction || newCounts[shard] <= freeCounts[shard],
