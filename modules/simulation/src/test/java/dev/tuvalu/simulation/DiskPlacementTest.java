@@ -1,5 +1,6 @@
 package dev.tuvalu.simulation;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
@@ -242,6 +243,8 @@ class DiskPlacementTest {
         trainIds(scenario, 3000, 3500);
 
         assertThat(listSparseOwners(scenario)).containsOnly("trainer-4");
+        // The last step is committed, but may still be in transit to the replica.
+        scenario.simulator.runFor(ofMillis(20));
         assertThat(Scenario.countRows(scenario.cluster.getNode("replica-4"))).isEqualTo(4 * 3500);
         assertEveryReplicaReadsEveryShard(scenario);
     }
