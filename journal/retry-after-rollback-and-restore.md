@@ -1,6 +1,8 @@
-# A retry after a rollback and a restore trains twice (open)
+# A retry after a rollback and a restore trained twice
 
 - **Found by** a tester of the fixes, a model. The coordinators were restored and the only trainer restarted. After `recover` and the restore of a later snapshot, 20 retried batches were trained again.
-- **Cause:** [The repair](retry-after-recover-and-restore.md) takes a readable end of a delta log for the shard's latest step, although the rollback has forgotten later ledgers.
-- **Open:** No fix was tried. After a rollback without a trainer's copy, the partitions must refuse batches even if nothing shows that entries are lost.
-- **Test:** `FingerprintRepairTest.refusesRetriesAfterARollbackThatNoTrainerSurvived` is expected to fail.
+- **Cause:** [The repair](retry-after-recover-and-restore.md) took a readable end of a delta log for the shard's latest step, although the rollback had removed later ledgers.
+- **Fix:** If no trainer has a current copy of any shard after a rollback, each partition without a current copy in an ingest node gets `#fingerprints-lost`. `/rollback-unrepaired` keeps the rollback known to the rerun of an interrupted repair.
+- **Cost:** Those partitions refuse batches until the operator removes the marker or the horizon passes, even if no snapshot exists.
+- **Limit:** A forced quorum whose data no storage node refuses does not count as a rollback, although it can lack the ledgers of its last second.
+- **Tests:** `FingerprintRepairTest.refusesRetriesAfterARollbackThatNoTrainerSurvived`, `MetadataRecoveryIT.storageNodesAcceptABackupOfTheCoordinators`.

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.api.v1.SourceRange;
+import dev.tuvalu.controller.Controller;
+import dev.tuvalu.core.cluster.ClusterView;
 import dev.tuvalu.log.proto.CheckpointLedger;
 import dev.tuvalu.log.proto.CheckpointMetadata;
 import dev.tuvalu.node.recovery.InterruptedRepair;
@@ -88,13 +90,25 @@ class DormantRecoveryIT extends RecoveryFixture {
     @Test
     @Order(4)
     void retriesAreRefusedAfterTheLossOfEveryShardAndFingerprint() throws IOException {
+        long generation = readPlacementGeneration();
         killWriters();
         replaceDisks("storage-0", "storage-1", "storage-2", "storage-3");
 
         assertThat(recoverCluster()).contains("so the partition refuses new batches");
+        assertThat(readPlacementGeneration())
+                .as("the generation, whose increase ends the shared settings of an undetected rollback")
+                .isGreaterThan(generation);
         startAllNodes();
 
         waitUntilRefused(createBatch(USER_IDS).setBatchId("batch-0").build(), "fingerprints are lost");
+    }
+
+    private long readPlacementGeneration() throws IOException {
+        try (StorageClient client =
+                StorageClient.connect(cluster.getLocalCluster().loadConfig())) {
+            return Controller.readStoredVersion(client.getStorage().metadata()).join()
+                    / ClusterView.VERSIONS_PER_GENERATION;
+        }
     }
 
     private List<Long> readBulkEventCounts() throws IOException {

@@ -93,14 +93,7 @@ class MetadataRecoveryIT extends RecoveryFixture {
                 .contains("LOST: the fingerprints and source offsets", "is given --skip-to", "Deleted rows may return");
 
         startAllNodes();
-        var removal = UpdateSourcesRequest.newBuilder()
-                .setBatchId("no-retries")
-                .addRemovedNames(SourceNames.LOST_FINGERPRINTS_MARKER);
-        await().atMost(TIMEOUT).ignoreExceptions().untilAsserted(() -> {
-            try (TuvaluClient client = cluster.connectClient()) {
-                client.updateSources(removal.build()).join();
-            }
-        });
+        removeLostFingerprintsMarker("no-retries");
         sendBatchAndCheckCounts();
     }
 
@@ -186,10 +179,27 @@ class MetadataRecoveryIT extends RecoveryFixture {
                 .as("the epoch by which a returning disk is ranked")
                 .isGreaterThan(lostEpoch);
         assertThat(readEventCounts()).isEqualTo(countsAtBackup);
+        waitUntilRefused(
+                createBatch(USER_IDS)
+                        .setBatchId("batch-" + (expectedEventCount - 1))
+                        .build(),
+                "fingerprints are lost");
+        removeLostFingerprintsMarker("no-retries-after-rollback");
         sendBatch();
         assertThat(readEventCounts())
                 .isEqualTo(countsAtBackup.stream().map(count -> count + 1).toList());
         cluster.runCommand("verify").assertSuccess();
+    }
+
+    private void removeLostFingerprintsMarker(String batchId) {
+        var removal = UpdateSourcesRequest.newBuilder()
+                .setBatchId(batchId)
+                .addRemovedNames(SourceNames.LOST_FINGERPRINTS_MARKER);
+        await().atMost(TIMEOUT).ignoreExceptions().untilAsserted(() -> {
+            try (TuvaluClient client = cluster.connectClient()) {
+                client.updateSources(removal.build()).join();
+            }
+        });
     }
 
     private long readCoordinatorEpoch() throws IOException {

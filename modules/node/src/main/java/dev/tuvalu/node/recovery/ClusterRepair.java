@@ -9,6 +9,7 @@ import dev.tuvalu.shard.LogPosition;
 import dev.tuvalu.shard.ShardCopy;
 import dev.tuvalu.shard.ShardStore;
 import dev.tuvalu.shard.proto.Step;
+import dev.tuvalu.storage.disk.MetadataRollbacks;
 import dev.tuvalu.table.TableMemory;
 import dev.tuvalu.table.dormant.DormantTier;
 import java.util.ArrayList;
@@ -48,8 +49,12 @@ final class ClusterRepair {
         for (int shard = 0; shard <= context.node().schema().getDenseShard(); shard++) {
             shards.add(new ShardDiagnosis(context, shard, trainers));
         }
+        // A rollback removes the later ledgers of every log, and only a running node then knows of their entries.
+        boolean mayLackLedgers = new MetadataRollbacks(context.storage().metadata()).hasUnrepairedRollback()
+                && shards.stream().noneMatch(ShardDiagnosis::hasCurrentTrainerCopy);
         // A snapshot can restore the effect of any entry that every shard had trained.
-        boolean hasUnknownWatermarks = shards.stream().anyMatch(ShardDiagnosis::hasRowsWithUnknownWatermarks)
+        boolean hasUnknownWatermarks = mayLackLedgers
+                || shards.stream().anyMatch(ShardDiagnosis::hasRowsWithUnknownWatermarks)
                 || shards.stream().allMatch(ShardDiagnosis::mayLackLatestStep);
         for (int partition = 0; partition < partitionCount; partition++) {
             LogPosition highestWatermark = findHighestWatermark(partition);
@@ -59,6 +64,7 @@ final class ClusterRepair {
                     eventStartOffsets.get(partition),
                     highestWatermark,
                     hasUnknownWatermarks,
+                    mayLackLedgers,
                     ingestNodes));
         }
     }

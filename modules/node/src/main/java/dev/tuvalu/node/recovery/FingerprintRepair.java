@@ -35,15 +35,21 @@ final class FingerprintRepair {
     private final boolean isCheckpointLost;
     /** Present only if it is newer than the checkpoint. */
     private final Optional<IngestCopy> memory;
+    /** Whether a snapshot may have the effect of batches after the last known offset. */
+    private final boolean mayLackLaterBatches;
 
-    /** {@code startOffset} and {@code newestCopy} were read before {@code checkpoint}, and that before {@code log}. */
+    /**
+     * {@code startOffset} and {@code newestCopy} were read before {@code checkpoint}, and that before {@code log}. With {@code
+     * mayLackLedgers}, neither {@code log} nor any shard bounds the offsets that were trained.
+     */
     FingerprintRepair(
             RecoveryContext context,
             CheckpointStore store,
             CheckpointScan checkpoint,
             LogScan log,
             long startOffset,
-            Optional<IngestCopy> newestCopy) {
+            Optional<IngestCopy> newestCopy,
+            boolean mayLackLedgers) {
         this.context = context;
         this.store = store;
         this.checkpoint = checkpoint;
@@ -56,6 +62,7 @@ final class FingerprintRepair {
         // A copy from before the padding of an earlier repair lacks that repair's changes.
         long supersededOffset = Math.max(checkpoint.getOldestVersion(), log.getEndOffset() - Log.PADDING_ENTRY_COUNT);
         memory = newestCopy.filter(copy -> isCheckpointLost || copy.getEndOffset() > supersededOffset);
+        mayLackLaterBatches = mayLackLedgers && getRecordedOffset() < Math.max(1, log.getEndOffset());
     }
 
     /** Returns an offset below which entries are known to have existed. */
@@ -90,6 +97,10 @@ final class FingerprintRepair {
         if (unrecorded.intersects(Range.lessThan(untrainedOffset))) {
             findings.add(new Finding(
                     "Some shard may have trained those, so the partition refuses new batches.", Loss.FINGERPRINTS));
+        } else if (mayLackLaterBatches) {
+            findings.add(new Finding(
+                    "POSSIBLY LOST: the fingerprints of the latest batches. A snapshot may have those, so the partition refuses new batches.",
+                    Loss.FINGERPRINTS));
         }
         RangeSet<Long> missing = addTruncatedOffsets(lostOffsets);
         if (trainedOffset < startOffset || lostOffsets.intersects(Range.atLeast(trainedOffset))) {
@@ -133,7 +144,10 @@ final class FingerprintRepair {
     void replaceCheckpoint(RangeSet<Long> lostOffsets, long trainedOffset, long untrainedOffset) throws Exception {
         if (isCheckpointLost) {
             context.runOnLoop(() -> store.resetCheckpoint(log.getStartOffset()));
-        } else if (lostOffsets.isEmpty() && trainedOffset >= log.getStartOffset() && log.isEndCertain()) {
+        } else if (lostOffsets.isEmpty()
+                && trainedOffset >= log.getStartOffset()
+                && log.isEndCertain()
+                && !mayLackLaterBatches) {
             return;
         }
         List<ByteString> storedChunks = readStoredChunks();
@@ -153,7 +167,7 @@ final class FingerprintRepair {
         RangeSet<Long> missing = addTruncatedOffsets(lostOffsets);
         addEntries(editor, missing, trainedOffset, untrainedOffset);
         PartitionHeader position = selectPosition(missing, trainedOffset, storedChunks);
-        if (listUnrecordedOffsets(lostOffsets).intersects(Range.lessThan(untrainedOffset))) {
+        if (mayLackLaterBatches || listUnrecordedOffsets(lostOffsets).intersects(Range.lessThan(untrainedOffset))) {
             editor.markFingerprintsLost();
         }
         if (!editor.listRemovedSources(position).isEmpty()

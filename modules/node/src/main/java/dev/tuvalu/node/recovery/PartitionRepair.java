@@ -47,6 +47,7 @@ final class PartitionRepair {
             long startOffset,
             LogPosition highestWatermark,
             boolean hasUnknownWatermarks,
+            boolean mayLackLedgers,
             CopyHolders ingestNodes)
             throws Exception {
         this.context = context;
@@ -56,7 +57,7 @@ final class PartitionRepair {
         CheckpointStore store = context.openCheckpoints(StoredNames.getFingerprintCheckpointName(partition));
         var checkpoint = new CheckpointScan(context, store);
         log = new LogScan(context, editor);
-        fingerprints = new FingerprintRepair(context, store, checkpoint, log, startOffset, copy);
+        fingerprints = new FingerprintRepair(context, store, checkpoint, log, startOffset, copy, mayLackLedgers);
         long watermarkEndOffset = highestWatermark.offset() + (highestWatermark.eventIndex() > 0 ? 1 : 0);
         knownEndOffset = Math.max(log.getEndOffset(), Math.max(watermarkEndOffset, fingerprints.getKnownEndOffset()));
         trainedEndOffset = hasUnknownWatermarks ? knownEndOffset : watermarkEndOffset;

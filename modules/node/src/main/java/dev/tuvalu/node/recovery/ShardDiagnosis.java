@@ -103,6 +103,13 @@ final class ShardDiagnosis {
         return getLatestStep().getVersion() < log.getEndOffset() || (trainerCopy.isEmpty() && !log.isEndCertain());
     }
 
+    /** A restarted trainer can have a complete copy at version 0, which says nothing about later steps. */
+    boolean hasCurrentTrainerCopy() {
+        return trainerCopy
+                .filter(copy -> copy.getVersion() >= Math.max(1, log.getEndOffset()))
+                .isPresent();
+    }
+
     /** Returns the step of an interrupted repair that had committed the checkpoint, but not yet the log of that step. */
     Optional<Step> findPendingStep() {
         return Optional.of(log.getPendingEntry())

@@ -8,13 +8,14 @@ import com.typesafe.config.ConfigFactory;
 import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.core.storage.Storage;
 import dev.tuvalu.log.CheckpointStore;
+import dev.tuvalu.storage.disk.MetadataRollbacks;
 import dev.tuvalu.testkit.SimulatedProcess;
 import dev.tuvalu.testkit.Simulator;
 import dev.tuvalu.transport.ThreadEventLoop;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class FingerprintRepairTest {
     @Test
@@ -23,14 +24,31 @@ final class FingerprintRepairTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The repair takes the restored ends of the logs for the latest",
-            withExceptions = AssertionError.class)
     void refusesRetriesAfterARollbackThatNoTrainerSurvived() throws Exception {
         try (var loop = new ThreadEventLoop("control")) {
-            var repair = new ClusterRepair(createContext(loop), /* replacesEverything= */ true);
+            RecoveryContext context = createContext(loop);
+            var rollbacks = new MetadataRollbacks(context.storage().metadata());
+            rollbacks.reportRollback("bookie-0", Duration.ofMinutes(1));
+            rollbacks.acceptRollbacks();
+
+            var repair = new ClusterRepair(context, /* replacesEverything= */ true);
 
             assertThat(repair.describeDamage()).anyMatch(line -> line.losses().contains(Loss.FINGERPRINTS));
+        }
+    }
+
+    @Test
+    void acceptsBatchesAfterAnInterruptedRepairThatFollowsARepairedRollback() throws Exception {
+        try (var loop = new ThreadEventLoop("control")) {
+            RecoveryContext context = createContext(loop);
+            var rollbacks = new MetadataRollbacks(context.storage().metadata());
+            rollbacks.reportRollback("bookie-0", Duration.ofMinutes(1));
+            rollbacks.acceptRollbacks();
+            rollbacks.recordRepair(1);
+
+            var repair = new ClusterRepair(context, /* replacesEverything= */ true);
+
+            assertThat(repair.describeDamage()).isEmpty();
         }
     }
 
@@ -45,7 +63,8 @@ final class FingerprintRepairTest {
                     new CheckpointScan(context, store),
                     new LogScan(context, context.openLog("events-0")),
                     0,
-                    Optional.empty());
+                    Optional.empty(),
+                    /* mayLackLedgers= */ false);
             return repair
                     .listFindings(
                             ImmutableRangeSet.of(Range.closedOpen(0L, 20L)),

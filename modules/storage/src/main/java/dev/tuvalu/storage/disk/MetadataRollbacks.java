@@ -25,6 +25,7 @@ public final class MetadataRollbacks {
     private static final String PATH = "/disks-ahead";
     private static final String ACCEPTED_EPOCH_PATH = "/loss-accepted";
     private static final String REPAIRED_EPOCH_PATH = "/loss-repaired";
+    private static final String UNREPAIRED_ROLLBACK_PATH = "/rollback-unrepaired";
     private static final ByteString ACCEPTED = ByteString.copyFromUtf8("accepted");
 
     private final MetadataStore metadata;
@@ -43,9 +44,22 @@ public final class MetadataRollbacks {
     /** Permits each listed node to start. */
     public void acceptRollbacks() throws Exception {
         for (String bookieId : listRollbacks().keySet()) {
+            recordPossibleRollback();
             updateValue(DiskCounter.getMetadataPath(bookieId), _ -> ACCEPTED);
             updateLines(lines -> lines.remove(bookieId));
         }
+    }
+
+    /** Records that the metadata may lack the latest ledgers, so that the rerun of an interrupted repair knows that too. */
+    public void recordPossibleRollback() throws Exception {
+        updateValue(UNREPAIRED_ROLLBACK_PATH, _ -> ACCEPTED);
+    }
+
+    /** Returns whether a rollback was accepted or recorded after the last completed repair. */
+    public boolean hasUnrepairedRollback() throws Exception {
+        return await(metadata.readLinearizable(UNREPAIRED_ROLLBACK_PATH))
+                .value()
+                .equals(ACCEPTED);
     }
 
     public boolean isAccepted(String bookieId) throws Exception {
@@ -73,9 +87,10 @@ public final class MetadataRollbacks {
         return parseEpoch(await(metadata.read(REPAIRED_EPOCH_PATH)));
     }
 
-    /** Covers the recorded losses, and those up to {@code epoch} that a coordinator records later. */
+    /** Covers the recorded rollbacks and losses, and the losses up to {@code epoch} that a coordinator records later. */
     public void recordRepair(long epoch) throws Exception {
         raiseEpoch(REPAIRED_EPOCH_PATH, Math.max(epoch, readEpoch(ACCEPTED_EPOCH_PATH)));
+        updateValue(UNREPAIRED_ROLLBACK_PATH, _ -> ByteString.EMPTY);
     }
 
     private long readEpoch(String path) throws Exception {
