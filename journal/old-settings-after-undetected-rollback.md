@@ -5,7 +5,7 @@ the coordinators from that backup and the storage nodes empty. After `recover`, 
 
 **Cause.** `recover` [reported a rollback](old-settings-after-rollback-and-restart.md) only if a storage node had refused the metadata, which an empty one never does. The removed trainer counted with its old value.
 
-**Fix.** A repair that misses at least three storage disks assumes a rollback.
+**Fix.** A repair that misses all three storage disks of an entry assumes a rollback.
 
 **Cost.** After such a repair, missing members do not count for the shared settings until they return. If no trainer or ingest node survived, the partitions [refuse batches](retry-after-rollback-and-restore.md).
 

@@ -50,8 +50,14 @@ class MetadataRecoveryIT extends RecoveryFixture {
         replaceDisks("coordinator-0", "coordinator-2");
         startAllNodes();
 
-        assertThat(recoverCluster()).contains("has an empty disk", "has its own disk");
+        String report = recoverCluster();
 
+        assertThat(report).contains("has an empty disk", "has its own disk");
+        // The surviving coordinator can lag the quorum by a DiskCounter.INTERVAL, which is a rollback.
+        if (report.contains("after the coordinators' data ends")) {
+            assertThat(report).contains("so the partition refuses new batches");
+            removeLostFingerprintsMarker("no-retries-after-forced-quorum");
+        }
         sendBatchAndCheckCounts();
     }
 
@@ -172,7 +178,8 @@ class MetadataRecoveryIT extends RecoveryFixture {
         }
         cluster.runCommand("up").assertFailure("The coordinators' data is older", "tuvalu recover");
 
-        assertThat(recoverCluster()).contains("after the coordinators' data ends");
+        assertThat(recoverCluster())
+                .contains("after the coordinators' data ends", "so the partition refuses new batches");
 
         cluster.runCommand("up").assertSuccess();
         assertThat(readCoordinatorEpoch())

@@ -2,6 +2,7 @@ package dev.tuvalu.ingest;
 
 import com.google.protobuf.ByteString;
 import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.SourceNames;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.core.storage.EventEntryCodec;
@@ -18,6 +19,7 @@ import java.util.List;
  *
  * @param window the latest entries; empty on a standby
  * @param summaries the latest entries as standbys receive them
+ * @param lostFingerprintsOffset the first offset at which an entry can remove {@link SourceNames#LOST_FINGERPRINTS_MARKER}
  */
 record CommittedState(
         FingerprintIndex fingerprints,
@@ -25,7 +27,8 @@ record CommittedState(
         PendingDeletions deletions,
         Backlog backlog,
         EntryWindow<ByteString> window,
-        EntryWindow<EntrySummary> summaries) {
+        EntryWindow<EntrySummary> summaries,
+        long lostFingerprintsOffset) {
     /**
      * A state that is further behind its log is never continued. It may include entries that the log has lost, which
      * padding then follows.
@@ -47,7 +50,8 @@ record CommittedState(
                 new PendingDeletions(header),
                 backlog,
                 window,
-                summaries);
+                summaries,
+                header.getLostFingerprintsOffset());
     }
 
     long getEndOffset() {
@@ -63,7 +67,14 @@ record CommittedState(
                         .mapToLong(StoredBatch::getSerializedSize)
                         .sum())
                 .build();
-        applySummary(summary, batches);
+        // The replay from a repair's checkpoint can include the removal of an earlier repair's marker.
+        applySummary(
+                summary,
+                getEndOffset() < lostFingerprintsOffset
+                        ? batches.stream()
+                                .map(CommittedState::omitMarkerRemoval)
+                                .toList()
+                        : batches);
     }
 
     void applySummary(EntrySummary summary, List<StoredBatch> batches) {
@@ -104,6 +115,20 @@ record CommittedState(
                                 : List.of())
                 .setChunk(FingerprintCheckpointCodec.encodeChunk(fingerprints.getSet(), firstSegment))
                 .build();
+    }
+
+    private static StoredBatch omitMarkerRemoval(StoredBatch batch) {
+        List<String> removedNames = batch.getSourceUpdate().getRemovedNamesList();
+        if (!removedNames.contains(SourceNames.LOST_FINGERPRINTS_MARKER)) {
+            return batch;
+        }
+        StoredBatch.Builder edited = batch.toBuilder();
+        edited.getSourceUpdateBuilder()
+                .clearRemovedNames()
+                .addAllRemovedNames(removedNames.stream()
+                        .filter(name -> !name.equals(SourceNames.LOST_FINGERPRINTS_MARKER))
+                        .toList());
+        return edited.build();
     }
 
     private static StoredBatch removePayload(StoredBatch batch) {

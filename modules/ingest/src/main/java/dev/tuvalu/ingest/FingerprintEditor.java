@@ -61,6 +61,8 @@ public final class FingerprintEditor {
     /** From this second on, a fingerprint without a known batch may belong to a lost entry. */
     private int firstUncertainSecond = Integer.MAX_VALUE;
 
+    private long lostFingerprintsOffset;
+
     /** {@code header} describes the chunks that follow. Without any chunk, the set is empty. */
     public FingerprintEditor(PartitionHeader header) {
         this.header = header;
@@ -141,8 +143,12 @@ public final class FingerprintEditor {
         }
     }
 
-    /** Records that the chunks lack batches which some shard has trained. Every unlisted batch is then refused for a retry horizon. */
-    public void markFingerprintsLost() {
+    /**
+     * Records that the chunks lack batches which some shard has trained. Every unlisted batch is then refused for a retry
+     * horizon, or until an entry at or above {@code logEndOffset} removes the marker.
+     */
+    public void markFingerprintsLost(long logEndOffset) {
+        lostFingerprintsOffset = logEndOffset;
         markerNames.add(SourceNames.LOST_FINGERPRINTS_MARKER);
     }
 
@@ -179,6 +185,7 @@ public final class FingerprintEditor {
                         markerNames.contains(SourceNames.LOST_FINGERPRINTS_MARKER)
                                 ? uncertainSecond
                                 : header.getLostFingerprintsSecond())
+                .setLostFingerprintsOffset(Math.max(lostFingerprintsOffset, position.getLostFingerprintsOffset()))
                 .clearSourceOffsets()
                 .clearExhaustiveSources()
                 .addAllSourceOffsets(sources.listKeptSources(position))

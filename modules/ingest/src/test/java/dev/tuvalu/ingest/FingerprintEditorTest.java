@@ -140,7 +140,7 @@ final class FingerprintEditorTest {
     @ValueSource(booleans = {false, true})
     void lostFingerprintsRefuseUnlistedBatchesUntilTheHorizonOrTheRemovalOfTheMarker(boolean removesMarker) {
         FingerprintEditor editor = readCopyAfter(createBatch(0));
-        editor.markFingerprintsLost();
+        editor.markFingerprintsLost(getHeaderOffset());
         restartFromCheckpoint(editor);
         cluster.runForMillis(50_000);
         cluster.failOver(node);
@@ -154,14 +154,31 @@ final class FingerprintEditorTest {
                 .asString()
                 .contains("EVENTS_REFUSED");
         if (removesMarker) {
-            var _ = cluster.awaitValue(node.ingest.updateSources(UpdateSourcesRequest.newBuilder()
-                    .setBatchId("removal")
-                    .addRemovedNames(SourceNames.LOST_FINGERPRINTS_MARKER)
-                    .build()));
+            removeSources("removal", SourceNames.LOST_FINGERPRINTS_MARKER);
             cluster.failOver(node);
         } else {
             cluster.runForMillis(30_000);
         }
+        assertThat(isDuplicate(createBatch(1))).isFalse();
+    }
+
+    @Test
+    void replayedRemovalOfAnEarlierMarkerKeepsTheNewMarker() {
+        cluster.sendBatch(node, createSourceBatch(0));
+        PartitionHeader headerBeforeRemoval = readCopy().getHeader();
+        removeSources("earlier-removal", SourceNames.LOST_FINGERPRINTS_MARKER, "source");
+        FingerprintEditor editor = readCopyAfter();
+        editor.markFingerprintsLost(getHeaderOffset());
+        header = headerBeforeRemoval;
+
+        restartFromCheckpoint(editor);
+
+        assertThat(cluster.awaitFailure(node.ingest.sendEvents(createBatch(1)))).hasMessageContaining("tuvalu recover");
+        assertThat(cluster.awaitValue(node.ingest.listSources()).getSourcesList())
+                .extracting(Source::getName)
+                .containsExactly(SourceNames.LOST_FINGERPRINTS_MARKER);
+        removeSources("later-removal", SourceNames.LOST_FINGERPRINTS_MARKER);
+        cluster.failOver(node);
         assertThat(isDuplicate(createBatch(1))).isFalse();
     }
 
@@ -276,8 +293,7 @@ final class FingerprintEditorTest {
         cluster.runForMillis(5000);
         assertThat(node.ingest.isReady()).isFalse();
 
-        ReadStateResponse response = cluster.awaitValue(cluster.call(
-                node, FingerprintEditor.READ_COPY, ReadStateRequest.getDefaultInstance(), Duration.ofSeconds(5)));
+        ReadStateResponse response = readCopy();
         header = response.getHeader();
         summarizedBatches = response.getEntriesList().stream()
                 .flatMap(summary -> EventEntryCodec.decodeEntry(summary.getEntry()).stream())
@@ -286,6 +302,22 @@ final class FingerprintEditorTest {
         editor.addChunk(response.getChunk());
         assertThat(editor.hasAllSegments()).isTrue();
         return editor;
+    }
+
+    private ReadStateResponse readCopy() {
+        return cluster.awaitValue(cluster.call(
+                node, FingerprintEditor.READ_COPY, ReadStateRequest.getDefaultInstance(), Duration.ofSeconds(5)));
+    }
+
+    private long getHeaderOffset() {
+        return header.getPositionsList().getLast().getOffset();
+    }
+
+    private void removeSources(String batchId, String... names) {
+        var _ = cluster.awaitValue(node.ingest.updateSources(UpdateSourcesRequest.newBuilder()
+                .setBatchId(batchId)
+                .addAllRemovedNames(List.of(names))
+                .build()));
     }
 
     private void lockLog() {
@@ -300,7 +332,7 @@ final class FingerprintEditorTest {
         for (ByteString chunk : editor.encodeCheckpoint(header)) {
             runOnLoop(() -> writer.append(chunk));
         }
-        long offset = header.getPositionsList().getLast().getOffset();
+        long offset = getHeaderOffset();
         runOnLoop(() -> writer.commit(offset, offset));
         runOnLoop(() -> log.setLocked(false));
         cluster.failOver(node);

@@ -37,7 +37,7 @@ final class UnknownLostEntryTest {
                 .addPositions(EventPosition.getDefaultInstance())
                 .build();
         var editor = new FingerprintEditor(start);
-        editor.markFingerprintsLost();
+        editor.markFingerprintsLost(heartbeats.size());
         var store = new CheckpointStore(StoredNames.getFingerprintCheckpointName(0), cluster.client.getStorage(), loop);
         cluster.awaitValue(CompletableFuture.completedFuture(store)
                 .thenComposeAsync(CheckpointStore::begin, loop)

@@ -6,7 +6,6 @@ import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.controller.Controller;
 import dev.tuvalu.core.runtime.NodeContext;
-import dev.tuvalu.core.storage.LedgerStore;
 import dev.tuvalu.log.LogEditor;
 import dev.tuvalu.log.StoredNames;
 import dev.tuvalu.log.proto.LogLedger;
@@ -193,11 +192,12 @@ public final class ClusterRecovery {
             createAdmission(context).admitNodes(storageStarter, this::describeRollbacks, START_TIMEOUT);
         }
         fenceWriters(context, logs);
-        // Only a surviving storage disk reveals a rollback, and a cluster can consist of COPY_COUNT disks.
-        boolean mayHaveLostAllDisks = context.salvage().listAbsentBookieIds().size() >= LedgerStore.COPY_COUNT;
-        if (!isRolledBack && mayHaveLostAllDisks) {
+        // Only a surviving storage disk reveals a rollback, and one ensemble can include every disk.
+        if (context.salvage().hasAbsentEnsemble()) {
             rollbacks.recordPossibleRollback();
-            supersedePlacement(context);
+            if (!isRolledBack) {
+                supersedePlacement(context);
+            }
         }
         var repair = new ClusterRepair(context, isRolledBack || wasInterrupted);
         describeDamage(context, repair, isRolledBack || wasInterrupted);

@@ -168,7 +168,7 @@ final class FingerprintRepair {
         addEntries(editor, missing, trainedOffset, untrainedOffset);
         PartitionHeader position = selectPosition(missing, trainedOffset, storedChunks);
         if (mayLackLaterBatches || listUnrecordedOffsets(lostOffsets).intersects(Range.lessThan(untrainedOffset))) {
-            editor.markFingerprintsLost();
+            editor.markFingerprintsLost(log.getEndOffset());
         }
         if (!editor.listRemovedSources(position).isEmpty()
                 || lacksTrainedSourceOffsets(lostOffsets, trainedOffset, untrainedOffset)) {

@@ -39,6 +39,7 @@ public final class LedgerSalvage {
     private final BookKeeperConnection bookKeeper;
     private final LedgerStore ledgers;
     private final SortedSet<String> absentBookieIds = new TreeSet<>();
+    private boolean hasAbsentEnsemble;
 
     public LedgerSalvage(BookKeeperConnection bookKeeper, LedgerStore ledgers) {
         this.bookKeeper = bookKeeper;
@@ -48,6 +49,11 @@ public final class LedgerSalvage {
     /** Returns the bookies that are not running and may have something that a call has found missing. */
     public List<String> listAbsentBookieIds() {
         return List.copyOf(absentBookieIds);
+    }
+
+    /** Returns whether a call has found none of an entry's bookies running. */
+    public boolean hasAbsentEnsemble() {
+        return hasAbsentEnsemble;
     }
 
     /** Fences the ledger. It is closed only if its end is certain, so the return of a storage node can still help. */
@@ -70,14 +76,15 @@ public final class LedgerSalvage {
         }
         var probe = new LedgerProbe(bookKeeper, metadata.get());
         long entryCount = metadata.get().getAllEnsembles().lastKey();
-        for (ByteBuffer entry : probe.readLastEntries().copies()) {
+        ProbeResult lastEntries = probe.readLastEntries();
+        for (ByteBuffer entry : lastEntries.copies()) {
             entryCount = Math.max(entryCount, entry.getLong(StoredEntries.ENTRY_ID_OFFSET) + 1);
         }
         // A node whose last entry is corrupt has reported none.
         while (!probe.readEntry(entryCount).copies().isEmpty()) {
             entryCount++;
         }
-        recordAbsentBookies(probe);
+        recordAbsentBookies(probe, lastEntries);
         return new LedgerEnd(entryCount, false);
     }
 
@@ -109,14 +116,14 @@ public final class LedgerSalvage {
                 ProbeResult result = probe.get().readEntry(entryId);
                 copy = result.copies().stream().findFirst();
                 if (copy.isEmpty()) {
-                    recordAbsentBookies(probe.get());
+                    recordAbsentBookies(probe.get(), result);
                 }
             }
             consumer.acceptEntry(entryId, copy.map(StoredEntries::getPayload).map(ByteString::copyFrom));
         }
     }
 
-    private void recordAbsentBookies(LedgerProbe probe) {
+    private void recordAbsentBookies(LedgerProbe probe, ProbeResult result) {
         Set<BookieId> registered = Sets.union(
                 bookKeeper.placement().getWritableBookies(),
                 bookKeeper.placement().getReadOnlyBookies());
@@ -129,5 +136,7 @@ public final class LedgerSalvage {
             }
             absentBookieIds.add(bookie.getId());
         }
+        hasAbsentEnsemble |=
+                probe.getUnreachableBookies().containsAll(result.states().keySet());
     }
 }
