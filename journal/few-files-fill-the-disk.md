@@ -5,3 +5,4 @@
 - **Fix:** `CapacityCalculator.computeRewritableDiskBytes` leaves space for 1.1 times a mean file, where that exceeds the tenth.
 - **Cost:** A node with up to nine files has a lower capacity on disk: by 13% with four, and by 47% with one. Default clusters keep theirs.
 - **Test:** `DiskPlacementTest.diskWithFourFilesHasSpaceToRewriteOneAtTheRowCapacity`.
+- **Open:** A tester of the fix, a model, still saw `Cannot write the dormant rows` with four files, although every batch was trained. Concurrent rewrites or retained files may need more than the reserve. `diskWithFourFilesHasNoFailedWriteAtTheRowCapacity` is expected to fail.

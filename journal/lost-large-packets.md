@@ -5,3 +5,5 @@
 - **Fix:** After a failure of data, the probes of that link and their responses have 9 KiB, until one succeeds. The protocol is unchanged, because every version echoes a probe.
 - **Cost:** 18 KiB for each reported failure.
 - **Test:** `PartialFailureTest.nodeWhoseLargePacketsAreLostLosesItsWork`.
+- **Rerun:** The gaps on real processes were 2.2 s and 3.0 s, at a load average of 200.
+- **Open:** With that fault among the trainers, another tester, a model, measured 3.2 s. Under its full load, a slow trainer kept a shard for the whole 10 s, perhaps because no standby was current any more. `trainerWhoseLargePacketsToTrainersAreLostLosesItsWork` is expected to fail.

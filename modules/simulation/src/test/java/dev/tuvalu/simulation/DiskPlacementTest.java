@@ -275,6 +275,22 @@ class DiskPlacementTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "The reserve for one file does not cover every write",
+            withExceptions = AssertionError.class)
+    void diskWithFourFilesHasNoFailedWriteAtTheRowCapacity() {
+        var scenario = Scenario.startIdle(TWO_TRAINERS.withOverrides("table.max_disk=1MiB"));
+
+        for (long id = 0; id < 7000; id += BATCH_SIZE) {
+            scenario.trainRange(id, id + BATCH_SIZE);
+
+            assertThat(scenario.cluster.listNodes(Role.TRAINER))
+                    .extracting(node -> node.getAdmin().getStatus().toString())
+                    .noneMatch(status -> status.contains("Cannot write the dormant rows"));
+        }
+    }
+
+    @Test
     void servingGroupsYieldTheDiskToOneCompleteCopy() {
         var scenario = Scenario.startIdle(ClusterSpec.DEFAULT
                 .withReplicas(4)

@@ -14,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Failures of some links or threads of a node, which keeps sending heartbeats. All durations are simulated. */
 class PartialFailureTest {
@@ -64,6 +65,16 @@ class PartialFailureTest {
     @ParameterizedTest
     @CsvSource({"TRAINER, REPLICA", "INGEST, TRAINER"})
     void nodeWhoseLargePacketsAreLostLosesItsWork(Role role, Role peerRole) {
+        verifyFailoverWithoutLargePackets(role, peerRole);
+    }
+
+    @Test
+    @ExpectedToFail(value = "The failover takes over 3 s", withExceptions = AssertionError.class)
+    void trainerWhoseLargePacketsToTrainersAreLostLosesItsWork() {
+        verifyFailoverWithoutLargePackets(Role.TRAINER, Role.TRAINER);
+    }
+
+    private static void verifyFailoverWithoutLargePackets(Role role, Role peerRole) {
         var scenario = startCluster(ClusterSpec.DEFAULT);
         SimulatedNode node = scenario.cluster.listNodes(role).getFirst();
         scenario.traffic.repeatAction(ofMillis(50), () -> {
