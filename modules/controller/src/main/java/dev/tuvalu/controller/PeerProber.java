@@ -7,6 +7,7 @@ import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.core.runtime.EventLoop;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -43,6 +44,9 @@ final class PeerProber {
     /** Exceeds a jumbo frame, so that a path that drops only full packets drops it too. */
     private static final BytesValue LARGE_PROBE = BytesValue.of(ByteString.copyFrom(new byte[9216]));
 
+    /** A link with too little bandwidth fails continually, and more frequent large probes would take the rest of it. */
+    private static final Duration LARGE_PROBE_INTERVAL = Duration.ofSeconds(5);
+
     private record Wait(long lastTick, int tickCount) {
         boolean isLoss() {
             return tickCount >= RETRANSMISSION_TICKS;
@@ -55,6 +59,10 @@ final class PeerProber {
     private final Runnable sendReports;
     private final Map<String, Subject> subjects = new TreeMap<>();
     private final Map<String, Subject> failedLinks = new TreeMap<>();
+
+    /** By peer, the time of the latest response to a large probe within {@link #LARGE_PROBE_INTERVAL}. */
+    private final Map<String, Long> largeResponseNanos = new TreeMap<>();
+
     private List<String> suspectedNames = List.of();
     private long tick;
     private int skippedTicks;
@@ -140,9 +148,10 @@ final class PeerProber {
 
     private void updateFailedLinks() {
         failedLinks.values().removeIf(link -> !link.isWaiting());
+        largeResponseNanos.values().removeIf(nanos -> loop.getNanos() - nanos > LARGE_PROBE_INTERVAL.toNanos());
         for (String name : cluster.consumeFailedPeers()) {
             (subjects.containsKey(name) ? subjects : failedLinks).computeIfAbsent(name, Subject::new).needsLargeProbe =
-                    true;
+                    !largeResponseNanos.containsKey(name);
         }
         failedLinks.keySet().removeIf(name -> {
             Member member = cluster.getView().findMember(name);
@@ -186,7 +195,10 @@ final class PeerProber {
                 loop.onComplete(
                         cluster.call(name, Cluster.PING, probe, settings.failureTimeout()),
                         _ -> {
-                            needsLargeProbe &= !isLarge;
+                            if (isLarge) {
+                                needsLargeProbe = false;
+                                largeResponseNanos.put(name, loop.getNanos());
+                            }
                             completeProbe(false);
                         },
                         _ -> completeProbe(true));
